@@ -1,0 +1,16 @@
+package keyspace
+
+import "time"
+
+// LogicalBits is the width of a timestamp's logical counter.
+const LogicalBits = 18
+
+// Timestamp is Unix milliseconds followed by a logical counter. The oracle
+// issues each value at most once, in increasing order. Zero means none.
+type Timestamp uint64
+
+// NewTimestamp returns the first timestamp of the millisecond that holds t.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(max(t.UnixMilli(), 0)) << LogicalBits }
+
+// Time returns the physical part of the timestamp.
+func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t >> LogicalBits)) }

@@ -1,0 +1,68 @@
+package kv
+
+import "github.com/jorvik-market/jorvik/internal/keyspace"
+
+// MutationKind is what a transaction does to one key. A key is always a value
+// or always a counter. A transaction's primary is a value.
+type MutationKind uint8
+
+const (
+	// Insert writes Value if the key has neither a version nor a fence.
+	Insert MutationKind = iota + 1
+	// InsertDependent is an Insert whose key cannot exist unless the primary's
+	// does, so the primary's check covers it and the shard reads nothing.
+	InsertDependent
+	// CompareAndPut writes Value if the latest version equals Expected.
+	CompareAndPut
+	// Put writes Value if no version committed after the transaction's start_ts.
+	Put
+	// CreateCounter creates a counter with the value Delta if there is none.
+	CreateCounter
+	// Add adds Delta to an existing counter, within Bound.
+	Add
+	// AddOrCreate is Add on a counter that counts as 0 while it is absent.
+	AddOrCreate
+)
+
+// IsCounter reports whether the kind applies to counters.
+func (k MutationKind) IsCounter() bool { return k >= CreateCounter }
+
+// IsEscrow reports whether the kind takes a shared escrow lock.
+func (k MutationKind) IsEscrow() bool { return k >= Add }
+
+// Mutation is one key's part of a transaction.
+type Mutation struct {
+	Kind MutationKind
+	// MayExhaust marks a counter that stays at its bound for many transactions.
+	// After its condition fails, the coordinator prewrites it before the other
+	// keys, which are then never locked in vain.
+	MayExhaust bool
+	Key        []byte
+	Value      []byte
+	Expected   []byte
+	Delta      int64
+	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
+	Bound int64
+}
+
+// RowKind says what a key holds.
+type RowKind uint8
+
+// The kinds of rows.
+const (
+	RowAbsent RowKind = iota
+	RowValue
+	RowCounter
+	RowFence
+)
+
+// Row is a key's content at a snapshot.
+type Row struct {
+	Key  []byte
+	Kind RowKind
+	// CommitTS is that of the version of a RowValue.
+	CommitTS keyspace.Timestamp
+	// Value is the content of a RowValue or a RowFence.
+	Value   []byte
+	Counter int64
+}

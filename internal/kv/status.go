@@ -1,0 +1,36 @@
+// Package kv is the protocol between coordinators and shards: commands,
+// replies and their binary encoding.
+package kv
+
+// Status is a shard's answer to a command.
+type Status uint8
+
+const (
+	// StatusOK means that the command took effect.
+	StatusOK Status = iota + 1
+	// StatusCommitted means that the attempt committed at the reply's timestamp.
+	StatusCommitted
+	// StatusRolledBack means that the attempt can never commit.
+	StatusRolledBack
+	// StatusExists means that the key has a version, which the reply carries,
+	// or is an existing counter.
+	StatusExists
+	// StatusFenced means that the key has a fence, which the reply carries.
+	StatusFenced
+	// StatusNotFound means that the key does not exist.
+	StatusNotFound
+	// StatusMismatch means that the latest version differs from Expected.
+	StatusMismatch
+	// StatusOutOfBounds means that Delta would cross Bound however the current
+	// locks settle.
+	StatusOutOfBounds
+	// StatusConflict means that this start_ts is too old; a new attempt may succeed.
+	StatusConflict
+	// StatusBlocked means that an older transaction holds the key and that the
+	// attempt must release its locks before it waits.
+	StatusBlocked
+	// StatusBelowSafePoint means that the snapshot is no longer retained.
+	StatusBelowSafePoint
+	// StatusWrongShard means that the key is outside the shard's range.
+	StatusWrongShard
+)
