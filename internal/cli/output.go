@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"text/tabwriter"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// protoJSON produces the same JSON as the HTTP interface.
+var protoJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+// writeJSON writes value as indented JSON. A protobuf message uses the standard proto mapping.
+func writeJSON(writer io.Writer, value any) error {
+	if message, ok := value.(proto.Message); ok {
+		encoded, err := protoJSON.Marshal(message)
+		if err != nil {
+			return err
+		}
+		value = json.RawMessage(encoded)
+	}
+	encoder := json.NewEncoder(writer)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// newTableWriter returns a writer that aligns tab-separated columns when it is flushed.
+func newTableWriter(writer io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+}
