@@ -1,0 +1,59 @@
+# The HTTP route of each unary call.
+type: google.api.Service
+config_version: 3
+
+http:
+  rules:
+    - selector: jorvik.v1.OrderService.PlaceOrder
+      post: /v1/orders
+      body: "*"
+    - selector: jorvik.v1.OrderService.ResolveOrder
+      post: /v1/orders:resolve
+      body: "*"
+    - selector: jorvik.v1.OrderService.CaptureOrder
+      post: /v1/orders:capture
+      body: "*"
+    - selector: jorvik.v1.OrderService.CancelOrder
+      post: /v1/orders:cancel
+      body: "*"
+    - selector: jorvik.v1.OrderService.GetOutcome
+      get: /v1/outcomes/{order_id}
+    - selector: jorvik.v1.OrderService.ReadSnapshot
+      post: /v1/snapshot:read
+      body: "*"
+    - selector: jorvik.v1.OrderService.GetOrder
+      get: /v1/orders/{order_id}
+    - selector: jorvik.v1.OrderService.ListOrders
+      get: /v1/orders
+    - selector: jorvik.v1.OrderService.ListHolds
+      get: /v1/holds
+    - selector: jorvik.v1.CatalogService.CreateItems
+      post: /v1/items
+      body: "*"
+    - selector: jorvik.v1.CatalogService.CreateAccounts
+      post: /v1/accounts
+      body: "*"
+    - selector: jorvik.v1.CatalogService.CreateCoupons
+      post: /v1/coupons
+      body: "*"
+    - selector: jorvik.v1.CatalogService.AdjustStock
+      post: /v1/items:adjust
+      body: "*"
+    - selector: jorvik.v1.CatalogService.AdjustBalance
+      post: /v1/accounts:adjust
+      body: "*"
+    - selector: jorvik.v1.CatalogService.GetItem
+      get: /v1/items/{item_id}
+    - selector: jorvik.v1.CatalogService.ListItems
+      get: /v1/items
+    - selector: jorvik.v1.CatalogService.ListAccounts
+      get: /v1/accounts
+    - selector: jorvik.v1.CatalogService.ListCoupons
+      get: /v1/coupons
+    - selector: jorvik.v1.AdminService.GetStatus
+      get: /v1/status
+    - selector: jorvik.v1.AdminService.Backup
+      get: /v1/backup
+    - selector: jorvik.v1.AdminService.Restore
+      post: /v1/backup:restore
+      body: "*"

@@ -1,0 +1,22 @@
+// Package jorvikv1 is the public API of the Jorvik order store: messages, gRPC
+// services, HTTP routes and the OpenAPI document. api/generate.sh regenerates it.
+package jorvikv1
+
+import _ "embed"
+
+// OpenAPI is the OpenAPI 2.0 document of the HTTP routes.
+//
+//go:embed openapi.swagger.json
+var OpenAPI string
+
+// The limits of a request.
+const (
+	// MaxIdentifierSize is the longest identifier, in bytes.
+	MaxIdentifierSize = 128
+	// MaxLineCount is the most lines of one order.
+	MaxLineCount = 100
+	// MaxBatchSize is the most orders, rows or keys of one message.
+	MaxBatchSize = 10_000
+	// MaxMessageSize is the largest encoded request that a gateway accepts.
+	MaxMessageSize = 16 << 20
+)
