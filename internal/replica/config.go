@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// Config configures a Host. A zero limit or duration selects its default.
+type Config struct {
+	Runtime loop.Runtime
+	Network transport.Network
+	Logger  *slog.Logger
+	// Directory on FS belongs to the Host. It holds the node's Raft log, the
+	// replicas' stores and the tombstones.
+	FS        vfs.FS
+	Directory string
+	// Engine must use FS. The caller closes it after the Host.
+	Engine storage.Engine
+	// NodeID must be random and durable before Open: peers address replicas by
+	// it, which also keeps clusters apart. A node opens its Host before it
+	// joins, because the metadata group may be waiting for it (S15 rule 5).
+	NodeID keyspace.NodeID
+	// OpenMachine opens the state machine of every group, the metadata group too.
+	OpenMachine MachineFactory
+
+	// WriteBufferBytes is the budget for all machines' BufferedBytes. Default 1 GiB.
+	WriteBufferBytes int
+	// CheckpointBytes is the largest buffer that one replica aims for. Default 48 MiB.
+	CheckpointBytes int
+	// CheckpointConcurrency bounds the checkpoints in progress. Default 2.
+	CheckpointConcurrency int
+	// IdleCheckpointDelay is how long a replica is idle before it checkpoints. Default 10 s.
+	IdleCheckpointDelay time.Duration
+	// EntryCacheBytes is the node's budget for applied entries that leaders keep
+	// in memory for slow followers. Default WriteBufferBytes/8.
+	EntryCacheBytes int
+	// LogRetentionBytes bounds the log that one group keeps below its checkpoint
+	// for slow followers and snapshots in flight. Default 256 MiB.
+	LogRetentionBytes int
+	// MaxUncommittedBytes bounds a leader's unapplied proposals. Default 64 MiB.
+	MaxUncommittedBytes int
+	// SnapshotChunkBytes is the size of one snapshot message. Default 256 KiB.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits all outgoing snapshots together. Default 128 MiB.
+	SnapshotBytesPerSecond int
+	// HeartbeatInterval is the period of node heartbeats. Default 200 ms.
+	HeartbeatInterval time.Duration
+	// FailureTimeout is the silence after which a peer counts as failed. Default 900 ms.
+	FailureTimeout time.Duration
+	// DiskStallTimeout is the write latency at which a node gives up leadership. Default 1 s.
+	DiskStallTimeout time.Duration
+	// ChangeTimeout bounds ApplyChange, and a snapshot that makes no progress. Default 10 s.
+	ChangeTimeout time.Duration
+}
+
+func (c *Config) setDefaults() {
+	c.WriteBufferBytes = cmp.Or(c.WriteBufferBytes, 1<<30)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
+	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)
+	c.IdleCheckpointDelay = cmp.Or(c.IdleCheckpointDelay, 10*time.Second)
+	c.EntryCacheBytes = cmp.Or(c.EntryCacheBytes, c.WriteBufferBytes/8)
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
+	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 64<<20)
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 200*time.Millisecond)
+	c.FailureTimeout = cmp.Or(c.FailureTimeout, 900*time.Millisecond)
+	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, time.Second)
+	c.ChangeTimeout = cmp.Or(c.ChangeTimeout, 10*time.Second)
+}
