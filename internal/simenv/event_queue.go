@@ -1,0 +1,49 @@
+package simenv
+
+import "time"
+
+type event struct {
+	time     time.Duration
+	sequence uint64
+	process  *Process // Nil for an event outside any process.
+	action   func()
+}
+
+func (e *event) isBefore(other *event) bool {
+	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
+}
+
+// eventQueue is a binary min-heap. container/heap would allocate for each event.
+type eventQueue []event
+
+func (q *eventQueue) push(added event) {
+	events := append(*q, added)
+	index := len(events) - 1
+	for index > 0 && added.isBefore(&events[(index-1)/2]) {
+		events[index] = events[(index-1)/2]
+		index = (index - 1) / 2
+	}
+	events[index] = added
+	*q = events
+}
+
+func (q *eventQueue) pop() event {
+	events := *q
+	count := len(events) - 1
+	first, last := events[0], events[count]
+	index := 0
+	for child := 1; child < count; child = 2*index + 1 {
+		if child+1 < count && events[child+1].isBefore(&events[child]) {
+			child++
+		}
+		if !events[child].isBefore(&last) {
+			break
+		}
+		events[index] = events[child]
+		index = child
+	}
+	events[index] = last
+	events[count] = event{}
+	*q = events[:count]
+	return first
+}
