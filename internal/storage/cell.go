@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// ErrCorrupt marks every error that reports damaged or missing stored data.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// compareCells orders cells by Key ascending, then by Version descending.
+func compareCells(a, b Cell) int {
+	if order := bytes.Compare(a.Key, b.Key); order != 0 {
+		return order
+	}
+	return cmp.Compare(b.Version, a.Version)
+}
+
+// orderChecker rejects a sequence of cells that is not strictly increasing.
+type orderChecker struct {
+	previous Cell
+}
+
+func (c *orderChecker) checkCell(cell Cell) error {
+	if len(cell.Key) < keyspace.PrefixSize {
+		return fmt.Errorf("cell key %x is shorter than %d bytes", cell.Key, keyspace.PrefixSize)
+	}
+	if compareCells(c.previous, cell) >= 0 {
+		return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",
+			cell.Key, cell.Version, c.previous.Key, c.previous.Version)
+	}
+	c.previous.Key = append(c.previous.Key[:0], cell.Key...)
+	c.previous.Version = cell.Version
+	return nil
+}
+
+// addCells passes each cell to add, and fails if the cells are out of order.
+func addCells(cells Cells, add func(Cell) error) error {
+	if cells == nil {
+		return nil
+	}
+	var checker orderChecker
+	for cell := range cells {
+		if err := checker.checkCell(cell); err != nil {
+			return err
+		}
+		if err := add(cell); err != nil {
+			return err
+		}
+	}
+	return nil
+}

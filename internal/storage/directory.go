@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// temporarySuffix marks a file or directory that a restart deletes.
+	temporarySuffix = ".tmp"
+	// replacementSuffix marks a complete store that is about to replace the
+	// directory of the same name. A restart finishes the replacement.
+	replacementSuffix = ".new"
+)
+
+// directoryManager creates, replaces and deletes store directories atomically.
+type directoryManager struct {
+	fs vfs.FS
+	// removeTemporary deletes a temporary directory, possibly in the background.
+	removeTemporary func(path string)
+
+	mutex          sync.Mutex
+	preparedParent map[string]bool
+	lastID         uint64
+}
+
+func newDirectoryManager(fileSystem vfs.FS, removeTemporary func(path string)) *directoryManager {
+	return &directoryManager{fs: fileSystem, removeTemporary: removeTemporary, preparedParent: map[string]bool{}}
+}
+
+// recoverDirectory finishes an interrupted replacement of directory, and
+// reports whether the directory exists.
+func (m *directoryManager) recoverDirectory(directory string) (bool, error) {
+	if err := m.prepareParent(m.fs.PathDir(directory)); err != nil {
+		return false, err
+	}
+	isPending, err := checkExists(m.fs, directory+replacementSuffix)
+	if err != nil {
+		return false, err
+	}
+	if isPending {
+		return true, m.finishReplacement(directory)
+	}
+	return checkExists(m.fs, directory)
+}
+
+// prepareParent creates parent and, on its first use, deletes the temporary
+// directories that an earlier process left in it.
+func (m *directoryManager) prepareParent(parent string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.preparedParent[parent] {
+		return nil
+	}
+	if err := m.fs.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	// Syncing parent itself makes a rename durable that an earlier process did not sync.
+	for path := parent; ; path = m.fs.PathDir(path) {
+		if err := syncDirectory(m.fs, path); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		if m.fs.PathDir(path) == path {
+			break
+		}
+	}
+	names, err := listDirectory(m.fs, parent)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var id uint64
+		if _, err := fmt.Sscanf(name, "store-%d"+temporarySuffix, &id); err == nil && strings.HasSuffix(name, temporarySuffix) {
+			m.lastID = max(m.lastID, id)
+			m.removeTemporary(m.fs.PathJoin(parent, name))
+		}
+	}
+	m.preparedParent[parent] = true
+	return nil
+}
+
+func (m *directoryManager) allocateTemporaryPath(directory string) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastID++
+	return m.fs.PathJoin(m.fs.PathDir(directory), fmt.Sprintf("store-%d%s", m.lastID, temporarySuffix))
+}
+
+// createTemporary returns an empty directory in which to build the replacement of directory.
+func (m *directoryManager) createTemporary(directory string) (string, error) {
+	if err := m.prepareParent(m.fs.PathDir(directory)); err != nil {
+		return "", err
+	}
+	temporary := m.allocateTemporaryPath(directory)
+	return temporary, m.fs.MkdirAll(temporary, 0o700)
+}
+
+// buildDirectory replaces directory with what build writes and syncs in a temporary directory.
+func (m *directoryManager) buildDirectory(directory string, build func(temporary string) error) error {
+	temporary, err := m.createTemporary(directory)
+	if err != nil {
+		return err
+	}
+	if err := build(temporary); err != nil {
+		m.removeTemporary(temporary)
+		return err
+	}
+	return m.replaceDirectory(directory, temporary)
+}
+
+// replaceDirectory durably replaces directory with temporary, whose contents are synced.
+func (m *directoryManager) replaceDirectory(directory, temporary string) error {
+	exists, err := m.recoverDirectory(directory)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		return renameDurably(m.fs, temporary, directory)
+	}
+	if err := renameDurably(m.fs, temporary, directory+replacementSuffix); err != nil {
+		return err
+	}
+	return m.finishReplacement(directory)
+}
+
+func (m *directoryManager) finishReplacement(directory string) error {
+	if err := m.discardDirectory(directory); err != nil {
+		return err
+	}
+	return renameDurably(m.fs, directory+replacementSuffix, directory)
+}
+
+// destroyDirectory durably deletes directory, which need not exist.
+func (m *directoryManager) destroyDirectory(directory string) error {
+	if _, err := m.recoverDirectory(directory); err != nil {
+		return err
+	}
+	return m.discardDirectory(directory)
+}
+
+func (m *directoryManager) discardDirectory(directory string) error {
+	if exists, err := checkExists(m.fs, directory); err != nil || !exists {
+		return err
+	}
+	temporary := m.allocateTemporaryPath(directory)
+	if err := renameDurably(m.fs, directory, temporary); err != nil {
+		return err
+	}
+	m.removeTemporary(temporary)
+	return nil
+}
+
+func checkExists(fileSystem vfs.FS, path string) (bool, error) {
+	_, err := fileSystem.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// listDirectory returns the names in sorted order, which keeps simulations deterministic.
+func listDirectory(fileSystem vfs.FS, directory string) ([]string, error) {
+	names, err := fileSystem.List(directory)
+	slices.Sort(names)
+	return names, err
+}
+
+func syncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// renameDurably renames a file or directory within one parent directory.
+func renameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// replaceFile atomically and durably replaces the contents of the file at path.
+func replaceFile(fileSystem vfs.FS, path string, contents []byte) error {
+	file, err := fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// vfs.File.Write may modify its argument; WriteAt does not.
+	_, err = file.WriteAt(contents, 0)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		return err
+	}
+	return renameDurably(fileSystem, path+temporarySuffix, path)
+}
+
+// readFile returns the contents of a file that must exist.
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := openExisting(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := io.ReadAll(file)
+	return contents, errors.Join(err, file.Close())
+}
+
+// openExisting opens a file whose absence is corruption.
+func openExisting(fileSystem vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fileSystem.Open(path, options...)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, path)
+	}
+	return file, err
+}

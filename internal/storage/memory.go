@@ -1,0 +1,199 @@
+package storage
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const memoryFileName = "checkpoint"
+
+// NewMemoryEngine returns a deterministic engine for simulations and tests. It
+// holds every cell in memory, rewrites one checksummed file per store at each
+// Commit, applies the garbage filter at once, and starts no goroutine.
+func NewMemoryEngine(fileSystem vfs.FS) Engine {
+	// After a failed removal the next process deletes the directory.
+	removeTemporary := func(path string) { _ = fileSystem.RemoveAll(path) }
+	return &memoryEngine{fs: fileSystem, directories: newDirectoryManager(fileSystem, removeTemporary)}
+}
+
+type memoryEngine struct {
+	fs          vfs.FS
+	directories *directoryManager
+}
+
+func (e *memoryEngine) Open(directory string) (Store, error) {
+	exists, err := e.directories.recoverDirectory(directory)
+	if err == nil && !exists {
+		err = e.createStore(directory, encodeMemoryStore(nil, nil))
+	}
+	if err != nil {
+		return nil, err
+	}
+	store := &memoryStore{engine: e, path: e.fs.PathJoin(directory, memoryFileName)}
+	contents, err := readFile(e.fs, store.path)
+	if err != nil {
+		return nil, err
+	}
+	if store.state, store.cells, err = decodeMemoryStore(contents); err != nil {
+		return nil, err
+	}
+	store.size.Store(int64(len(contents)))
+	return store, nil
+}
+
+func (e *memoryEngine) createStore(directory string, contents []byte) error {
+	return e.directories.buildDirectory(directory, func(temporary string) error {
+		return replaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), contents)
+	})
+}
+
+func (e *memoryEngine) Import(directory string) (Importer, error) {
+	return &memoryImporter{engine: e, directory: directory}, nil
+}
+
+func (e *memoryEngine) Destroy(directory string) error {
+	return e.directories.destroyDirectory(directory)
+}
+
+func (e *memoryEngine) Close() error { return nil }
+
+func encodeMemoryStore(state []byte, cells memoryView) (contents []byte) {
+	// A memoryView never fails, so no frame carries an error.
+	for frame := range generateFrames(state, cells) {
+		contents = append(contents, frame...)
+	}
+	return contents
+}
+
+func decodeMemoryStore(contents []byte) (state []byte, cells memoryView, err error) {
+	decoder := streamDecoder{addCell: cells.appendCell}
+	if _, err := decoder.Write(contents); err != nil {
+		return nil, nil, err
+	}
+	state, err = decoder.finishStream()
+	return state, cells, err
+}
+
+type memoryImporter struct {
+	bytes.Buffer
+	engine    *memoryEngine
+	directory string
+}
+
+func (i *memoryImporter) Commit() error {
+	if _, _, err := decodeMemoryStore(i.Bytes()); err != nil {
+		return err
+	}
+	return i.engine.createStore(i.directory, i.Bytes())
+}
+
+func (i *memoryImporter) Abort() { i.Reset() }
+
+type memoryStore struct {
+	engine    *memoryEngine
+	path      string
+	state     []byte
+	cells     memoryView
+	newFilter func() Filter
+	size      atomic.Int64
+}
+
+func (s *memoryStore) Commit(checkpoint Checkpoint) (View, error) {
+	cells := slices.Clone(s.cells)
+	if err := addCells(checkpoint.Cells, cells.appendCell); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(cells, compareCells)
+	cells = slices.CompactFunc(cells, func(a, b Cell) bool { return compareCells(a, b) == 0 })
+	if checkpoint.NewFilter != nil {
+		s.newFilter = checkpoint.NewFilter
+	}
+	if s.newFilter != nil {
+		cells = cells.filterCells(s.newFilter())
+	}
+	return s.replaceContents(checkpoint.State, cells)
+}
+
+func (s *memoryStore) replaceContents(state []byte, cells memoryView) (View, error) {
+	contents := encodeMemoryStore(state, cells)
+	if err := replaceFile(s.engine.fs, s.path, contents); err != nil {
+		return nil, err
+	}
+	s.state, s.cells = append([]byte(nil), state...), cells
+	s.size.Store(int64(len(contents)))
+	return cells, nil
+}
+
+func (s *memoryStore) Load() ([]byte, View, error) { return bytes.Clone(s.state), s.cells, nil }
+
+func (s *memoryStore) Clone(directory string, keys keyspace.Range, state []byte) error {
+	return s.engine.createStore(directory, encodeMemoryStore(state, s.cells.restrictCells(keys)))
+}
+
+func (s *memoryStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
+	return s.replaceContents(state, s.cells.restrictCells(keys))
+}
+
+func (s *memoryStore) Export() (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(encodeMemoryStore(s.state, s.cells))), nil
+}
+
+func (s *memoryStore) Size() int64 { return s.size.Load() }
+
+func (s *memoryStore) Close() error { return nil }
+
+// memoryView is a sorted slice of cells.
+type memoryView []Cell
+
+func (v *memoryView) appendCell(cell Cell) error {
+	*v = append(*v, Cell{Key: bytes.Clone(cell.Key), Version: cell.Version, Value: bytes.Clone(cell.Value)})
+	return nil
+}
+
+func (v memoryView) filterCells(keep Filter) (kept memoryView) {
+	for _, cell := range v {
+		if keep(cell) {
+			kept = append(kept, cell)
+		}
+	}
+	return kept
+}
+
+func (v memoryView) restrictCells(keys keyspace.Range) memoryView {
+	return v.filterCells(func(cell Cell) bool { return keys.Contains(keyspace.GetPosition(cell.Key)) })
+}
+
+// seekKey returns the cells whose Key is at least key.
+func (v memoryView) seekKey(key []byte) memoryView {
+	index, _ := slices.BinarySearchFunc(v, key, func(cell Cell, key []byte) int { return bytes.Compare(cell.Key, key) })
+	return v[index:]
+}
+
+func (v memoryView) Lookup(keys [][]byte, visit func(int, Cell) bool) error {
+	for keyIndex, key := range keys {
+		for _, cell := range v.seekKey(key) {
+			if !bytes.Equal(cell.Key, key) || !visit(keyIndex, cell) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (v memoryView) Scan(start, end []byte, visit func(Cell) bool) error {
+	for _, cell := range v.seekKey(start) {
+		if bytes.Compare(cell.Key, end) >= 0 || !visit(cell) {
+			break
+		}
+	}
+	return nil
+}
+
+func (v memoryView) Retain()  {}
+func (v memoryView) Release() {}
