@@ -1,0 +1,158 @@
+package raftlog
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// maxReadGap is the distance up to which reading the bytes between two
+	// entries is cheaper than another read.
+	maxReadGap = 128 << 10
+	// maxReadCount bounds how long one size-limited call blocks a Raft loop.
+	maxReadCount = 8
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Entries implements raft.Storage. Entries that have left the cache are read
+// from the disk, which can fail with an I/O error or ErrCorrupt. Unless maxSize
+// is math.MaxUint64, the result may then be shorter than maxSize allows.
+func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	g.mutex.Lock()
+	selected, err := g.selectEntries(lo, hi, maxSize)
+	entries, isComplete := getCachedEntries(selected)
+	g.mutex.Unlock()
+	if err != nil || isComplete {
+		return entries, err
+	}
+	err = g.log.runIO(func() (err error) {
+		entries, err = g.readEntries(lo, hi, maxSize)
+		return err
+	})
+	return entries, err
+}
+
+func (g *Group) selectEntries(lo, hi, maxSize uint64) ([]indexEntry, error) {
+	if lo <= g.entryOffset {
+		return nil, raft.ErrCompacted
+	}
+	if hi > g.getLastIndex()+1 || lo > hi {
+		return nil, raft.ErrUnavailable
+	}
+	selected := g.entries[lo-g.entryOffset-1 : hi-g.entryOffset-1]
+	var size uint64
+	for i := range selected {
+		if size += uint64(selected[i].size) + entryOverhead; size > maxSize && i > 0 {
+			return selected[:i], nil
+		}
+	}
+	return selected, nil
+}
+
+// getCachedEntries leaves nil in place of each entry that is not cached.
+func getCachedEntries(selected []indexEntry) (entries []*raftpb.Entry, isComplete bool) {
+	if len(selected) == 0 {
+		return nil, true
+	}
+	entries, isComplete = make([]*raftpb.Entry, len(selected)), true
+	for i := range selected {
+		entries[i] = selected[i].cached
+		isComplete = isComplete && entries[i] != nil
+	}
+	return entries, isComplete
+}
+
+// diskRead is one read of the range [start, end) of a file.
+type diskRead struct {
+	file       *segmentFile
+	start, end int64
+	entries    []storedEntry
+}
+
+type storedEntry struct {
+	indexEntry
+	index  uint64
+	offset int64
+}
+
+func (g *Group) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, reads, err := g.planReads(lo, hi, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	defer g.log.releaseFiles(reads)
+	pathDiskRead.Record()
+	buffer := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buffer)
+	for _, read := range reads {
+		if *buffer, err = read.file.readBlocks(*buffer, read.start, read.end); err != nil {
+			return nil, err
+		}
+		readBytes.Add(float64(len(*buffer)))
+		for _, stored := range read.entries {
+			start := min(stored.offset-alignDown(read.start), int64(len(*buffer)))
+			data := (*buffer)[start:min(start+int64(stored.size), int64(len(*buffer)))]
+			if crc32.Checksum(data, castagnoli) != stored.checksum {
+				return nil, fmt.Errorf("%w: checksum mismatch in entry %d of group %v at offset %d of %s",
+					ErrCorrupt, stored.index, g.id, stored.offset, read.file.path)
+			}
+			entries[stored.index-lo] = stored.newEntry(data)
+		}
+	}
+	return entries, nil
+}
+
+func (s storedEntry) newEntry(data []byte) *raftpb.Entry {
+	entry := &raftpb.Entry{Index: new(s.index), Term: new(s.term), Type: new(s.entryType)}
+	if len(data) > 0 {
+		entry.Data = bytes.Clone(data)
+	}
+	return entry
+}
+
+// planReads returns the cached entries and the reads that supply the others. It
+// retains the files of the reads.
+func (g *Group) planReads(lo, hi, maxSize uint64) (entries []*raftpb.Entry, reads []diskRead, err error) {
+	l := g.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	selected, err := g.selectEntries(lo, hi, maxSize)
+	entries, _ = getCachedEntries(selected)
+	for i, entry := range selected {
+		if entry.cached != nil {
+			continue
+		}
+		s := l.segments[l.findSegment(entry.position)]
+		offset := s.getOffset(entry.position)
+		if len(reads) == 0 || !reads[len(reads)-1].canInclude(s.file, offset) {
+			if len(reads) == maxReadCount && maxSize != math.MaxUint64 {
+				return entries[:i], reads, nil
+			}
+			s.file.readerCount++
+			reads = append(reads, diskRead{file: s.file, start: offset})
+		}
+		read := &reads[len(reads)-1]
+		read.end = offset + int64(entry.size)
+		read.entries = append(read.entries, storedEntry{indexEntry: entry, index: lo + uint64(i), offset: offset})
+	}
+	return entries, reads, err
+}
+
+func (r *diskRead) canInclude(file *segmentFile, offset int64) bool {
+	return r.file == file && offset-r.end <= maxReadGap && offset-r.start < ioSize
+}
+
+func (l *Log) releaseFiles(reads []diskRead) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, read := range reads {
+		read.file.readerCount--
+	}
+}

@@ -1,0 +1,179 @@
+package raftlog
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// The segment size adapts so that one takes between these times to fill: an
+	// idle node uses little disk, and a busy one rarely starts a segment.
+	minSegmentLifetime = 2 * time.Second
+	maxSegmentLifetime = 2 * time.Minute
+	minSegmentSize     = 512 << 10
+	// minFreeFileCount is the number of free files that an idle log keeps.
+	minFreeFileCount = 1
+)
+
+// segment is a sequence of durable frames in one file. Log.mutex guards it.
+type segment struct {
+	file *segmentFile
+	link segmentLink
+	// start is the position of the first frame.
+	start      position
+	frames     []frameLocation
+	size       int64
+	targetSize int64
+}
+
+type frameLocation struct {
+	start  position
+	offset int64
+}
+
+func (s *segment) addFrame(start position, size int64) {
+	s.frames = append(s.frames, frameLocation{start: start, offset: s.size})
+	s.size += size
+}
+
+// getOffset returns the file offset of a position within the segment.
+func (s *segment) getOffset(p position) int64 {
+	frame := s.frames[sort.Search(len(s.frames), func(i int) bool { return s.frames[i].start >= p })-1]
+	return frame.offset + frameHeaderSize + int64(p-frame.start)
+}
+
+// findSegment returns the index of the segment that holds the entry data at p.
+// Data follows a record header, so it never starts a frame, but empty data may
+// end one.
+func (l *Log) findSegment(p position) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start >= p }) - 1
+}
+
+// linkNextSegment returns the link of a segment that starts with the pending batch.
+func (l *Log) linkNextSegment() segmentLink {
+	l.writer.lastSequence++
+	link := segmentLink{sequence: l.writer.lastSequence, oldestSequence: l.writer.lastSequence}
+	if len(l.segments) > 0 {
+		previous := l.segments[len(l.segments)-1]
+		link.previousSequence, link.previousSize = previous.link.sequence, previous.size
+	}
+	if oldest, isPinned := l.findOldestEntry(); isPinned && oldest <= l.pending.start {
+		link.oldestSequence = l.segments[l.findSegment(oldest)].link.sequence
+	}
+	return link
+}
+
+// appendSegment adds a segment whose first frame is durable, and frees the
+// files of the segments that it excludes.
+func (l *Log) appendSegment(added *segment) {
+	l.segments = append(l.segments, added)
+	for l.segments[0].link.sequence < added.link.oldestSequence {
+		l.free = append(l.free, l.segments[0].file)
+		l.segments[0] = nil
+		l.segments = l.segments[1:]
+	}
+	retainedBytes.Set(float64(l.getRetainedSize(0)))
+}
+
+// getRetainedSize returns the size of the segments from firstIndex on.
+func (l *Log) getRetainedSize(firstIndex int) (size int64) {
+	for _, s := range l.segments[firstIndex:] {
+		size += s.size
+	}
+	return size
+}
+
+func (l *Log) addFreeFile(file *segmentFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.free = append(l.free, file)
+}
+
+// popFreeFile returns the file that has been free for longest, or nil.
+func (l *Log) popFreeFile() *segmentFile {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	i := slices.IndexFunc(l.free, func(file *segmentFile) bool { return file.readerCount == 0 })
+	if i < 0 {
+		return nil
+	}
+	file := l.free[i]
+	l.free = slices.Delete(l.free, i, i+1)
+	return file
+}
+
+// takeFreeFile never waits for a file to be zeroed: appending to an empty one is
+// only somewhat slower than overwriting.
+func (l *Log) takeFreeFile() (*segmentFile, error) {
+	if file := l.popFreeFile(); file != nil {
+		return file, nil
+	}
+	l.writer.lastFileNumber++
+	return l.createSegmentFile(l.writer.lastFileNumber, 0)
+}
+
+func (l *Log) getMinSegmentSize() int64 { return min(minSegmentSize, l.config.SegmentSize) }
+
+// maintainSegments runs after a segment has started.
+func (l *Log) maintainSegments(now time.Duration) {
+	w := &l.writer
+	lifetime := now - w.activeSince
+	isFirst := w.activeSince == 0
+	w.activeSince = max(now, 1)
+	isIdle := !isFirst && lifetime > maxSegmentLifetime
+	if isIdle {
+		w.targetSize = max(alignUp(w.targetSize/4), l.getMinSegmentSize())
+	} else if !isFirst && lifetime < minSegmentLifetime {
+		w.targetSize = min(w.targetSize*4, l.config.SegmentSize)
+	}
+
+	l.mutex.Lock()
+	freeCount := len(l.free)
+	var freeSize int64
+	for _, file := range l.free {
+		freeSize += file.size
+	}
+	l.mutex.Unlock()
+	if freeCount == 0 {
+		l.prepareFreeFile()
+	} else if freeCount > minFreeFileCount && (isIdle || freeSize > l.config.SizeBudget) {
+		l.removeFreeFile()
+	}
+	l.relocateStalledGroups()
+}
+
+// prepareFreeFile zeroes the file for the next segment in the background.
+func (l *Log) prepareFreeFile() {
+	if l.writer.isPreparing {
+		return
+	}
+	l.writer.isPreparing = true
+	l.writer.lastFileNumber++
+	number, size := l.writer.lastFileNumber, l.writer.targetSize
+	l.loop.Background(func() {
+		// A failure costs only latency. The writer reports it if it persists.
+		_ = l.runIO(func() error {
+			file, err := l.createSegmentFile(number, size)
+			if err == nil {
+				l.addFreeFile(file)
+			}
+			return err
+		})
+	}, func() { l.writer.isPreparing = false })
+}
+
+// removeFreeFile deletes one file per segment, because large deletions stall
+// the other writes to a disk.
+func (l *Log) removeFreeFile() {
+	l.loop.Background(func() {
+		_ = l.runIO(func() error {
+			if file := l.popFreeFile(); file != nil {
+				if err := l.removeSegmentFile(file); err != nil {
+					l.config.Logger.Warn("cannot remove an unused raft log file", "error", err)
+				}
+			}
+			return nil
+		})
+	}, func() {})
+}
