@@ -33,4 +33,7 @@ const (
 	StatusBelowSafePoint
 	// StatusWrongShard means that the key is outside the shard's range.
 	StatusWrongShard
+	// StatusTimeout is the router's answer to a command that no shard answered
+	// before its deadline. The command may still take effect.
+	StatusTimeout
 )

@@ -30,6 +30,18 @@ func AppendVarint(buffer []byte, value int64) []byte {
 	return binary.AppendVarint(buffer, value)
 }
 
+// BeginSection reserves the length prefix of a field whose size is not known
+// yet, and returns the offset to pass to EndSection.
+func BeginSection(buffer []byte) (extended []byte, start int) {
+	return append(buffer, 0, 0, 0, 0), len(buffer) + 4
+}
+
+// EndSection fills in the length of the section that began at start.
+func EndSection(buffer []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
+	return buffer
+}
+
 // Reader decodes fields in sequence. After the first failure every read
 // returns zero, so a caller checks Err once at the end.
 type Reader struct {
@@ -97,8 +109,19 @@ func (r *Reader) Varint() int64 {
 }
 
 // Bytes reads a field written by AppendBytes. The result aliases the input.
-func (r *Reader) Bytes() []byte {
-	size := r.Uvarint()
+func (r *Reader) Bytes() []byte { return r.take(r.Uvarint()) }
+
+// Section reads a field written between BeginSection and EndSection. The result
+// aliases the input.
+func (r *Reader) Section() []byte {
+	prefix := r.take(4)
+	if len(prefix) < 4 {
+		return nil
+	}
+	return r.take(uint64(binary.LittleEndian.Uint32(prefix)))
+}
+
+func (r *Reader) take(size uint64) []byte {
 	if size > uint64(r.Len()) {
 		r.Fail()
 		return nil

@@ -1,0 +1,128 @@
+package kv
+
+import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Op is the operation of a command. Repeating any of them is safe.
+type Op uint8
+
+const (
+	// OpPrewrite checks the condition of Command.Lock and takes the lock. If an
+	// older transaction holds the key it answers StatusBlocked.
+	OpPrewrite Op = iota + 1
+	// OpPrewriteFirst is OpPrewrite for an attempt that holds no lock, and may
+	// therefore wait for any other.
+	OpPrewriteFirst
+	// OpCommitPrimary commits the attempt if its lock is still there (S2).
+	OpCommitPrimary
+	// OpRollbackPrimary rolls the attempt back unless it has committed (S4).
+	OpRollbackPrimary
+	// OpCommitSecondary commits the attempt's lock, if there is one.
+	OpCommitSecondary
+	// OpRollbackSecondary removes the attempt's lock and queued prewrites.
+	OpRollbackSecondary
+	// OpFence records Value as the key's fence unless it has a record or a fence
+	// (S6). StartTS, if set, is the caller's own attempt.
+	OpFence
+	// OpInspect returns the key's latest version or its fence.
+	OpInspect
+	// OpRestore writes the encoded row in Value if the key is absent.
+	OpRestore
+	// OpRead returns the row at snapshot StartTS (S11).
+	OpRead
+	// OpScan returns a Page of rows from Key on, at snapshot StartTS. Value is an
+	// encoded ScanBounds.
+	OpScan
+	// OpSetSafePoint refuses prewrites and reads below StartTS, and returns the
+	// end of the shard's range once no lock below it is left (S13).
+	OpSetSafePoint
+	// OpCollectGarbage allows the history below StartTS to be dropped, and returns
+	// the end of the shard's range.
+	OpCollectGarbage
+	// OpGetStatistics returns the encoded ShardStatistics.
+	OpGetStatistics
+	opCount
+)
+
+// IsPrewrite reports whether the operation carries a whole Lock.
+func (o Op) IsPrewrite() bool { return o <= OpPrewriteFirst }
+
+// RequestID pairs a command with its reply, within one router session.
+type RequestID uint64
+
+// Command is a request to the shard that holds Key. Operations other than
+// prewrites use only Key, StartTS and Value of the embedded Lock.
+type Command struct {
+	ID RequestID
+	Op Op
+	Lock
+	CommitTS keyspace.Timestamp
+	// EncodedLock is set by Decode for a prewrite.
+	EncodedLock []byte
+}
+
+// Append appends the command's encoding.
+func (c *Command) Append(buffer []byte) []byte {
+	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op))
+	if c.Op.IsPrewrite() {
+		buffer, start := wire.BeginSection(buffer)
+		return wire.EndSection(c.Lock.Append(buffer), start)
+	}
+	buffer = wire.AppendUint64(wire.AppendBytes(buffer, c.Key), c.StartTS)
+	if c.Op == OpCommitPrimary || c.Op == OpCommitSecondary {
+		return wire.AppendUvarint(buffer, c.CommitTS-c.StartTS)
+	}
+	return wire.AppendBytes(buffer, c.Value)
+}
+
+// Decode replaces the command with the next one in reader, whose input it aliases.
+func (c *Command) Decode(reader *wire.Reader) error {
+	*c = Command{ID: RequestID(reader.Uvarint()), Op: Op(reader.Byte())}
+	if c.Op < OpPrewrite || c.Op >= opCount {
+		return wire.ErrMalformed
+	}
+	if c.Op.IsPrewrite() {
+		c.EncodedLock = reader.Section()
+		return c.Lock.Decode(c.EncodedLock)
+	}
+	c.Key = readKey(reader)
+	c.StartTS = keyspace.Timestamp(reader.Uint64())
+	if c.Op != OpCommitPrimary && c.Op != OpCommitSecondary {
+		c.Value = readValue(reader)
+	} else if c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint()); c.CommitTS <= c.StartTS {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+// Reply is the answer to one command.
+type Reply struct {
+	Status   Status
+	CommitTS keyspace.Timestamp
+	Value    []byte
+}
+
+// hasPayload marks a status byte that is followed by CommitTS and Value.
+const hasPayload = 0x80
+
+// Append appends the encoding of the reply to request id.
+func (r *Reply) Append(buffer []byte, id RequestID) []byte {
+	buffer = wire.AppendUvarint(buffer, id)
+	if r.CommitTS == 0 && len(r.Value) == 0 {
+		return append(buffer, byte(r.Status))
+	}
+	buffer = wire.AppendUint64(append(buffer, byte(r.Status)|hasPayload), r.CommitTS)
+	return wire.AppendBytes(buffer, r.Value)
+}
+
+// Decode replaces the reply with the next one in reader, whose input it aliases.
+func (r *Reply) Decode(reader *wire.Reader) (RequestID, error) {
+	id, status := RequestID(reader.Uvarint()), reader.Byte()
+	*r = Reply{Status: Status(status &^ hasPayload)}
+	if status&hasPayload != 0 {
+		r.CommitTS, r.Value = keyspace.Timestamp(reader.Uint64()), reader.Bytes()
+	}
+	return id, reader.Err()
+}

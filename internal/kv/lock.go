@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Size limits of a command's fields.
+const (
+	MaxKeySize   = 1 << 10
+	MaxValueSize = 64 << 10
+)
+
+// Lock is one attempt's claim on one key. Its encoding is the body of a
+// prewrite, and goes unchanged into the Raft log and into checkpoints.
+type Lock struct {
+	Mutation
+	StartTS keyspace.Timestamp
+	// Priority is the start_ts of the transaction's first attempt; lower is older.
+	Priority keyspace.Timestamp
+	// RetryCount is the number of earlier attempts. Each doubles the lock's
+	// minimum timeout.
+	RetryCount uint8
+	// Primary is the transaction's primary key, or empty if that is Key.
+	Primary []byte
+}
+
+// GetPrimary returns the key that decides the attempt.
+func (l *Lock) GetPrimary() []byte {
+	if len(l.Primary) == 0 {
+		return l.Key
+	}
+	return l.Primary
+}
+
+// Append appends the lock's encoding.
+func (l *Lock) Append(buffer []byte) []byte {
+	buffer = wire.AppendBytes(buffer, l.Key)
+	buffer = wire.AppendUint64(buffer, l.StartTS)
+	buffer = append(buffer, byte(l.Kind), l.RetryCount)
+	buffer = wire.AppendUvarint(buffer, l.StartTS-l.Priority)
+	buffer = wire.AppendBytes(buffer, l.Primary)
+	if l.Kind.IsCounter() {
+		return wire.AppendVarint(wire.AppendVarint(buffer, l.Delta), l.Bound)
+	}
+	return wire.AppendBytes(wire.AppendBytes(buffer, l.Value), l.Expected)
+}
+
+// Decode replaces the lock with the one in encoded, which it then aliases.
+func (l *Lock) Decode(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	l.Key = readKey(&reader)
+	l.StartTS = keyspace.Timestamp(reader.Uint64())
+	l.Kind = MutationKind(reader.Byte())
+	l.RetryCount = reader.Byte()
+	l.Priority = l.StartTS - keyspace.Timestamp(reader.Uvarint())
+	l.Primary = reader.Bytes()
+	if l.Kind.IsCounter() {
+		l.Delta, l.Bound, l.Value, l.Expected = reader.Varint(), reader.Varint(), nil, nil
+	} else {
+		l.Delta, l.Bound, l.Value, l.Expected = 0, 0, readValue(&reader), reader.Bytes()
+	}
+	if l.Kind < Insert || l.Kind > AddOrCreate || !isValidKey(l.GetPrimary()) {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+func isValidKey(key []byte) bool { return len(key) >= keyspace.PrefixSize && len(key) <= MaxKeySize }
+
+func readKey(reader *wire.Reader) []byte {
+	key := reader.Bytes()
+	if !isValidKey(key) {
+		reader.Fail()
+	}
+	return key
+}
+
+func readValue(reader *wire.Reader) []byte {
+	value := reader.Bytes()
+	if len(value) > MaxValueSize {
+		reader.Fail()
+	}
+	return value
+}

@@ -1,0 +1,102 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Append appends the row's encoding without its key.
+func (r *Row) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(append(buffer, byte(r.Kind)), r.CommitTS)
+	return wire.AppendBytes(wire.AppendVarint(buffer, r.Counter), r.Value)
+}
+
+// DecodeRow decodes the result of Row.Append, which the row then aliases.
+func DecodeRow(key, encoded []byte) (Row, error) {
+	reader := wire.NewReader(encoded)
+	row := readRow(key, &reader)
+	return row, reader.Err()
+}
+
+func readRow(key []byte, reader *wire.Reader) Row {
+	row := Row{Key: key, Kind: RowKind(reader.Byte()), CommitTS: keyspace.Timestamp(reader.Uvarint())}
+	row.Counter, row.Value = reader.Varint(), reader.Bytes()
+	if row.Kind > RowFence {
+		reader.Fail()
+	}
+	return row
+}
+
+// ScanBounds limits an OpScan.
+type ScanBounds struct {
+	// End is the first key that the scan excludes.
+	End           []byte
+	Limit         int
+	IncludeFences bool
+}
+
+// Encode returns the encoding of the bounds.
+func (b ScanBounds) Encode() []byte {
+	var fences byte
+	if b.IncludeFences {
+		fences = 1
+	}
+	return append(wire.AppendUvarint(wire.AppendBytes(nil, b.End), b.Limit), fences)
+}
+
+// maxScanLimit bounds the work of one OpScan.
+const maxScanLimit = 20_000
+
+// DecodeScanBounds decodes the result of ScanBounds.Encode.
+func DecodeScanBounds(encoded []byte) (ScanBounds, error) {
+	reader := wire.NewReader(encoded)
+	bounds := ScanBounds{End: readKey(&reader), Limit: int(min(max(reader.Uvarint(), 1), maxScanLimit))}
+	bounds.IncludeFences = reader.Byte() != 0
+	return bounds, reader.Err()
+}
+
+// Page is the result of an OpScan.
+type Page struct {
+	Rows []Row
+	// Resume is the first key that the scan did not cover.
+	Resume []byte
+}
+
+// Encode returns the page's encoding.
+func (p Page) Encode() []byte {
+	buffer := wire.AppendBytes(nil, p.Resume)
+	for i := range p.Rows {
+		buffer = p.Rows[i].Append(wire.AppendBytes(buffer, p.Rows[i].Key))
+	}
+	return buffer
+}
+
+// DecodePage decodes the result of Page.Encode, which the page then aliases.
+func DecodePage(encoded []byte) (Page, error) {
+	reader := wire.NewReader(encoded)
+	page := Page{Resume: readKey(&reader)}
+	for reader.Len() > 0 {
+		page.Rows = append(page.Rows, readRow(readKey(&reader), &reader))
+	}
+	return page, reader.Err()
+}
+
+// ShardStatistics describes a shard as its leader sees it.
+type ShardStatistics struct {
+	LockCount     int
+	OldestLockAge time.Duration
+}
+
+// Encode returns the encoding of the statistics.
+func (s ShardStatistics) Encode() []byte {
+	return wire.AppendVarint(wire.AppendUvarint(nil, s.LockCount), int64(s.OldestLockAge))
+}
+
+// DecodeShardStatistics decodes the result of ShardStatistics.Encode.
+func DecodeShardStatistics(encoded []byte) (ShardStatistics, error) {
+	reader := wire.NewReader(encoded)
+	statistics := ShardStatistics{LockCount: int(reader.Uvarint()), OldestLockAge: time.Duration(reader.Varint())}
+	return statistics, reader.Err()
+}

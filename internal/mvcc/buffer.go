@@ -1,0 +1,184 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+const (
+	chunkBits    = 18
+	minChunkSize = 4 << 10
+	// A record is its key size (2 bytes), value size (4), version (8), key and value.
+	recordHeaderSize = 14
+	// recordOverhead is a record's share of the locator list and the index.
+	recordOverhead = 28
+)
+
+// hashKey is unseeded because cache hits decide when the disk is read, and a
+// simulation must replay that.
+func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// locator is a record's identifier hash in the high half, so that locators sort
+// nearly like keys, and its chunk and offset in the low half.
+type locator uint64
+
+// records is an append-only list of cells in chunks without pointers. A copy of
+// it is an immutable view of the cells appended so far.
+type records struct {
+	chunks   [][]byte
+	locators []locator
+	// previous links each indexed record to the previous record of its key.
+	previous []recordNumber
+}
+
+// recordNumber is a record's index plus one; zero means none.
+type recordNumber uint32
+
+func (r *records) getRecord(location locator) []byte {
+	return r.chunks[uint32(location)>>chunkBits][location&(1<<chunkBits-1):]
+}
+
+func (r *records) getCell(location locator) storage.Cell {
+	record := r.getRecord(location)
+	keyEnd := recordHeaderSize + int(binary.LittleEndian.Uint16(record))
+	valueEnd := keyEnd + int(binary.LittleEndian.Uint32(record[2:]))
+	return storage.Cell{
+		Key:     record[recordHeaderSize:keyEnd:keyEnd],
+		Version: binary.LittleEndian.Uint64(record[6:]),
+		Value:   record[keyEnd:valueEnd:valueEnd],
+	}
+}
+
+// visitChain visits a key's records from head back, and reports whether visit
+// accepted them all.
+func (r *records) visitChain(head recordNumber, visit func(storage.Cell) bool) bool {
+	for ; head != 0; head = r.previous[head-1] {
+		if !visit(r.getCell(r.locators[head-1])) {
+			return false
+		}
+	}
+	return true
+}
+
+// writeBuffer holds the cells applied since a checkpoint. Its hash index is
+// brought up to date only before a lookup, so followers never build it.
+type writeBuffer struct {
+	records
+	chunkUsed int
+	size      int
+	// index is an open-addressing table of key hash (high half) and newest record.
+	index    []uint64
+	keyCount int
+}
+
+// newWriteBuffer returns a buffer with room for expectedCount records.
+func newWriteBuffer(expectedCount int) *writeBuffer {
+	return &writeBuffer{records: records{locators: make([]locator, 0, expectedCount)}}
+}
+
+func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
+	size := recordHeaderSize + len(key) + len(value)
+	if len(b.chunks) == 0 || b.chunkUsed+size > len(b.chunks[len(b.chunks)-1]) {
+		b.chunks = append(b.chunks, make([]byte, min(max(b.size, size, minChunkSize), 1<<chunkBits)))
+		b.chunkUsed = 0
+	}
+	record := b.chunks[len(b.chunks)-1][b.chunkUsed:]
+	binary.LittleEndian.PutUint16(record, uint16(len(key)))
+	binary.LittleEndian.PutUint32(record[2:], uint32(len(value)))
+	binary.LittleEndian.PutUint64(record[6:], version)
+	copy(record[recordHeaderSize:], key)
+	copy(record[recordHeaderSize+len(key):size], value)
+	address := locator((len(b.chunks)-1)<<chunkBits | b.chunkUsed)
+	b.locators = append(b.locators, locator(keyspace.GetPosition(key))<<32|address)
+	b.chunkUsed += size
+	b.size += size + recordOverhead
+}
+
+// findHeads returns the newest record of each key.
+func (b *writeBuffer) findHeads(keys [][]byte, hashes []uint32) []recordNumber {
+	b.updateIndex()
+	heads := make([]recordNumber, len(keys))
+	if b.keyCount == 0 {
+		return heads
+	}
+	b.prefetchSlots(hashes)
+	for i, key := range keys {
+		heads[i] = recordNumber(*b.findSlot(key, hashes[i]))
+	}
+	return heads
+}
+
+func (b *writeBuffer) updateIndex() {
+	var batch [prefetchCount]uint32
+	for len(b.previous) < len(b.locators) {
+		pending := b.locators[len(b.previous):]
+		pending = pending[:min(len(pending), len(batch))]
+		b.reserveIndex(b.keyCount + len(pending))
+		hashes := batch[:len(pending)]
+		for i, location := range pending {
+			hashes[i] = uint32(hashKey(b.getCell(location).Key))
+		}
+		b.prefetchSlots(hashes)
+		for i, location := range pending {
+			slot := b.findSlot(b.getCell(location).Key, hashes[i])
+			if *slot == 0 {
+				b.keyCount++
+			}
+			b.previous = append(b.previous, recordNumber(*slot))
+			*slot = uint64(hashes[i])<<32 | uint64(len(b.previous))
+		}
+	}
+}
+
+// findSlot returns the key's index slot, or the empty slot where it belongs.
+func (b *writeBuffer) findSlot(key []byte, hash uint32) *uint64 {
+	for i, mask := hash, uint32(len(b.index)-1); ; i++ {
+		slot := &b.index[i&mask]
+		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(b.getCell(b.locators[uint32(*slot)-1]).Key, key) {
+			return slot
+		}
+	}
+}
+
+func (b *writeBuffer) prefetchSlots(hashes []uint32) {
+	var sum uint64
+	for _, hash := range hashes {
+		sum += b.index[hash&uint32(len(b.index)-1)]
+	}
+	keepLoads(sum)
+}
+
+// reserveIndex keeps the index at most three quarters full.
+func (b *writeBuffer) reserveIndex(keyCount int) {
+	if 4*keyCount <= 3*len(b.index) {
+		return
+	}
+	old := b.index
+	b.index = make([]uint64, 1<<bits.Len(uint(max(keyCount, cap(b.locators))*4/3)))
+	mask := uint32(len(b.index) - 1)
+	for _, slot := range old {
+		if slot == 0 {
+			continue
+		}
+		i := uint32(slot >> 32)
+		for b.index[i&mask] != 0 {
+			i++
+		}
+		b.index[i&mask] = slot
+	}
+}
+
+// prefetchCount is how many independent cache misses a loop starts together.
+// Go has no prefetch instruction, but a tight loop of loads overlaps them.
+const prefetchCount = 64
+
+// keepLoads stops the compiler from removing the loads that produced its argument.
+//
+//go:noinline
+func keepLoads(uint64) {}

@@ -1,0 +1,126 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// The first byte of a cell's value is its kind. docs/storage.md has the layouts.
+const (
+	// cellVersion is a committed value, stored at its commit_ts.
+	cellVersion byte = iota + 1
+	// cellRollback is a rollback record, stored at its start_ts.
+	cellRollback
+	// cellFence is a fence, stored at fenceVersion.
+	cellFence
+	// cellCounter is a run of deltas, stored at the index of its checkpoint.
+	cellCounter
+)
+
+const fenceVersion = math.MaxUint64
+
+func appendVersion(buffer []byte, startTS, commitTS keyspace.Timestamp, value []byte) []byte {
+	return append(wire.AppendUvarint(append(buffer, cellVersion), commitTS-startTS), value...)
+}
+
+func decodeVersion(cell storage.Cell) (startTS keyspace.Timestamp, value []byte) {
+	reader := wire.NewReader(cell.Value[1:])
+	return keyspace.Timestamp(cell.Version - reader.Uvarint()), reader.Rest()
+}
+
+// counterState is a counter after some delta.
+type counterState struct {
+	value int64
+	// maxCommitTS is the highest commit_ts of that delta and all before it. It is
+	// zero if the counter does not exist.
+	maxCommitTS keyspace.Timestamp
+}
+
+// delta is the sum of the changes to a counter at one commit_ts (S10).
+type delta struct {
+	commitTS keyspace.Timestamp
+	amount   int64
+	// creates is set if the counter does not exist below commitTS.
+	creates bool
+}
+
+// merge adds other to the delta if they share a commit_ts.
+func (d *delta) merge(other delta) bool {
+	if d.commitTS != other.commitTS {
+		return false
+	}
+	d.amount += other.amount
+	d.creates = d.creates || other.creates
+	return true
+}
+
+func (c counterState) appendHeader(buffer []byte) []byte {
+	return wire.AppendUint64(wire.AppendVarint(append(buffer, cellCounter), c.value), c.maxCommitTS)
+}
+
+func (c counterState) appendDelta(buffer []byte, d delta) []byte {
+	age := uint64(c.maxCommitTS-d.commitTS) << 1
+	if d.creates {
+		age |= 1
+	}
+	return wire.AppendVarint(wire.AppendUvarint(buffer, age), d.amount)
+}
+
+// decodeCounter returns a counter cell's header and a reader of its deltas.
+func decodeCounter(value []byte) (counterState, wire.Reader) {
+	reader := wire.NewReader(value[1:])
+	state := counterState{value: reader.Varint(), maxCommitTS: keyspace.Timestamp(reader.Uint64())}
+	return state, reader
+}
+
+func (c counterState) readDelta(reader *wire.Reader) delta {
+	age := reader.Uvarint()
+	return delta{commitTS: c.maxCommitTS - keyspace.Timestamp(age>>1), creates: age&1 != 0, amount: reader.Varint()}
+}
+
+// appendMergedCounter appends one cell value with the deltas of cells, which
+// are one counter's cells, newest first.
+func appendMergedCounter(buffer []byte, cells []storage.Cell) []byte {
+	newest, _ := decodeCounter(cells[0].Value)
+	buffer = newest.appendHeader(buffer)
+	for _, cell := range cells {
+		state, deltas := decodeCounter(cell.Value)
+		for deltas.Len() > 0 {
+			buffer = newest.appendDelta(buffer, state.readDelta(&deltas))
+		}
+	}
+	return buffer
+}
+
+// newGarbageFilter returns a filter that keeps what reads at or above safePoint
+// need (S13). It is correct on any subset of a key's cells, because it drops a
+// version or a counter cell only after it has kept a newer one.
+func newGarbageFilter(safePoint keyspace.Timestamp) storage.Filter {
+	var key []byte
+	var isCovered bool
+	return func(cell storage.Cell) bool {
+		if !bytes.Equal(key, cell.Key) {
+			key, isCovered = append(key[:0], cell.Key...), false
+		}
+		wasCovered := isCovered
+		switch cell.Value[0] {
+		case cellVersion:
+			isCovered = isCovered || keyspace.Timestamp(cell.Version) <= safePoint
+			return !wasCovered
+		case cellCounter:
+			isCovered = true
+			state, _ := decodeCounter(cell.Value)
+			return !wasCovered || state.maxCommitTS > safePoint
+		case cellRollback:
+			return keyspace.Timestamp(cell.Version) >= safePoint
+		case cellFence:
+			return true
+		}
+		panic(fmt.Sprintf("cell of key %q at version %d has unknown kind %d", cell.Key, cell.Version, cell.Value[0]))
+	}
+}

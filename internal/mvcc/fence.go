@@ -1,0 +1,28 @@
+package mvcc
+
+import (
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+var pathFenceRace = coverage.NewPath("fence_race")
+
+// Fence returns the primary's record or fence, writing fence if it has neither
+// (S6). It rolls back the caller's own attempt, and waits for any other.
+func (e *Evaluator) Fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte) kv.Reply {
+	if row.isFenced || row.hasVersion() {
+		return row.Inspect()
+	}
+	if lock := row.locks.first; lock != nil {
+		if lock.StartTS != ownStartTS {
+			pathFenceRace.Record()
+			return kv.Reply{Status: MustWait}
+		}
+		e.rollbackLock(lock)
+	}
+	row.isFenced, row.value = true, fence
+	e.scratch = append(append(e.scratch[:0], cellFence), fence...)
+	e.writeCell(row, fenceVersion, e.scratch)
+	return row.Inspect()
+}

@@ -1,0 +1,79 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+// History is what the per-key rules need of a key's committed data.
+type History struct {
+	counter counterState
+	// latest is the newest version. Its commitTS is zero if there is none.
+	latest decision
+	// value is that of the newest version, or the fence if isFenced.
+	value    []byte
+	isFenced bool
+	// earlier holds the other versions and the rollback records.
+	earlier []decision
+}
+
+// decision is the fate of one attempt. A zero commitTS is a rollback.
+type decision struct {
+	startTS, commitTS keyspace.Timestamp
+}
+
+// addCell takes a key's next cell, and reports whether further cells can matter.
+func (h *History) addCell(cell storage.Cell) bool {
+	switch cell.Value[0] {
+	case cellCounter:
+		h.counter, _ = decodeCounter(cell.Value)
+		return false
+	case cellFence:
+		h.isFenced, h.value = true, bytes.Clone(cell.Value[1:])
+		return false
+	case cellRollback:
+		h.earlier = append(h.earlier, decision{startTS: keyspace.Timestamp(cell.Version)})
+	case cellVersion:
+		startTS, value := decodeVersion(cell)
+		h.addVersion(decision{startTS, keyspace.Timestamp(cell.Version)}, bytes.Clone(value))
+	}
+	return true
+}
+
+func (h *History) addVersion(version decision, value []byte) {
+	if version.commitTS > h.latest.commitTS {
+		h.latest, version, h.value = version, h.latest, value
+	}
+	if version.commitTS != 0 {
+		h.earlier = append(h.earlier, version)
+	}
+}
+
+func (h *History) hasVersion() bool { return h.latest.commitTS != 0 }
+
+// findDecision returns the recorded fate of the attempt startTS (S2). A fence
+// stands for the rollback of every attempt.
+func (h *History) findDecision(startTS keyspace.Timestamp) (reply kv.Reply, isDecided bool) {
+	found := h.latest
+	for i := 0; found.startTS != startTS && i < len(h.earlier); i++ {
+		found = h.earlier[i]
+	}
+	if found.startTS == startTS && found.commitTS != 0 {
+		return kv.Reply{Status: kv.StatusCommitted, CommitTS: found.commitTS}, true
+	}
+	return kv.Reply{Status: kv.StatusRolledBack}, found.startTS == startTS || h.isFenced
+}
+
+// Inspect returns the key's latest version or its fence.
+func (h *History) Inspect() kv.Reply {
+	switch {
+	case h.isFenced:
+		return kv.Reply{Status: kv.StatusFenced, Value: h.value}
+	case h.hasVersion():
+		return kv.Reply{Status: kv.StatusExists, CommitTS: h.latest.commitTS, Value: h.value}
+	}
+	return kv.Reply{Status: kv.StatusNotFound}
+}

@@ -1,0 +1,98 @@
+package mvcc
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// MustWait is the status of a command that has to be evaluated again after one
+// of its row's locks settles. It is never sent.
+const MustWait kv.Status = 0
+
+var (
+	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
+	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
+)
+
+// Prewrite checks the command's condition and, if it holds, takes the lock.
+func (e *Evaluator) Prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
+	if e.FindLock(row, command.StartTS) != nil {
+		return kv.Reply{Status: kv.StatusOK}
+	}
+	var reply kv.Reply
+	switch {
+	case command.StartTS < e.safePoint:
+		reply.Status = kv.StatusConflict
+	case command.Kind.IsCounter():
+		reply.Status = e.checkCounter(row, &command.Lock)
+	default:
+		reply = checkValue(row, &command.Lock)
+	}
+	if reply.Status == kv.StatusOK {
+		lock := e.allocateLock()
+		e.addLock(row, lock, &command.Lock, now)
+		e.effects.addLock(lock.slot, command.EncodedLock)
+	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && hasOlderLock(row, &command.Lock) {
+		pathBlockedByOlder.Record()
+		reply.Status = kv.StatusBlocked
+	}
+	return reply
+}
+
+func checkValue(row *Row, request *kv.Lock) kv.Reply {
+	if row.isFenced || request.Kind == kv.Insert && row.hasVersion() {
+		return row.Inspect()
+	}
+	if reply, isDecided := row.findDecision(request.StartTS); isDecided {
+		if reply.Status == kv.StatusRolledBack {
+			pathPrewriteAfterRollback.Record()
+		}
+		return reply
+	}
+	status := kv.StatusOK
+	switch {
+	case request.Kind == kv.Put && row.latest.commitTS > request.StartTS:
+		status = kv.StatusConflict
+	case row.locks.first != nil:
+		status = MustWait
+	case request.Kind == kv.CompareAndPut && !row.hasVersion():
+		status = kv.StatusNotFound
+	case request.Kind == kv.CompareAndPut && !bytes.Equal(row.value, request.Expected):
+		status = kv.StatusMismatch
+	}
+	return kv.Reply{Status: status}
+}
+
+func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
+	exists, first := row.counter.maxCommitTS != 0, row.locks.first
+	switch {
+	case request.Kind == kv.CreateCounter && exists:
+		return kv.StatusExists
+	case first != nil && (request.Kind == kv.CreateCounter || first.Kind == kv.CreateCounter):
+		return MustWait
+	case request.Kind == kv.CreateCounter:
+		return kv.StatusOK
+	case request.Kind == kv.Add && !exists:
+		return kv.StatusNotFound
+	case e.commits.mayContain(row, request.StartTS):
+		return kv.StatusConflict
+	}
+	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
+	case isGrantable:
+		return kv.StatusOK
+	case isFeasible:
+		return MustWait
+	}
+	return kv.StatusOutOfBounds
+}
+
+func hasOlderLock(row *Row, request *kv.Lock) bool {
+	lock := row.locks.first
+	for lock != nil && lock.Priority >= request.Priority {
+		lock = lock.NextInRow()
+	}
+	return lock != nil
+}

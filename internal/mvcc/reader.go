@@ -1,0 +1,107 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+// Reader reads a fixed set of keys from State as it was when the Reader was
+// made. It may block on the disk, runs on any goroutine, and is used once.
+type Reader struct {
+	keys    [][]byte
+	buffers [2]records
+	heads   [2][]recordNumber
+	view    storage.View
+}
+
+// NewReader returns a Reader of keys.
+func (s *State) NewReader(keys [][]byte) *Reader {
+	hashes := make([]uint32, len(keys))
+	for i, key := range keys {
+		hashes[i] = uint32(hashKey(key))
+	}
+	r := &Reader{keys: keys, view: s.view}
+	for i, buffer := range [...]*writeBuffer{s.active, s.frozen} {
+		r.heads[i] = buffer.findHeads(keys, hashes)
+		r.buffers[i] = buffer.records
+	}
+	r.view.Retain()
+	return r
+}
+
+// visitCells visits each key's cells until visit returns false for it. A
+// counter's cells come newest first; versions may come in any order.
+func (r *Reader) visitCells(visit func(keyIndex int, cell storage.Cell) bool) error {
+	defer r.view.Release()
+	storedKeys, keyIndexes := make([][]byte, 0, len(r.keys)), make([]int, 0, len(r.keys))
+	for i, key := range r.keys {
+		visitKey := func(cell storage.Cell) bool { return visit(i, cell) }
+		if r.buffers[0].visitChain(r.heads[0][i], visitKey) && r.buffers[1].visitChain(r.heads[1][i], visitKey) {
+			storedKeys, keyIndexes = append(storedKeys, key), append(keyIndexes, i)
+		}
+	}
+	if len(storedKeys) == 0 {
+		return nil
+	}
+	return r.view.Lookup(storedKeys, func(i int, cell storage.Cell) bool { return visit(keyIndexes[i], cell) })
+}
+
+// Load returns what the per-key rules need to know of each key.
+func (r *Reader) Load() ([]History, error) {
+	histories := make([]History, len(r.keys))
+	return histories, r.visitCells(func(i int, cell storage.Cell) bool { return histories[i].addCell(cell) })
+}
+
+// Read returns each key's row at its snapshot. Fences are invisible.
+func (r *Reader) Read(snapshots []keyspace.Timestamp) ([]kv.Row, error) {
+	rows := make([]kv.Row, len(r.keys))
+	err := r.visitCells(func(i int, cell storage.Cell) bool {
+		return cell.Value[0] != cellFence && addCellAt(&rows[i], cell, snapshots[i])
+	})
+	return rows, err
+}
+
+// addCellAt folds a key's next cell into its row at snapshotTS, and reports
+// whether further cells can matter.
+func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) bool {
+	switch cell.Value[0] {
+	case cellFence:
+		row.Kind, row.Value = kv.RowFence, bytes.Clone(cell.Value[1:])
+		return false
+	case cellVersion:
+		if commitTS := keyspace.Timestamp(cell.Version); commitTS <= snapshotTS && commitTS > row.CommitTS {
+			_, value := decodeVersion(cell)
+			row.Kind, row.CommitTS, row.Value = kv.RowValue, commitTS, bytes.Clone(value)
+		}
+	case cellCounter:
+		return undoDeltas(row, cell, snapshotTS)
+	}
+	return true
+}
+
+// undoDeltas starts from a counter's latest value and subtracts the deltas
+// above snapshotTS, so a fresh read visits only the newest cells (S10).
+func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) bool {
+	state, deltas := decodeCounter(cell.Value)
+	if row.Kind == kv.RowAbsent {
+		row.Kind, row.Counter = kv.RowCounter, state.value
+	}
+	if state.maxCommitTS <= snapshotTS {
+		return false
+	}
+	for deltas.Len() > 0 {
+		change := state.readDelta(&deltas)
+		if change.commitTS <= snapshotTS {
+			continue
+		}
+		if change.creates {
+			row.Kind, row.Counter = kv.RowAbsent, 0
+			return false
+		}
+		row.Counter -= change.amount
+	}
+	return true
+}

@@ -1,0 +1,27 @@
+package mvcc
+
+import "github.com/jorvik-market/jorvik/internal/kv"
+
+// Restore writes a row of a backup at its CommitTS, unless the key exists.
+func (e *Evaluator) Restore(row *Row, restored kv.Row) kv.Reply {
+	switch {
+	case row.isFenced || row.hasVersion() || row.counter.maxCommitTS != 0:
+		return kv.Reply{Status: kv.StatusExists}
+	case row.locks.first != nil:
+		return kv.Reply{Status: MustWait}
+	}
+	commitTS := restored.CommitTS
+	switch restored.Kind {
+	case kv.RowFence:
+		e.Fence(row, 0, restored.Value)
+	case kv.RowValue:
+		row.addVersion(decision{commitTS, commitTS}, restored.Value)
+		e.writeCell(row, uint64(commitTS), appendVersion(nil, commitTS, commitTS, restored.Value))
+	case kv.RowCounter:
+		row.counter = counterState{value: restored.Counter, maxCommitTS: commitTS}
+		creation := delta{commitTS: commitTS, amount: restored.Counter, creates: true}
+		e.writeCell(row, 0, row.counter.appendDelta(row.counter.appendHeader(nil), creation))
+	case kv.RowAbsent:
+	}
+	return kv.Reply{Status: kv.StatusOK}
+}

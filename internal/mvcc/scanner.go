@@ -1,0 +1,122 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+const (
+	maxPageBytes = 4 << 20
+	// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
+	maxSkippedKeys = 50_000
+	// minWindowRecords is the least number of buffered records that a page covers.
+	minWindowRecords = 1024
+)
+
+// Scanner reads one page from State as it was when the Scanner was made. It may
+// block on the disk, runs on any goroutine, and is used once.
+type Scanner struct {
+	keys    keyspace.Range
+	buffers [2]records
+	view    storage.View
+}
+
+// NewScanner returns a Scanner.
+func (s *State) NewScanner() *Scanner {
+	s.view.Retain()
+	return &Scanner{keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view}
+}
+
+// Scan returns the first rows from start on that exist at snapshotTS.
+func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.Timestamp) (kv.Page, error) {
+	defer s.view.Release()
+	end := s.chooseEnd(start, bounds)
+	buffered := s.sortBuffered(start, end)
+	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS}
+	err := s.view.Scan(start, end, func(cell storage.Cell) bool {
+		for len(buffered) > 0 && bytes.Compare(buffered[0].Key, cell.Key) <= 0 && builder.add(buffered[0]) {
+			buffered = buffered[1:]
+		}
+		return builder.add(cell)
+	})
+	for len(buffered) > 0 && builder.add(buffered[0]) {
+		buffered = buffered[1:]
+	}
+	if builder.page.Resume == nil {
+		builder.finishRow()
+		builder.page.Resume = end
+	}
+	return builder.page, err
+}
+
+// chooseEnd narrows the scan to a window that holds a few pages' worth of the
+// unsorted write buffers. Keys are hashed, so they are spread evenly.
+func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
+	recordCount := uint64(len(s.buffers[0].locators) + len(s.buffers[1].locators))
+	width := uint64(s.keys.End-s.keys.Start) * uint64(2*bounds.Limit+minWindowRecords) / (recordCount + 1)
+	end := min(keyspace.GetPosition(start)+keyspace.Position(width)+1, s.keys.End).Key()
+	if bytes.Compare(bounds.End, end) < 0 {
+		return bounds.End
+	}
+	return end
+}
+
+// sortBuffered returns the buffered cells in [start, end) by key, newest first.
+func (s *Scanner) sortBuffered(start, end []byte) []storage.Cell {
+	first := keyspace.GetPosition(start)
+	width := uint64(keyspace.GetPosition(end) - first)
+	var cells []storage.Cell
+	for i := range s.buffers {
+		buffer := &s.buffers[i]
+		for _, location := range slices.Backward(buffer.locators) {
+			if uint64(uint32(location>>32)-uint32(first)) > width {
+				continue
+			}
+			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 {
+				cells = append(cells, cell)
+			}
+		}
+	}
+	slices.SortStableFunc(cells, func(a, b storage.Cell) int { return bytes.Compare(a.Key, b.Key) })
+	return cells
+}
+
+// pageBuilder folds cells, grouped by key, into rows.
+type pageBuilder struct {
+	bounds     kv.ScanBounds
+	snapshotTS keyspace.Timestamp
+	page       kv.Page
+	row        kv.Row
+	needsCells bool
+	size       int
+	keyCount   int
+}
+
+// add takes the next cell, and returns false once the page is full.
+func (b *pageBuilder) add(cell storage.Cell) bool {
+	if b.page.Resume != nil {
+		return false
+	}
+	if !bytes.Equal(cell.Key, b.row.Key) {
+		b.finishRow()
+		b.row, b.needsCells = kv.Row{Key: bytes.Clone(cell.Key)}, true
+		if len(b.page.Rows) >= b.bounds.Limit || b.size >= maxPageBytes || b.keyCount-len(b.page.Rows) > maxSkippedKeys {
+			b.page.Resume = b.row.Key
+			return false
+		}
+	}
+	b.needsCells = b.needsCells && addCellAt(&b.row, cell, b.snapshotTS)
+	return true
+}
+
+func (b *pageBuilder) finishRow() {
+	b.keyCount++
+	if b.row.Kind != kv.RowAbsent && (b.row.Kind != kv.RowFence || b.bounds.IncludeFences) {
+		b.page.Rows = append(b.page.Rows, b.row)
+		b.size += len(b.row.Key) + len(b.row.Value)
+	}
+}
