@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/client"
 )
 
 // Process exit statuses.
@@ -47,6 +49,9 @@ func assignExitStatuses(command *cobra.Command) {
 func getExitStatus(err error) int {
 	if exit, ok := errors.AsType[*exitError](err); ok {
 		return exit.status
+	}
+	if errors.Is(err, client.ErrUnknown) {
+		return exitUnknown
 	}
 	return exitFailure
 }

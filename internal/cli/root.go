@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 	root.SilenceUsage = true
 	root.SetUsageTemplate(usageTemplate)
 	root.AddCommand(
-	// One line per command.
+		newStatusCommand(),
 	)
 	assignExitStatuses(root)
 	return root

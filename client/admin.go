@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// GetStatus lists the cluster's nodes, shards, leaders and locks.
+func (c *Client) GetStatus(ctx context.Context, request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {
+	return c.adminService.GetStatus(ctx, request)
+}
+
+// Backup iterates over the opaque rows of one snapshot, as ListOrders does. They include the outcomes
+// of rejected and aborted orders.
+func (c *Client) Backup(ctx context.Context, snapshotTS uint64) iter.Seq2[[]byte, error] {
+	return iteratePages(ctx, func(ctx context.Context, pageToken string) ([][]byte, string, error) {
+		page, err := c.adminService.Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: snapshotTS, PageSize: pageSize, PageToken: pageToken})
+		return page.GetRows(), page.GetNextPageToken(), err
+	})
+}
+
+// Restore writes up to 10,000 rows of the backup taken at snapshotTS. The first call needs an empty
+// cluster; once it has succeeded, calls may run concurrently.
+func (c *Client) Restore(ctx context.Context, snapshotTS uint64, rows [][]byte) error {
+	_, err := c.adminService.Restore(ctx, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows}, writeCall{})
+	return err
+}

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// CreateItems creates up to 10,000 items, atomically per item, and never modifies an existing one.
+// After a retry, existingIDs also includes the items that the earlier send created.
+func (c *Client) CreateItems(ctx context.Context, items []*jorvikv1.Item) (existingIDs []string, err error) {
+	response, err := c.catalogService.CreateItems(ctx, &jorvikv1.CreateItemsRequest{Items: items}, writeCall{})
+	return response.GetExistingItemIds(), err
+}
+
+// CreateAccounts is CreateItems for accounts.
+func (c *Client) CreateAccounts(ctx context.Context, accounts []*jorvikv1.Account) (existingIDs []string, err error) {
+	response, err := c.catalogService.CreateAccounts(ctx, &jorvikv1.CreateAccountsRequest{Accounts: accounts}, writeCall{})
+	return response.GetExistingShopperIds(), err
+}
+
+// CreateCoupons is CreateItems for coupons.
+func (c *Client) CreateCoupons(ctx context.Context, couponCodes []string) (existingCodes []string, err error) {
+	response, err := c.catalogService.CreateCoupons(ctx, &jorvikv1.CreateCouponsRequest{CouponCodes: couponCodes}, writeCall{})
+	return response.GetExistingCouponCodes(), err
+}
+
+// AdjustStock adds a delta to an item's stock, once per request ID. A result below zero gives
+// codes.FailedPrecondition, which is final for that request ID.
+func (c *Client) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (commitTS uint64, err error) {
+	response, err := c.catalogService.AdjustStock(ctx, request, writeCall{})
+	return response.GetCommitTs(), err
+}
+
+// AdjustBalance is AdjustStock for an account's balance.
+func (c *Client) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (commitTS uint64, err error) {
+	response, err := c.catalogService.AdjustBalance(ctx, request, writeCall{})
+	return response.GetCommitTs(), err
+}

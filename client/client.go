@@ -1,0 +1,170 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+var (
+	// ErrUnknown matches the error of a write that may have taken effect. Repeating the call with the
+	// same IDs is safe.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrClosed matches the error of a call that was interrupted by Close or made after it.
+	ErrClosed = errors.New("client is closed")
+)
+
+// Config configures a Client. Only Addresses is required.
+type Config struct {
+	// Addresses lists the gRPC addresses of gateways, as HOST:PORT.
+	Addresses []string
+	// TLS enables TLS. Without it, all traffic including Token is plaintext.
+	TLS *tls.Config
+	// Token is the bearer token, if the gateways require one.
+	Token string
+	// Timeout bounds each order, call or page, including its retries. The default is 30 s.
+	Timeout time.Duration
+	// FailoverTimeout is how long a gateway may respond to neither requests nor health checks before
+	// its requests move to another gateway. The default is 1 s.
+	FailoverTimeout time.Duration
+	// MaxPendingOrders bounds memory: further orders are refused with codes.ResourceExhausted.
+	// The default is 262,144, which is about 70 MB of typical orders.
+	MaxPendingOrders int
+	// DisableRetries sends each request at most once, which exposes every refusal and lost reply. It
+	// is off because retries are safe and hide failovers. Turn it on to measure a gateway's own
+	// behaviour, or if the caller has its own retry policy. See journal/client-batching.md.
+	DisableRetries bool
+}
+
+// Client is a connection to a cluster's gateways. It is safe for concurrent use.
+type Client struct {
+	config   Config
+	gateways []*gateway
+	retries  *retryQueue
+
+	orderService   jorvikv1.OrderServiceClient
+	catalogService jorvikv1.CatalogServiceClient
+	adminService   jorvikv1.AdminServiceClient
+
+	pendingOrderCount atomic.Int64
+
+	lifetime   context.Context // Cancelled by Close.
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+}
+
+// New returns a client. It connects in the background, so it succeeds even if no gateway is running.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("client: Config.Addresses is empty")
+	}
+	if config.Timeout < 0 || config.FailoverTimeout < 0 || config.MaxPendingOrders < 0 {
+		return nil, fmt.Errorf("client: Timeout (%v), FailoverTimeout (%v) and MaxPendingOrders (%d) must not be negative",
+			config.Timeout, config.FailoverTimeout, config.MaxPendingOrders)
+	}
+	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
+	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)
+	config.MaxPendingOrders = cmp.Or(config.MaxPendingOrders, 1<<18)
+
+	c := &Client{config: config}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.retries = newRetryQueue(c)
+	c.orderService = jorvikv1.NewOrderServiceClient(retryingConnection{c})
+	c.catalogService = jorvikv1.NewCatalogServiceClient(retryingConnection{c})
+	c.adminService = jorvikv1.NewAdminServiceClient(retryingConnection{c})
+	for _, address := range config.Addresses {
+		gateway, err := newGateway(c, address)
+		if err != nil {
+			c.Close()
+			return nil, fmt.Errorf("client: gateway address %q: %w", address, err)
+		}
+		c.gateways = append(c.gateways, gateway)
+	}
+	for _, gateway := range c.gateways {
+		c.goroutines.Go(gateway.monitorHealth)
+		c.goroutines.Go(gateway.sender.run)
+	}
+	c.goroutines.Go(c.retries.run)
+	c.goroutines.Go(c.runExpiry)
+	return c, nil
+}
+
+// Close ends every pending order as unknown or refused, waits for their callbacks and closes the
+// connections. It must not be called from a callback.
+func (c *Client) Close() {
+	c.closeOnce.Do(func() {
+		c.cancel()
+		c.goroutines.Wait()
+		for _, gateway := range c.gateways {
+			_ = gateway.connection.Close() // It fails only when called twice.
+		}
+	})
+}
+
+// selectGateway returns the less loaded of two available gateways. It returns previous, which may be
+// nil, only if no other is available, and an unavailable gateway only if all are.
+func (c *Client) selectGateway(previous *gateway) *gateway {
+	startIndex := rand.IntN(len(c.gateways))
+	var selected *gateway
+	for offset := range c.gateways {
+		candidate := c.gateways[(startIndex+offset)%len(c.gateways)]
+		if candidate == previous || !candidate.isAvailable.Load() {
+			continue
+		}
+		if selected == nil {
+			selected = candidate
+			continue
+		}
+		if candidate.requestCount.Load() < selected.requestCount.Load() {
+			return candidate
+		}
+		break
+	}
+	if selected == nil && previous != nil && previous.isAvailable.Load() {
+		return previous
+	}
+	return cmp.Or(selected, c.gateways[startIndex])
+}
+
+// runExpiry enforces the deadlines of all orders with one ticker.
+func (c *Client) runExpiry() {
+	ticker := time.NewTicker(min(100*time.Millisecond, c.config.Timeout))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case now := <-ticker.C:
+			for _, gateway := range c.gateways {
+				gateway.sender.expireOrders(now)
+			}
+		}
+	}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// notify wakes the goroutine that receives from signal, a channel of capacity 1.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	maxResponseBytes   = 256 << 20 // A page of 10,000 orders of the largest size.
+	receiveWindowBytes = 16 << 20
+)
+
+// gateway is the connection to one gateway and its health.
+type gateway struct {
+	client     *Client
+	address    string
+	connection *grpc.ClientConn
+	sender     *orderSender
+
+	isAvailable  atomic.Bool  // A preference in selectGateway, never a requirement.
+	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
+	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
+
+	sessionMutex  sync.Mutex
+	session       context.Context // Bounds every request. Cancelled and replaced on failover.
+	cancelSession context.CancelFunc
+}
+
+func newGateway(client *Client, address string) (*gateway, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, err
+	}
+	// The passthrough scheme resolves the host name again on every reconnect.
+	connection, err := grpc.NewClient("passthrough:///"+address, getDialOptions(client.config)...)
+	if err != nil {
+		return nil, err
+	}
+	connection.Connect()
+	g := &gateway{client: client, address: address, connection: connection}
+	g.sender = newOrderSender(g)
+	g.session, g.cancelSession = context.WithCancel(client.lifetime)
+	g.isAvailable.Store(true)
+	return g, nil
+}
+
+func getDialOptions(config Config) []grpc.DialOption {
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(jorvikv1.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
+		grpc.WithStaticConnWindowSize(receiveWindowBytes),
+		grpc.WithWriteBufferSize(256 << 10),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if config.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+	}
+	return options
+}
+
+func (g *gateway) getSession() context.Context {
+	g.sessionMutex.Lock()
+	defer g.sessionMutex.Unlock()
+	return g.session
+}
+
+// cancelRequests interrupts every request in flight, so that it is retried.
+func (g *gateway) cancelRequests() {
+	g.sessionMutex.Lock()
+	defer g.sessionMutex.Unlock()
+	g.cancelSession()
+	g.session, g.cancelSession = context.WithCancel(g.client.lifetime)
+}
+
+// monitorHealth distinguishes an unresponsive gateway from a slow order, which may wait many seconds
+// for a shard. It sends no health check to a gateway that is idle or responding.
+func (g *gateway) monitorHealth() {
+	interval := g.client.config.FailoverTimeout / 8
+	for sleep(g.client.lifetime, interval) {
+		hasResponded := g.hasResponded.Swap(false)
+		if !g.isAvailable.Load() || (!hasResponded && g.requestCount.Load() > 0) {
+			g.checkHealth(g.client.config.FailoverTimeout - 2*interval)
+		}
+	}
+}
+
+func (g *gateway) checkHealth(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(g.client.lifetime, timeout)
+	defer cancel()
+	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	switch status.Code(err) {
+	case codes.OK:
+		g.isAvailable.Store(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING)
+	case codes.Unavailable:
+		// A dead gateway's requests have already failed, and a draining one completes them.
+		g.isAvailable.Store(false)
+	case codes.DeadlineExceeded:
+		if g.hasResponded.Load() {
+			return
+		}
+		g.isAvailable.Store(false)
+		// Without an alternative, resending would only add load to the same gateway.
+		if g.client.selectGateway(g).isAvailable.Load() {
+			g.cancelRequests()
+		}
+	default:
+		g.isAvailable.Store(true) // Any other error is a response.
+	}
+}
+
+// bearerToken implements credentials.PerRPCCredentials.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return false }

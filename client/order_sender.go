@@ -1,0 +1,132 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxBatchOrderCount = 2048
+	maxBatchBytes      = 1 << 20
+
+	// With batchingThreshold requests outstanding, the sender pauses for batchingDelay after each
+	// message, so that the cost of a message is shared by many orders. Below it, there is no delay.
+	batchingThreshold = 32
+	batchingDelay     = 500 * time.Microsecond
+)
+
+// orderSender batches the orders of one gateway onto a stream, which it opens on demand.
+type orderSender struct {
+	client  *Client
+	gateway *gateway
+	wakeup  chan struct{}
+	stream  atomic.Pointer[orderStream] // Written by run.
+
+	mutex    sync.Mutex
+	queue    []*pendingOrder
+	isClosed bool
+}
+
+func newOrderSender(gateway *gateway) *orderSender {
+	return &orderSender{client: gateway.client, gateway: gateway, wakeup: make(chan struct{}, 1)}
+}
+
+// enqueue takes ownership of order, or returns false if the client is closed.
+func (s *orderSender) enqueue(order *pendingOrder) bool {
+	s.mutex.Lock()
+	if s.isClosed {
+		s.mutex.Unlock()
+		return false
+	}
+	s.queue = append(s.queue, order)
+	s.gateway.requestCount.Add(1)
+	isFirst := len(s.queue) == 1
+	s.mutex.Unlock()
+	if isFirst {
+		notify(s.wakeup)
+	}
+	return true
+}
+
+func (s *orderSender) run() {
+	for {
+		select {
+		case <-s.client.lifetime.Done():
+			s.mutex.Lock()
+			s.isClosed = true
+			s.mutex.Unlock()
+			s.retryQueuedOrders(ErrClosed)
+			return
+		case <-s.wakeup:
+		}
+		s.sendQueuedOrders()
+		if s.gateway.requestCount.Load() >= batchingThreshold {
+			time.Sleep(batchingDelay)
+		}
+	}
+}
+
+// sendQueuedOrders sends until it has emptied the queue once. The next enqueue then signals wakeup.
+func (s *orderSender) sendQueuedOrders() {
+	for hasMore := true; hasMore; {
+		stream := s.stream.Load()
+		if stream == nil || !stream.isOpen() {
+			var err error
+			if stream, err = openOrderStream(s.gateway); err != nil {
+				s.gateway.isAvailable.Store(false)
+				s.retryQueuedOrders(err)
+				return
+			}
+			s.stream.Store(stream)
+		}
+		var orders []*pendingOrder
+		orders, hasMore = s.removeBatch()
+		stream.send(orders)
+	}
+}
+
+func (s *orderSender) removeBatch() (orders []*pendingOrder, hasMore bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	orderCount, byteCount := 0, 0
+	for orderCount < min(len(s.queue), maxBatchOrderCount) && byteCount < maxBatchBytes {
+		byteCount += len(s.queue[orderCount].encoded)
+		orderCount++
+	}
+	orders = slices.Clone(s.queue[:orderCount])
+	s.queue = slices.Delete(s.queue, 0, orderCount)
+	return orders, len(s.queue) > 0
+}
+
+func (s *orderSender) retryQueuedOrders(cause error) {
+	for _, order := range s.removeQueuedOrders(func(*pendingOrder) bool { return true }) {
+		s.client.retryOrder(order, cause)
+	}
+}
+
+// expireOrders fails the queued and in-flight orders whose deadline has passed.
+func (s *orderSender) expireOrders(now time.Time) {
+	orders := s.removeQueuedOrders(func(order *pendingOrder) bool { return now.After(order.deadline) })
+	if stream := s.stream.Load(); stream != nil {
+		orders = append(orders, stream.removeExpiredOrders(now)...)
+	}
+	for _, order := range orders {
+		s.client.expireOrder(order)
+	}
+}
+
+func (s *orderSender) removeQueuedOrders(matches func(*pendingOrder) bool) (removed []*pendingOrder) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = slices.DeleteFunc(s.queue, func(order *pendingOrder) bool {
+		isMatch := matches(order)
+		if isMatch {
+			removed = append(removed, order)
+		}
+		return isMatch
+	})
+	s.gateway.requestCount.Add(-int64(len(removed)))
+	return removed
+}

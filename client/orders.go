@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// ResolveOrder returns the final outcome of orderID. If there is none, it records the outcome
+// aborted, so that a delayed PlaceOrder can never commit.
+func (c *Client) ResolveOrder(ctx context.Context, orderID string) (*jorvikv1.Outcome, error) {
+	response, err := c.orderService.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: orderID}, writeCall{})
+	return response.GetOutcome(), err
+}
+
+// GetOutcome returns the final outcome of orderID and decides nothing. codes.NotFound means that there
+// is none yet: the order may still commit.
+func (c *Client) GetOutcome(ctx context.Context, orderID string) (*jorvikv1.Outcome, error) {
+	response, err := c.orderService.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{OrderId: orderID})
+	return response.GetOutcome(), err
+}
+
+// CaptureOrder consumes the payment hold of a committed order. A cancelled order gives
+// codes.FailedPrecondition, and one that has not committed gives codes.NotFound.
+func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
+	response, err := c.orderService.CaptureOrder(ctx, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, writeCall{})
+	return response.GetOrder(), err
+}
+
+// CancelOrder resolves orderID and, if the order committed, returns its stock, funds and purchase
+// allowance. The coupon stays redeemed. A captured order gives codes.FailedPrecondition.
+func (c *Client) CancelOrder(ctx context.Context, orderID string) (*jorvikv1.CancelOrderResponse, error) {
+	return c.orderService.CancelOrder(ctx, &jorvikv1.CancelOrderRequest{OrderId: orderID}, writeCall{})
+}
+
+// ReadSnapshot reads up to 10,000 keys at one snapshot, and omits those that do not exist.
+func (c *Client) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
+	return c.orderService.ReadSnapshot(ctx, request)
+}
+
+// GetSnapshotTimestamp returns a timestamp whose snapshot includes every acknowledged commit. Pass it
+// as SnapshotTs to make several reads and lists consistent with one another.
+func (c *Client) GetSnapshotTimestamp(ctx context.Context) (uint64, error) {
+	response, err := c.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{})
+	return response.GetSnapshotTs(), err
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// Ping returns nil as soon as a gateway responds. It does not check the storage nodes.
+func (c *Client) Ping(ctx context.Context) error {
+	_, err := grpc_health_v1.NewHealthClient(retryingConnection{c}).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+// retryingConnection gives the generated stubs retries and failover.
+type retryingConnection struct{ client *Client }
+
+// writeCall marks a call whose failure may leave its effect unknown.
+type writeCall struct{ grpc.EmptyCallOption }
+
+func (r retryingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	call := unaryCall{method: method, request: request.(proto.Message), response: response.(proto.Message)}
+	err := r.client.runCall(ctx, &call)
+	if err == nil || !call.isAmbiguous || isFinalAnswer(status.Code(err)) {
+		return err
+	}
+	for _, option := range options {
+		if _, isWrite := option.(writeCall); isWrite {
+			return wrapUnknown(err)
+		}
+	}
+	return err
+}
+
+func (retryingConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// isFinalAnswer reports whether code describes the stored state, and so also settles earlier sends.
+func isFinalAnswer(code codes.Code) bool {
+	return code == codes.NotFound || code == codes.AlreadyExists || code == codes.FailedPrecondition || code == codes.OutOfRange
+}
+
+type unaryCall struct {
+	method            string
+	request, response proto.Message
+	sendCount         int
+	isAmbiguous       bool // A send was not refused, and so may take effect.
+}
+
+func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	var gateway *gateway
+	var lastError error
+	for failureCount := 1; ; failureCount++ {
+		gateway = c.selectGateway(gateway)
+		err := gateway.sendCall(ctx, call)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil {
+			if !c.canRetry(status.Code(err), call.sendCount) {
+				return err
+			}
+			lastError = err
+		}
+		isActive := sleep(ctx, getBackoff(status.Code(err), failureCount))
+		if c.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if !isActive {
+			return wrapInterruption(ctx.Err(), lastError)
+		}
+	}
+}
+
+func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.getSession(), cancel)()
+	g.requestCount.Add(1)
+	defer g.requestCount.Add(-1)
+
+	proto.Reset(call.response) // The codec merges into it.
+	var remote peer.Peer
+	err := g.connection.Invoke(ctx, call.method, call.request, call.response, grpc.Peer(&remote))
+	if err == nil {
+		g.hasResponded.Store(true)
+		return nil
+	}
+	// gRPC sets the peer only if it opened a stream for the request.
+	if remote.Addr != nil {
+		call.sendCount++
+		call.isAmbiguous = call.isAmbiguous || !isRefusal(status.Code(err))
+	} else if status.Code(err) == codes.Unavailable {
+		g.isAvailable.Store(false)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/client"
+)
+
+const (
+	defaultGatewayAddress = "127.0.0.1:7400"
+	// connectTimeout makes a mistyped address fail quickly. An explicit --timeout replaces it.
+	connectTimeout = 3 * time.Second
+)
+
+// clientFlags are the flags of every command that calls gateways.
+type clientFlags struct {
+	addresses  string
+	token      string
+	useTLS     bool
+	caFile     string
+	timeout    time.Duration
+	outputJSON bool
+}
+
+// addClientFlags registers the client flags on cmd.
+func addClientFlags(cmd *cobra.Command) *clientFlags {
+	f := &clientFlags{}
+	flags := cmd.Flags()
+	// Environment variables are read later, so that the help text never prints a token.
+	flags.StringVar(&f.addresses, "address", "", "gRPC addresses of gateways, `HOST:PORT[,...]` (default $JORVIK_ADDRESS or "+defaultGatewayAddress+")")
+	flags.StringVar(&f.token, "token", "", "bearer `TOKEN` (default $JORVIK_TOKEN)")
+	flags.BoolVar(&f.useTLS, "tls", false, "use TLS and trust the system's certificate authorities")
+	flags.StringVar(&f.caFile, "ca-file", "", "use TLS and trust the certificate authority in `FILE` (default $JORVIK_CA_FILE)")
+	flags.DurationVar(&f.timeout, "timeout", 30*time.Second, "timeout of each request, including its retries")
+	flags.BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
+	return f
+}
+
+// getConfig returns the client configuration that the flags and the environment select.
+func (f *clientFlags) getConfig() (client.Config, error) {
+	if f.timeout <= 0 {
+		return client.Config{}, newUsageError("--timeout is %v, and must be positive", f.timeout)
+	}
+	config := client.Config{Token: cmp.Or(f.token, os.Getenv("JORVIK_TOKEN")), Timeout: f.timeout}
+	for address := range strings.SplitSeq(cmp.Or(f.addresses, os.Getenv("JORVIK_ADDRESS"), defaultGatewayAddress), ",") {
+		config.Addresses = append(config.Addresses, strings.TrimSpace(address))
+	}
+	if caFile := cmp.Or(f.caFile, os.Getenv("JORVIK_CA_FILE")); caFile != "" {
+		var err error
+		if config.TLS, err = loadClientTLS(caFile); err != nil {
+			return client.Config{}, err
+		}
+	} else if f.useTLS {
+		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	return config, nil
+}
+
+// connect returns a client once a gateway has responded. The caller closes it.
+func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
+	config, err := f.getConfig()
+	if err != nil {
+		return nil, err
+	}
+	store, err := client.New(config)
+	if err != nil {
+		return nil, newUsageError("--address: %w", err)
+	}
+	timeout := connectTimeout
+	if cmd.Flags().Changed("timeout") {
+		timeout = f.timeout
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+	defer cancel()
+	if err := store.Ping(ctx); err != nil {
+		store.Close()
+		return nil, fmt.Errorf("no gateway is reachable at %s, and nothing was sent: %w", strings.Join(config.Addresses, ","), err)
+	}
+	return store, nil
+}
+
+func loadClientTLS(caFile string) (*tls.Config, error) {
+	certificates, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
+	if !config.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+	}
+	return config, nil
+}
+
+// newClientCommand completes cmd with the client flags and a RunE that connects and then calls run.
+func newClientCommand(cmd *cobra.Command, run func(*cobra.Command, *client.Client, *clientFlags) error) *cobra.Command {
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		store, err := flags.connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return run(cmd, store, flags)
+	}
+	return cmd
+}
