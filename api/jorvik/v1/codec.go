@@ -15,6 +15,10 @@ import (
 // fail one malformed order without failing the other orders of its message.
 type Codec struct{}
 
+// bufferPool has a tier for each power of two. The default pool has none between
+// 32 KiB and 1 MiB, and zeroes a buffer's whole capacity on every use.
+var bufferPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
+
 type marshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -39,10 +43,9 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	data := pool.Get(size)
+	data := bufferPool.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*data)
-	return mem.BufferSlice{mem.NewBuffer(data, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(data, bufferPool)}, err
 }
 
 // Unmarshal implements encoding.CodecV2. It merges data into value, which
@@ -52,7 +55,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }

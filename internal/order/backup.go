@@ -1,0 +1,199 @@
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	backupFormatVersion = 1
+	// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
+	// without bound, which cannot be undone.
+	maxBackupClockSkew = 365 * 24 * time.Hour
+)
+
+var (
+	// restoreMarkerKey holds the snapshot_ts of the backup that this cluster was
+	// restored from. Its control character keeps it apart from request IDs.
+	restoreMarkerKey = appendKey(nil, TableAdjustment, "\x00restore")
+	checksumTable    = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Backup implements AdminService.Backup. Fences have no versions, so a backup
+// may hold some that were written after its snapshot; they are final all the same.
+func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.BackupResponse, error)) {
+	var a arena
+	rows := listing[[]byte]{
+		keyRange:      newTableRange("backup", Tables[0].ID, Tables[len(Tables)-1].ID),
+		includeFences: true,
+		decodeElement: func(snapshotTS keyspace.Timestamp, rows []kv.Row) ([]byte, int, bool, error) {
+			return a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0])), 1, !bytes.Equal(rows[0].Key, restoreMarkerKey), nil
+		},
+	}
+	listPage(s, request, rows, func(p page[[]byte], err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(&jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}, nil)
+	})
+}
+
+// Restore implements AdminService.Restore.
+func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.RestoreResponse, error)) {
+	snapshotTS := keyspace.Timestamp(request.SnapshotTs)
+	if snapshotTS == 0 || snapshotTS.Time().After(s.Runtime.WallTime().Add(maxBackupClockSkew)) {
+		done(nil, newInvalidError("snapshot_ts %d is not the timestamp of a backup", snapshotTS))
+		return
+	}
+	rows, err := decodeBackupRows(snapshotTS, request.Rows)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	s.claimCluster(snapshotTS, func(err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(rows) == 0:
+			done(&jorvikv1.RestoreResponse{}, nil)
+		default:
+			s.Coordinator.Restore(rows, snapshotTS, func(err error) {
+				if err != nil {
+					done(nil, ConvertError(err))
+					return
+				}
+				done(&jorvikv1.RestoreResponse{}, nil)
+			})
+		}
+	})
+}
+
+// claimCluster succeeds if the cluster has the marker of this backup, or is
+// empty and now gets it. The oracle passes snapshotTS before the marker exists.
+func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) {
+	marker := wire.AppendUint64(nil, snapshotTS)
+	checkMarker := func(result txn.Result) {
+		switch {
+		case result.Status == kv.StatusCommitted, result.Status == kv.StatusExists && bytes.Equal(result.Value, marker):
+			done(nil)
+		case result.Status == kv.StatusExists:
+			done(status.Errorf(codes.FailedPrecondition, "the cluster was restored from a backup other than that of snapshot_ts %d", snapshotTS))
+		case result.Status == kv.StatusNotFound:
+			done(status.Error(codes.FailedPrecondition, "the cluster holds data; restore needs an empty cluster"))
+		default:
+			done(convertFailure(result))
+		}
+	}
+	insertMarker := func(err error) {
+		if err != nil {
+			done(ConvertError(err))
+			return
+		}
+		s.Coordinator.Submit([]txn.Transaction{{
+			Mutations: []kv.Mutation{{Kind: kv.Insert, Key: restoreMarkerKey, Value: marker}},
+			Handler:   unfencedHandler(checkMarker),
+		}})
+	}
+	s.Coordinator.Inspect(restoreMarkerKey, func(result txn.Result) {
+		if result.Status != kv.StatusNotFound {
+			checkMarker(result)
+			return
+		}
+		s.checkEmpty("", func(isEmpty bool, err error) {
+			switch {
+			case err != nil:
+				done(err)
+			case isEmpty:
+				s.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
+			default: // The rows may be those of a concurrent call.
+				s.Coordinator.Inspect(restoreMarkerKey, checkMarker)
+			}
+		})
+	})
+}
+
+func (s *Service) checkEmpty(pageToken string, done func(isEmpty bool, err error)) {
+	s.Backup(&jorvikv1.BackupRequest{PageSize: 1, PageToken: pageToken}, func(response *jorvikv1.BackupResponse, err error) {
+		if err != nil || len(response.Rows) > 0 || response.NextPageToken == "" {
+			done(len(response.GetRows()) == 0, err)
+			return
+		}
+		s.checkEmpty(response.NextPageToken, done)
+	})
+}
+
+// appendBackupRow appends the format version, the row and a checksum.
+func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
+	start := len(buffer)
+	buffer = wire.AppendBytes(append(buffer, backupFormatVersion, byte(row.Kind)), row.Key)
+	switch row.Kind {
+	case kv.RowCounter:
+		buffer = wire.AppendVarint(buffer, row.Counter)
+	case kv.RowValue:
+		buffer = append(wire.AppendUint64(buffer, row.CommitTS), row.Value...)
+	default:
+		buffer = append(buffer, row.Value...)
+	}
+	return binary.LittleEndian.AppendUint32(buffer, computeRowChecksum(snapshotTS, buffer[start:]))
+}
+
+// computeRowChecksum is seeded with the snapshot, so rows of two backups cannot be mixed.
+func computeRowChecksum(snapshotTS keyspace.Timestamp, data []byte) uint32 {
+	return crc32.Update(uint32(snapshotTS)^uint32(snapshotTS>>32), checksumTable, data)
+}
+
+func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, error) {
+	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
+		return nil, err
+	}
+	rows := make([]kv.Row, len(encodedRows))
+	for index, encoded := range encodedRows {
+		size := len(encoded) - crc32.Size
+		if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != computeRowChecksum(snapshotTS, encoded[:size]) {
+			return nil, newInvalidError("rows[%d] is damaged, or is not from the backup of snapshot_ts %d", index, snapshotTS)
+		}
+		if encoded[0] != backupFormatVersion {
+			return nil, newInvalidError("rows[%d] has format version %d; this program reads version %d", index, encoded[0], backupFormatVersion)
+		}
+		var isValid bool
+		if rows[index], isValid = decodeBackupRow(snapshotTS, encoded[1:size]); !isValid {
+			return nil, newInvalidError("rows[%d] is malformed", index)
+		}
+	}
+	return rows, nil
+}
+
+func decodeBackupRow(snapshotTS keyspace.Timestamp, data []byte) (row kv.Row, isValid bool) {
+	reader := wire.NewReader(data)
+	row = kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
+	switch row.Kind {
+	case kv.RowCounter:
+		row.Counter = reader.Varint()
+	case kv.RowValue:
+		row.CommitTS, row.Value = keyspace.Timestamp(reader.Uint64()), reader.Rest()
+		if row.CommitTS == 0 || row.CommitTS > snapshotTS {
+			reader.Fail()
+		}
+	case kv.RowFence:
+		row.Value = reader.Rest()
+	default:
+		reader.Fail()
+	}
+	if reader.Err() != nil || reader.Len() > 0 || len(row.Key) <= keyspace.PrefixSize {
+		return kv.Row{}, false
+	}
+	table := keyspace.Table(row.Key[0])
+	return row, Tables[0].ID <= table && table <= Tables[len(Tables)-1].ID
+}

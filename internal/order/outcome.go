@@ -1,0 +1,82 @@
+package order
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Outcome is jorvikv1.Outcome as a plain value.
+type Outcome struct {
+	Status       jorvikv1.OutcomeStatus
+	RejectReason jorvikv1.RejectReason
+	CommitTS     keyspace.Timestamp
+	ItemID       string
+}
+
+// CopyTo sets every field of message, and returns it.
+func (o Outcome) CopyTo(message *jorvikv1.Outcome) *jorvikv1.Outcome {
+	message.Status, message.RejectReason = o.Status, o.RejectReason
+	message.CommitTs, message.ItemId = uint64(o.CommitTS), o.ItemID
+	return message
+}
+
+func (o Outcome) buildMessage() *jorvikv1.Outcome { return o.CopyTo(new(jorvikv1.Outcome)) }
+
+func newCommittedOutcome(commitTS keyspace.Timestamp) Outcome {
+	return Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTS: commitTS}
+}
+
+// abortedFence has no fingerprint: it closes an order ID for any contents. A
+// rejection fence is the reason, the request's fingerprint and the item ID.
+var abortedFence = []byte{byte(jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED)}
+
+func encodeRejectionFence(reason jorvikv1.RejectReason, request *jorvikv1.PlaceOrderRequest, itemID string) []byte {
+	fence := append(make([]byte, 0, 1+8+len(itemID)), byte(reason))
+	return append(wire.AppendUint64(fence, computeFingerprint(request)), itemID...)
+}
+
+// computeFingerprint hashes what hasSameContents compares. The lines' hashes are
+// added, so their order is not significant. A collision can only report a
+// rejection for an order that was not placed.
+func computeFingerprint(request *jorvikv1.PlaceOrderRequest) uint64 {
+	var buffer [4 * jorvikv1.MaxIdentifierSize]byte
+	fingerprint := xxhash.Sum64(appendOrderHeader(buffer[:0], request))
+	for _, line := range request.Lines {
+		fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))
+	}
+	return fingerprint
+}
+
+// decodeFence returns a fence's outcome and, for a rejection, its fingerprint.
+func decodeFence(orderID string, fence []byte) (outcome Outcome, fingerprint uint64, err error) {
+	reader := wire.NewReader(fence)
+	outcome = Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED, RejectReason: jorvikv1.RejectReason(reader.Byte())}
+	if outcome.RejectReason != jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED {
+		outcome.Status = jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED
+		fingerprint = reader.Uint64()
+		outcome.ItemID = string(reader.Rest())
+	}
+	if reader.Err() != nil {
+		return Outcome{}, 0, newCorruptionError("outcome of order", orderID)
+	}
+	return outcome, fingerprint, nil
+}
+
+// decodeOutcome returns the outcome in the result of a Fence or an Inspect.
+func decodeOutcome(orderID string, result txn.Result) (Outcome, error) {
+	switch result.Status {
+	case kv.StatusFenced:
+		outcome, _, err := decodeFence(orderID, result.Value)
+		return outcome, err
+	case kv.StatusExists:
+		order, err := decodeOrder(orderID, result.Value, result.CommitTS)
+		return newCommittedOutcome(keyspace.Timestamp(order.GetCommitTs())), err
+	default:
+		return Outcome{}, convertFailure(result)
+	}
+}

@@ -1,0 +1,201 @@
+package order
+
+import (
+	"bytes"
+	"encoding/base64"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	defaultPageSize = 100
+	// maxPageBytes bounds the stored size of a page's elements, so that the
+	// response stays below the 4 MiB that gRPC clients accept by default.
+	maxPageBytes = 3 << 20
+	// A page ends early after this much work.
+	maxScannedRowCount = 200_000
+	maxScanDuration    = 3 * time.Second
+	// maxScanLimit bounds the work of one request to a shard.
+	maxScanLimit = 4096
+)
+
+// pageRequest is what the requests of all paged calls share.
+type pageRequest interface {
+	GetSnapshotTs() uint64
+	GetPageSize() int32
+	GetPageToken() string
+}
+
+// listing describes the elements of a paged call.
+type listing[T any] struct {
+	keyRange
+	includeFences bool
+	// decodeElement decodes the element that starts at rows[0]. It returns the
+	// number of rows that it consumed, or 0 if it needs more rows, and whether the
+	// element belongs to the listing.
+	decodeElement func(snapshotTS keyspace.Timestamp, rows []kv.Row) (element T, rowCount int, isListed bool, err error)
+}
+
+// keyRange is the keys [start, end) of a listing, which may span tables.
+type keyRange struct {
+	// scope names the call and its filters. A page token is valid only in its scope.
+	scope      string
+	start, end []byte
+}
+
+func newTableRange(scope string, first, last keyspace.Table) keyRange {
+	return keyRange{scope: scope, start: first.Range().Start.Key(), end: last.Range().End.Key()}
+}
+
+// encodePageToken returns the token of the page that starts at key. Its checksum
+// detects damage and use with another call. It is no secret: a token grants
+// nothing that the call itself does not.
+func (r keyRange) encodePageToken(snapshotTS keyspace.Timestamp, key []byte) string {
+	token := append(wire.AppendUint64(nil, snapshotTS), key...)
+	checksum := xxhash.Sum64(append(wire.AppendBytes(nil, r.scope), token...))
+	return base64.RawURLEncoding.EncodeToString(append(wire.AppendUint64(nil, checksum), token...))
+}
+
+func (r keyRange) decodePageToken(token string) (snapshotTS keyspace.Timestamp, key []byte, err error) {
+	data, err := base64.RawURLEncoding.DecodeString(token)
+	reader := wire.NewReader(data)
+	reader.Uint64() // The checksum, which encoding again verifies.
+	snapshotTS, key = keyspace.Timestamp(reader.Uint64()), reader.Rest()
+	if err != nil || snapshotTS == 0 || len(key) < keyspace.PrefixSize || r.encodePageToken(snapshotTS, key) != token ||
+		bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) >= 0 {
+		return 0, nil, newInvalidError("page_token is malformed, or was issued for another call or other filters")
+	}
+	return snapshotTS, key, nil
+}
+
+// page is the result of a paged call.
+type page[T any] struct {
+	snapshotTS    uint64
+	elements      []T
+	nextPageToken string
+}
+
+// pager fills one page with consecutive scans.
+type pager[T any] struct {
+	listing[T]
+	service  *Service
+	pageSize int
+	deadline time.Duration
+	done     func(page[T], error)
+
+	snapshotTS keyspace.Timestamp
+	// cursor is the first key that has not been scanned, or nil at the end.
+	cursor []byte
+	// pendingRows were scanned, and are not part of elements.
+	pendingRows     []kv.Row
+	elements        []T
+	byteCount       int
+	scannedRowCount int
+}
+
+func listPage[T any](s *Service, request pageRequest, l listing[T], done func(page[T], error)) {
+	p := &pager[T]{
+		listing: l, service: s, done: done, cursor: l.start,
+		pageSize:   min(int(request.GetPageSize()), jorvikv1.MaxBatchSize),
+		snapshotTS: keyspace.Timestamp(request.GetSnapshotTs()),
+		deadline:   s.Runtime.Now() + maxScanDuration,
+	}
+	var err error
+	if token := request.GetPageToken(); token != "" {
+		p.snapshotTS, p.cursor, err = l.decodePageToken(token)
+	}
+	switch {
+	case err != nil:
+		done(page[T]{}, err)
+		return
+	case p.pageSize < 0:
+		done(page[T]{}, newInvalidError("page_size is %d; the minimum is 0", p.pageSize))
+		return
+	case p.pageSize == 0:
+		p.pageSize = defaultPageSize
+	}
+	p.scanRows()
+}
+
+func (p *pager[T]) scanRows() {
+	end, nextCursor := p.end, []byte(nil)
+	if tableEnd := keyspace.Table(p.cursor[0]).Range().End.Key(); bytes.Compare(tableEnd, p.end) < 0 {
+		end, nextCursor = tableEnd, tableEnd
+	}
+	// The limit doubles while the rows scanned so far yield too few elements.
+	limit := min(max(p.pageSize-len(p.elements)+ledgerKeyCount, p.scannedRowCount), maxScanLimit)
+	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: p.cursor, End: end, Limit: limit, IncludeFences: p.includeFences}
+	p.service.Coordinator.Scan(request, func(result txn.ReadResult) {
+		if result.Err != nil {
+			p.done(page[T]{}, ConvertError(result.Err))
+			return
+		}
+		p.snapshotTS, p.cursor = result.SnapshotTS, result.Resume
+		if p.cursor == nil {
+			p.cursor = nextCursor
+		}
+		var isFull bool
+		var err error
+		p.service.runDecoder(len(result.Rows), func() { isFull, err = p.consumeRows(result.Rows) }, func() { p.continuePage(isFull, err) })
+	})
+}
+
+// consumeRows reports the page as full only when it finds an element that does
+// not fit, so that a listing does not end with an empty page.
+func (p *pager[T]) consumeRows(rows []kv.Row) (isFull bool, err error) {
+	p.scannedRowCount += len(rows)
+	if len(p.pendingRows) > 0 {
+		rows = slices.Concat(p.pendingRows, rows)
+	}
+	for p.pendingRows = rows; len(p.pendingRows) > 0; {
+		element, rowCount, isListed, err := p.decodeElement(p.snapshotTS, p.pendingRows)
+		if err != nil || rowCount == 0 {
+			return false, err
+		}
+		if isListed {
+			if len(p.elements) == p.pageSize || p.byteCount >= maxPageBytes {
+				return true, nil
+			}
+			p.elements = append(p.elements, element)
+			p.byteCount += estimateResponseSize(p.pendingRows[0])
+		}
+		p.pendingRows = p.pendingRows[rowCount:]
+	}
+	return false, nil
+}
+
+// estimateResponseSize bounds the encoded size of a row's element. Protobuf's
+// tags can double the size of an order's shortest lines.
+func estimateResponseSize(row kv.Row) int { return 32 + len(row.Key) + 2*len(row.Value) }
+
+func (p *pager[T]) continuePage(isFull bool, err error) {
+	if err == nil && !isFull && p.cursor == nil && len(p.pendingRows) > 0 {
+		identifier, _, _ := splitKey(p.pendingRows[0].Key)
+		err = newCorruptionError("initial value of", string(identifier))
+	}
+	if err != nil {
+		p.done(page[T]{}, err)
+		return
+	}
+	if !isFull && p.cursor != nil && p.scannedRowCount < maxScannedRowCount && p.service.Runtime.Now() < p.deadline {
+		p.scanRows()
+		return
+	}
+	p.service.holdSnapshot(p.snapshotTS)
+	result := page[T]{snapshotTS: uint64(p.snapshotTS), elements: p.elements}
+	if len(p.pendingRows) > 0 {
+		p.cursor = p.pendingRows[0].Key
+	}
+	if p.cursor != nil {
+		result.nextPageToken = p.encodePageToken(p.snapshotTS, p.cursor)
+	}
+	p.done(result, nil)
+}

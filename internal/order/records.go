@@ -1,0 +1,132 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Stored values. Strings have a length prefix and integers are varints.
+//
+//	order:   state, [commit_ts of the placement, unless held], shopper ID,
+//	         coupon code, sale ID, amount, (item ID, quantity, limit)...
+//	hold:    state, amount
+//	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
+//	initial: the starting stock or balance
+
+const (
+	stateHeld      = jorvikv1.OrderState_ORDER_STATE_HELD
+	stateCaptured  = jorvikv1.OrderState_ORDER_STATE_CAPTURED
+	stateCancelled = jorvikv1.OrderState_ORDER_STATE_CANCELLED
+)
+
+// appendHeldRecord appends the record that a placement inserts. Its commit_ts
+// is that of the version.
+func appendHeldRecord(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
+	buffer = appendOrderHeader(append(buffer, byte(stateHeld)), request)
+	for _, line := range request.Lines {
+		buffer = appendLine(buffer, line)
+	}
+	return buffer
+}
+
+func appendOrderHeader(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
+	buffer = wire.AppendBytes(buffer, request.ShopperId)
+	buffer = wire.AppendBytes(buffer, request.CouponCode)
+	buffer = wire.AppendBytes(buffer, request.SaleId)
+	return wire.AppendUvarint(buffer, uint64(request.Amount))
+}
+
+func appendLine(buffer []byte, line *jorvikv1.OrderLine) []byte {
+	buffer = wire.AppendBytes(buffer, line.ItemId)
+	buffer = wire.AppendUvarint(buffer, uint64(line.Quantity))
+	return wire.AppendUvarint(buffer, uint64(line.PerShopperLimit))
+}
+
+// appendFinalRecord appends the record that replaces held after a capture or a
+// cancellation.
+func appendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []byte {
+	buffer = wire.AppendUint64(append(buffer, byte(state)), held.CommitTS)
+	return append(buffer, held.Value[1:]...)
+}
+
+// decodeOrder decodes the version of an order record that committed at versionTS.
+func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
+	reader := wire.NewReader(record)
+	order := &jorvikv1.Order{OrderId: orderID, State: readState(&reader), CommitTs: uint64(versionTS)}
+	if order.State != stateHeld {
+		order.CommitTs, order.StateCommitTs = reader.Uint64(), uint64(versionTS)
+	}
+	order.ShopperId = string(reader.Bytes())
+	order.CouponCode = string(reader.Bytes())
+	order.SaleId = string(reader.Bytes())
+	order.Amount = int64(reader.Uvarint())
+	for reader.Len() > 0 {
+		order.Lines = append(order.Lines, &jorvikv1.OrderLine{
+			ItemId:          string(reader.Bytes()),
+			Quantity:        int64(reader.Uvarint()),
+			PerShopperLimit: int64(reader.Uvarint()),
+		})
+	}
+	if reader.Err() != nil || len(order.Lines) == 0 {
+		return nil, newCorruptionError("order record", orderID)
+	}
+	return order, nil
+}
+
+func decodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
+	orderID, _, _ := splitKey(row.Key)
+	return decodeOrder(string(orderID), row.Value, row.CommitTS)
+}
+
+// hasSameContents reports whether request would have placed order. The order of
+// the lines is not significant.
+func hasSameContents(order *jorvikv1.Order, request *jorvikv1.PlaceOrderRequest) bool {
+	return order.ShopperId == request.ShopperId && order.CouponCode == request.CouponCode &&
+		order.SaleId == request.SaleId && order.Amount == request.Amount &&
+		slices.EqualFunc(sortLines(order.Lines), sortLines(request.Lines), func(a, b *jorvikv1.OrderLine) bool {
+			return a.ItemId == b.ItemId && a.Quantity == b.Quantity && a.PerShopperLimit == b.PerShopperLimit
+		})
+}
+
+func sortLines(lines []*jorvikv1.OrderLine) []*jorvikv1.OrderLine {
+	return slices.SortedFunc(slices.Values(lines), func(a, b *jorvikv1.OrderLine) int { return cmp.Compare(a.ItemId, b.ItemId) })
+}
+
+func appendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
+	return wire.AppendUvarint(append(buffer, byte(state)), uint64(amount))
+}
+
+func decodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
+	shopperID, _, orderID := splitKey(row.Key)
+	reader := wire.NewReader(row.Value)
+	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: string(orderID), State: readState(&reader), Amount: int64(reader.Uvarint())}
+	if reader.Err() != nil {
+		return nil, newCorruptionError("hold of order", hold.OrderId)
+	}
+	return hold, nil
+}
+
+func decodeCouponRow(row kv.Row) (*jorvikv1.Coupon, error) {
+	code, _, _ := splitKey(row.Key)
+	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: string(row.Value)}, nil
+}
+
+func readState(reader *wire.Reader) jorvikv1.OrderState {
+	state := jorvikv1.OrderState(reader.Byte())
+	if state < stateHeld || state > stateCancelled {
+		reader.Fail()
+	}
+	return state
+}
+
+func newCorruptionError(description, identifier string) error {
+	return status.Errorf(codes.DataLoss, "the stored %s %q is missing or malformed", description, identifier)
+}

@@ -1,0 +1,113 @@
+package order
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+// Coordinator is the part of *txn.Coordinator that the service uses.
+type Coordinator interface {
+	Submit(transactions []txn.Transaction)
+	Fence(key, fence []byte, done func(txn.Result))
+	Inspect(key []byte, done func(txn.Result))
+	Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult))
+	Scan(request txn.ScanRequest, done func(txn.ReadResult))
+	Restore(rows []kv.Row, counterTS keyspace.Timestamp, done func(error))
+}
+
+// Metadata is the part of *meta.Client that the service uses.
+type Metadata interface {
+	HoldSnapshot(snapshotTS keyspace.Timestamp, done func(error))
+	AdvanceTimestamps(above keyspace.Timestamp, done func(error))
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Runtime     loop.Runtime
+	Coordinator Coordinator
+	Oracle      txn.Oracle
+	Metadata    Metadata
+}
+
+// Service implements the API's calls. It keeps no state that an answer depends on.
+type Service struct {
+	Config
+	// loop decodes large results, which would delay orders on a coordinator loop.
+	loop loop.Loop
+
+	holdMutex sync.Mutex
+	heldTS    keyspace.Timestamp
+	heldAt    time.Duration
+}
+
+// NewService returns a Service.
+func NewService(config Config) *Service {
+	return &Service{Config: config, loop: config.Runtime.NewLoop("order")}
+}
+
+// Close releases the service's loop. Unfinished calls may never be done.
+func (s *Service) Close() { s.loop.Close() }
+
+const (
+	// holdMinimumAge spares short reads a request to the metadata group.
+	holdMinimumAge = time.Minute
+	holdInterval   = 10 * time.Second
+)
+
+// holdSnapshot keeps garbage collection behind a snapshot that is still being
+// read (S13). A hold also covers every later snapshot.
+func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
+	if s.Runtime.WallTime().Sub(snapshotTS.Time()) < holdMinimumAge {
+		return
+	}
+	now := s.Runtime.Now()
+	s.holdMutex.Lock()
+	isCovered := s.heldTS != 0 && s.heldTS <= snapshotTS && now-s.heldAt < holdInterval
+	if !isCovered {
+		s.heldTS, s.heldAt = snapshotTS, now
+	}
+	s.holdMutex.Unlock()
+	if !isCovered {
+		// A later read repeats a hold that failed.
+		s.Metadata.HoldSnapshot(snapshotTS, func(error) {})
+	}
+}
+
+// ErrOverloaded is the API's error for a request that was refused before it
+// changed anything.
+var ErrOverloaded = status.Error(codes.ResourceExhausted, "refused under overload; nothing was changed")
+
+// ConvertError returns the API's error for an error of a lower layer.
+func ConvertError(err error) error {
+	switch {
+	case errors.Is(err, txn.ErrOverloaded):
+		return ErrOverloaded
+	case errors.Is(err, txn.ErrSnapshotOutOfRange):
+		return status.Error(codes.OutOfRange, "snapshot_ts: "+err.Error())
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}
+
+// convertFailure returns the API's error for a result without an expected status.
+func convertFailure(result txn.Result) error {
+	if result.Err != nil {
+		return ConvertError(result.Err)
+	}
+	return status.Errorf(codes.Internal, "unexpected transaction status %d", result.Status)
+}
+
+// unfencedHandler finishes a transaction whose failures are not recorded.
+type unfencedHandler func(txn.Result)
+
+func (unfencedHandler) BuildFence(int, kv.Status) []byte { return nil }
+func (h unfencedHandler) Finish(result txn.Result)       { h(result) }
