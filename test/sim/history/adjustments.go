@@ -1,0 +1,69 @@
+package history
+
+import "google.golang.org/grpc/codes"
+
+// adjustment is every call with one request ID. They all have the same contents.
+type adjustment struct {
+	id    string
+	key   entityKey
+	delta int64
+	// sendInstant is the start of the first call that was not refused.
+	sendInstant Instant
+	// result is the first call to end with a final result.
+	result *Call
+}
+
+func getAdjustmentCommitTS(call *Call) uint64 {
+	if response, isCommitted := call.Response.(interface{ GetCommitTs() uint64 }); isCommitted {
+		return response.GetCommitTs()
+	}
+	return 0
+}
+
+func (c *checker) collectAdjustment(call *Call, id string, key entityKey, delta int64) {
+	if c.adjustments[id] == nil {
+		c.adjustments[id] = &adjustment{id: id, key: key, delta: delta, sendInstant: never}
+	}
+	a := c.adjustments[id]
+	if !call.hasCode(codes.ResourceExhausted) {
+		a.sendInstant = min(a.sendInstant, call.Start)
+	}
+	if call.isInconclusive() {
+		return
+	}
+	if !call.hasCode(codes.OK) && !call.hasCode(codes.FailedPrecondition) && !call.hasCode(codes.NotFound) {
+		c.report(DocumentedError, "%v", call)
+		return
+	}
+	if a.result != nil && (getAdjustmentCommitTS(call) != getAdjustmentCommitTS(a.result) ||
+		call.hasCode(codes.NotFound) != a.result.hasCode(codes.NotFound)) {
+		c.report(OneOutcome, "%v contradicts %v", call, a.result)
+	}
+	if a.result == nil || call.End < a.result.End {
+		a.result = call
+	}
+}
+
+func (c *checker) collectAdjustmentCommit(a *adjustment) {
+	if a.result == nil {
+		c.report(CompleteHistory, "adjustment %q has no final result", a.id)
+		return
+	}
+	if commitTS := getAdjustmentCommitTS(a.result); commitTS != 0 {
+		c.timeline.addObservation(a.result, commitTS)
+		c.timeline.addIssue(a.result, a.sendInstant, commitTS)
+		c.getEntity(a.key).addChange(change{timestamp: commitTS, delta: a.delta}, a.result.End)
+	}
+}
+
+func (c *checker) checkAdjustmentRejection(a *adjustment) {
+	adjusted := c.getEntity(a.key)
+	interval := c.timeline.findWindow(a.sendInstant, a.result.End)
+	lowest, _ := adjusted.getValueRange(interval)
+	if a.result.hasCode(codes.FailedPrecondition) && lowest+a.delta >= 0 {
+		c.report(TrueRejection, "%v, but the value was at least %d in the snapshots %v", a.result, lowest, interval)
+	}
+	if a.result.hasCode(codes.NotFound) && adjusted.knownInstant < a.sendInstant {
+		c.report(TrueRejection, "%v, but %v existed before it was sent", a.result, a.key)
+	}
+}
