@@ -1,0 +1,3 @@
+# Every order is for the same item.
+name: hot
+items: 1

@@ -1,0 +1,90 @@
+package workload
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// LatencyLimit is the time within which 99% of orders must be answered for a run to pass.
+const LatencyLimit = 50 * time.Millisecond
+
+// Interface selects how orders are sent. Every other call uses unary gRPC.
+type Interface string
+
+// The interfaces of a gateway.
+const (
+	InterfaceStream Interface = "stream"
+	InterfaceUnary  Interface = "unary"
+	InterfaceHTTP   Interface = "http"
+)
+
+// Config describes one worker's part of a run.
+type Config struct {
+	Spec      Spec
+	Interface Interface
+
+	Addresses   []string // The gRPC addresses of gateways.
+	DialOptions []grpc.DialOption
+	HTTPURLs    []string // The base URLs of gateways, for InterfaceHTTP.
+	// HTTPTransport is optional, and is cloned.
+	HTTPTransport *http.Transport
+	HTTPHeader    http.Header
+
+	Prefix     string // Starts or seeds every identifier.
+	Seed       uint64 // Determines the contents of orders.
+	FirstOrder int64  // Skips the order IDs and coupons of earlier runs under Prefix.
+
+	WorkerIndex int64
+	WorkerCount int64
+	LaneCount   int // 0 derives it from the rate.
+
+	StartAt time.Time // The zero value starts as soon as possible.
+
+	SkipAccounts bool // The accounts are already loaded.
+	SkipCoupons  bool // The coupons are already loaded.
+
+	// Logf reports progress. It is required.
+	Logf func(format string, args ...any)
+}
+
+var prefixPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,32}$`)
+
+// NewPrefix returns a random prefix.
+func NewPrefix() string { return strings.ToLower(rand.Text()[:6]) }
+
+// Validate reports the first invalid field.
+func (c Config) Validate() error {
+	if err := c.Spec.validate(); err != nil {
+		return err
+	}
+	orderCount := newSchedule(c.Spec.Phases).orderCount
+	switch {
+	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceHTTP:
+		return fmt.Errorf("interface is %q, expected stream, unary or http", c.Interface)
+	case c.Interface == InterfaceHTTP && len(c.HTTPURLs) == 0:
+		return errors.New("the http interface needs the HTTP address of a gateway")
+	case len(c.Addresses) == 0:
+		return errors.New("no gateway address")
+	case !prefixPattern.MatchString(c.Prefix):
+		return fmt.Errorf("prefix %q does not match %s", c.Prefix, prefixPattern)
+	case c.FirstOrder < 0 || c.FirstOrder > 1e12:
+		return fmt.Errorf("first order is %d, expected 0 to 1e12", c.FirstOrder)
+	case c.LaneCount < 0 || c.LaneCount > 1024:
+		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.LaneCount)
+	case c.WorkerIndex < 0 || c.WorkerIndex >= c.WorkerCount:
+		return fmt.Errorf("worker index %d is not in the range of worker count %d", c.WorkerIndex, c.WorkerCount)
+	case c.WorkerCount > min(c.Spec.Accounts, orderCount):
+		return fmt.Errorf("%d workers need at least as many accounts and orders, got %d and %d", c.WorkerCount, c.Spec.Accounts, orderCount)
+	case orderCount/c.WorkerCount > math.MaxInt32:
+		return fmt.Errorf("%d orders are too many for %d workers", orderCount, c.WorkerCount)
+	}
+	return nil
+}

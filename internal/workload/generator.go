@@ -1,0 +1,214 @@
+package workload
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// couponGroupSize is how many consecutive orders of a worker may share a coupon.
+const couponGroupSize = 16
+
+var longIDPrefix = strings.Repeat("checkout/", 9)
+
+// random is a SplitMix64 generator. Seeding it is free, so each order has its own.
+type random uint64
+
+func (r *random) nextUint64() uint64 {
+	*r += 0x9e3779b97f4a7c15
+	return mixBits(uint64(*r))
+}
+
+// nextBelow returns an integer in [0, limit).
+func (r *random) nextBelow(limit int64) int64 {
+	high, _ := bits.Mul64(r.nextUint64(), uint64(limit))
+	return int64(high)
+}
+
+func (r *random) nextFraction() float64 { return float64(r.nextUint64()>>11) / (1 << 53) }
+
+// mixBits is a bijection on uint64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+type orderLine struct {
+	item     int
+	quantity int64
+}
+
+// order is an order in numeric form. Indexes of orders, shoppers and coupons are local to a worker.
+type order struct {
+	index      int64
+	due        time.Duration
+	shopper    int64
+	coupon     int64 // The index of the order for which the coupon was created.
+	amount     int64
+	lines      []orderLine
+	duplicated bool
+}
+
+// generator maps indexes to orders and identifiers. It is immutable.
+type generator struct {
+	Config
+	schedule     schedule
+	key          uint64 // Determines identifiers; Seed determines only the contents of orders.
+	orderCount   int64  // Of this worker.
+	accountCount int64  // Of this worker.
+	initialStock int64
+	saleID       string
+	itemIDs      []string
+	cumulative   []float64 // cumulative[i] is the probability of an item at or below i.
+}
+
+func newGenerator(config Config) *generator {
+	g := &generator{Config: config, schedule: newSchedule(config.Spec.Phases), key: xxhash.Sum64String(config.Prefix)}
+	g.orderCount = countShare(g.schedule.orderCount, g.WorkerIndex, g.WorkerCount)
+	g.accountCount = countShare(g.Spec.Accounts, g.WorkerIndex, g.WorkerCount)
+	g.initialStock = ampleStock
+	if ratio := g.Spec.StockPerOrder; ratio != nil {
+		g.initialStock = int64(*ratio * float64(g.schedule.orderCount) / float64(g.Spec.Items))
+	}
+	// Runs that share accounts and coupons still have items of their own.
+	g.saleID = g.Prefix
+	if g.FirstOrder > 0 {
+		g.saleID += "-" + strconv.FormatInt(g.FirstOrder, 36)
+	}
+	var total float64
+	for item := range g.Spec.Items {
+		g.itemIDs = append(g.itemIDs, g.saleID+"-item-"+strconv.Itoa(item))
+		total += math.Pow(float64(item+1), -g.Spec.ZipfExponent)
+		g.cumulative = append(g.cumulative, total)
+	}
+	for item := range g.cumulative {
+		g.cumulative[item] /= total
+	}
+	return g
+}
+
+func (g *generator) toGlobal(index int64) int64 { return index*g.WorkerCount + g.WorkerIndex }
+
+func (g *generator) getDue(index int64) time.Duration {
+	due, _ := g.schedule.locate(g.toGlobal(index))
+	return due
+}
+
+// generate overwrites o with the order at index, reusing o.lines.
+func (g *generator) generate(index int64, o *order) {
+	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(index))+1))
+	due, phase := g.schedule.locate(g.toGlobal(index))
+	*o = order{index: index, due: due, coupon: index, lines: o.lines[:0]}
+	o.shopper = source.nextBelow(g.accountCount)
+	o.amount = 100 + source.nextBelow(9900)
+	o.duplicated = source.nextFraction() < g.Spec.DuplicateFraction
+	if source.nextFraction() < g.Spec.SharedCouponFraction {
+		o.coupon -= index % couponGroupSize
+	}
+	for range 1 + source.nextBelow(int64(g.Spec.MaxLines)) {
+		item := g.pickItem(&source, due, phase)
+		for o.findLine(item) >= 0 {
+			item = (item + 1) % g.Spec.Items
+		}
+		o.lines = append(o.lines, orderLine{item: item, quantity: 1 + source.nextBelow(g.Spec.MaxQuantity)})
+	}
+}
+
+func (o *order) findLine(item int) int {
+	return slices.IndexFunc(o.lines, func(line orderLine) bool { return line.item == item })
+}
+
+func (g *generator) pickItem(source *random, due time.Duration, phase *scheduledPhase) int {
+	if source.nextFraction() >= phase.HotFraction {
+		item, _ := slices.BinarySearch(g.cumulative, source.nextFraction())
+		return item
+	}
+	if g.Spec.HotItemSeconds == 0 {
+		return 0
+	}
+	return int(mixBits(uint64(due.Seconds()/g.Spec.HotItemSeconds)) % uint64(g.Spec.Items))
+}
+
+func (g *generator) appendOrderID(buffer []byte, index int64) []byte {
+	number := g.FirstOrder + g.toGlobal(index)
+	if g.Spec.OrderIDs == IDUUID {
+		return appendUUID(buffer, random(g.key^mixBits(uint64(number))))
+	}
+	if g.Spec.OrderIDs == IDLongPrefix {
+		buffer = append(buffer, longIDPrefix...)
+	}
+	// The offset gives every ID the same length, so that they also ascend as strings.
+	return strconv.AppendInt(append(append(buffer, g.Prefix...), '-'), 1_000_000_000_000+number, 10)
+}
+
+// appendUUID appends a version 4 UUID.
+func appendUUID(buffer []byte, source random) []byte {
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:8], source.nextUint64())
+	binary.BigEndian.PutUint64(raw[8:], source.nextUint64())
+	raw[6] = raw[6]&0x0f | 0x40
+	raw[8] = raw[8]&0x3f | 0x80
+	for _, group := range [...][]byte{raw[:4], raw[4:6], raw[6:8], raw[8:10]} {
+		buffer = append(hex.AppendEncode(buffer, group), '-')
+	}
+	return hex.AppendEncode(buffer, raw[10:])
+}
+
+func (g *generator) appendShopperID(buffer []byte, shopper int64) []byte {
+	return strconv.AppendInt(append(append(buffer, g.Prefix...), "-u"...), g.toGlobal(shopper), 10)
+}
+
+func (g *generator) appendCouponCode(buffer []byte, coupon int64) []byte {
+	code := mixBits(g.key + uint64(g.FirstOrder+g.toGlobal(coupon)))
+	return strconv.AppendUint(append(append(buffer, g.Prefix...), '-'), code, 32)
+}
+
+func (g *generator) getOrderID(index int64) string { return string(g.appendOrderID(nil, index)) }
+
+func (g *generator) getShopperID(shopper int64) string {
+	return string(g.appendShopperID(make([]byte, 0, 64), shopper))
+}
+
+func (g *generator) getCouponCode(coupon int64) string {
+	return string(g.appendCouponCode(make([]byte, 0, 64), coupon))
+}
+
+// fillRequest overwrites request with o, reusing its lines. It allocates one string.
+func (g *generator) fillRequest(o *order, request *jorvikv1.PlaceOrderRequest) {
+	buffer := g.appendOrderID(make([]byte, 0, 256), o.index)
+	shopperStart := len(buffer)
+	buffer = g.appendShopperID(buffer, o.shopper)
+	couponStart := len(buffer)
+	text := string(g.appendCouponCode(buffer, o.coupon))
+	request.OrderId, request.ShopperId, request.CouponCode = text[:shopperStart], text[shopperStart:couponStart], text[couponStart:]
+	request.Amount = o.amount
+	if g.Spec.PerShopperLimit > 0 {
+		request.SaleId = g.saleID
+	}
+	request.Lines = resizePointers(request.Lines, len(o.lines))
+	for index, line := range o.lines {
+		target := request.Lines[index]
+		target.ItemId, target.Quantity, target.PerShopperLimit = g.itemIDs[line.item], line.quantity, g.Spec.PerShopperLimit
+	}
+}
+
+// resizePointers returns length non-nil pointers, reusing those within the capacity of pointers.
+func resizePointers[T any](pointers []*T, length int) []*T {
+	pointers = slices.Grow(pointers[:0], length)[:length]
+	for index := range pointers {
+		if pointers[index] == nil {
+			pointers[index] = new(T)
+		}
+	}
+	return pointers
+}

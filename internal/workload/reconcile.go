@@ -1,0 +1,255 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	// Reconciliation reads at most this many accounts of a worker; `jorvik audit` checks all.
+	maxNewAccountsChecked = 1_000_000
+	// Accounts of an earlier run must also be read beforehand, which warms caches.
+	maxReusedAccountsChecked = 20_000
+	sampledOrderCount        = 1000
+)
+
+// reconcile compares the final state with the answers. No lane is running.
+func (r *run) reconcile(ctx context.Context) (*Report, error) {
+	report := r.newReport()
+	if err := r.resolveUnknowns(ctx); err != nil {
+		return nil, fmt.Errorf("resolving unknown orders: %w", err)
+	}
+	sold, spent := r.tallyOrders(report)
+	r.reconcileCoupons()
+	r.reconcileLimits()
+	if err := r.reconcileBalances(ctx, spent); err != nil {
+		return nil, fmt.Errorf("reading balances: %w", err)
+	}
+	if err := r.reconcileSample(ctx); err != nil {
+		return nil, fmt.Errorf("reading orders: %w", err)
+	}
+	if err := r.readFinalStock(ctx, sold, &report.Stock); err != nil {
+		return nil, fmt.Errorf("reading stock: %w", err)
+	}
+	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
+	if r.WorkerCount == 1 {
+		report.reconcileStock()
+	}
+	report.summarize()
+	return report, nil
+}
+
+func (r *run) getFinalStatus(index int64) *orderStatus { return r.getLane(index).getStatus(index) }
+
+func (r *run) resolveUnknowns(ctx context.Context) error {
+	var unknown []int64
+	for index := range r.orderCount {
+		if r.getFinalStatus(index).getResult() == statusUnknown {
+			unknown = append(unknown, index)
+		}
+	}
+	if len(unknown) > 0 {
+		r.Logf("resolving %d unknown orders", len(unknown))
+	}
+	return r.forEachChunk(ctx, int64(len(unknown)), 1, func(ctx context.Context, offset, _ int64) error {
+		return r.gateways.Retry(ctx, func(ctx context.Context, gateway *Gateway) error {
+			response, err := gateway.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: r.getOrderID(unknown[offset])})
+			if err == nil {
+				status := r.getFinalStatus(unknown[offset])
+				status.setResult(toResult(response.Outcome))
+				if *status&flagRefused == 0 {
+					*status |= flagUnknown
+				}
+			}
+			return err
+		})
+	})
+}
+
+// tallyOrders adds each order to the counts of its second, and returns the units sold per item and
+// the amount spent per reconciled account, both without cancelled orders.
+func (r *run) tallyOrders(report *Report) (sold, spent []int64) {
+	sold, spent = make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))
+	var o order
+	for index := range r.orderCount {
+		status := *r.getFinalStatus(index)
+		r.generate(index, &o)
+		report.Seconds.getSecond(o.due).Counts.addOrder(status)
+		if !isActive(status) {
+			continue
+		}
+		for _, line := range o.lines {
+			sold[line.item] += line.quantity
+		}
+		if o.shopper < int64(len(spent)) {
+			spent[o.shopper] += o.amount
+		}
+	}
+	return sold, spent
+}
+
+// isActive reports whether an order holds stock and funds.
+func isActive(status orderStatus) bool {
+	return status.getResult() == statusCommitted && status&flagCancelled == 0
+}
+
+func (r *run) reconcileCoupons() {
+	if r.Spec.SharedCouponFraction == 0 {
+		return
+	}
+	var o order
+	for first := int64(0); first < r.orderCount; first += couponGroupSize {
+		var commitCount, rejectionCount int
+		for index := first; index < min(first+couponGroupSize, r.orderCount); index++ {
+			status := *r.getFinalStatus(index)
+			isRejected := status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED
+			r.generate(index, &o)
+			switch {
+			case isRejected && o.coupon != first:
+				r.violations.add("order %s was rejected for a coupon that no other order has", r.getOrderID(index))
+			case isRejected:
+				rejectionCount++
+			case o.coupon == first && status.getResult() == statusCommitted:
+				commitCount++
+			}
+		}
+		if commitCount > 1 || commitCount == 0 && rejectionCount > 0 {
+			r.violations.add("coupon %s has %d commits and %d rejections as redeemed", r.getCouponCode(first), commitCount, rejectionCount)
+		}
+	}
+}
+
+func (r *run) reconcileLimits() {
+	limit := r.Spec.PerShopperLimit
+	if limit == 0 {
+		return
+	}
+	type purchase struct{ shopper, item int32 }
+	type units struct{ active, ever int64 }
+	purchased := map[purchase]units{}
+	var rejected []int64
+	var o order
+	for index := range r.orderCount {
+		status := *r.getFinalStatus(index)
+		if status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED {
+			rejected = append(rejected, index)
+		}
+		if status.getResult() != statusCommitted {
+			continue
+		}
+		r.generate(index, &o)
+		for _, line := range o.lines {
+			key := purchase{int32(o.shopper), int32(line.item)}
+			total := purchased[key]
+			if total.ever += line.quantity; isActive(status) {
+				total.active += line.quantity
+			}
+			if purchased[key] = total; total.active > limit {
+				r.violations.add("%s has %d units of %s, above the limit %d", r.getShopperID(o.shopper), total.active, r.itemIDs[line.item], limit)
+			}
+		}
+	}
+	for _, index := range rejected {
+		r.generate(index, &o)
+		if !slices.ContainsFunc(o.lines, func(line orderLine) bool {
+			return purchased[purchase{int32(o.shopper), int32(line.item)}].ever+line.quantity > limit
+		}) {
+			r.violations.add("order %s was rejected for a limit that it does not exceed", r.getOrderID(index))
+		}
+	}
+}
+
+func (r *run) loadInitialBalances(ctx context.Context, accountsAreNew bool) (err error) {
+	if accountsAreNew {
+		r.initialBalances = slices.Repeat([]int64{initialBalance}, int(min(r.accountCount, maxNewAccountsChecked)))
+		return nil
+	}
+	r.initialBalances, err = r.readBalances(ctx, min(r.accountCount, maxReusedAccountsChecked))
+	return err
+}
+
+// readBalances returns the balances of this worker's first count accounts.
+func (r *run) readBalances(ctx context.Context, count int64) ([]int64, error) {
+	balances := make([]int64, count)
+	return balances, r.forEachChunk(ctx, count, maxRowsPerCall/4, func(ctx context.Context, start, end int64) error {
+		request, indexes := &jorvikv1.ReadSnapshotRequest{}, make(map[string]int64, end-start)
+		for shopper := start; shopper < end; shopper++ {
+			shopperID := r.getShopperID(shopper)
+			request.ShopperIds, indexes[shopperID] = append(request.ShopperIds, shopperID), shopper
+		}
+		response, err := r.gateways.ReadSnapshot(ctx, request)
+		for _, account := range response.GetAccounts() {
+			if shopper, exists := indexes[account.ShopperId]; exists {
+				balances[shopper] = account.Balance
+			}
+		}
+		return err
+	})
+}
+
+func (r *run) reconcileBalances(ctx context.Context, spent []int64) error {
+	balances, err := r.readBalances(ctx, int64(len(spent)))
+	if err != nil {
+		return err
+	}
+	for shopper, actual := range balances {
+		if expected := r.initialBalances[shopper] - spent[shopper]; actual != expected {
+			r.violations.add("%s has balance %d, expected %d", r.getShopperID(int64(shopper)), actual, expected)
+		}
+	}
+	return nil
+}
+
+// reconcileSample checks that evenly spaced orders have all their effects or none.
+func (r *run) reconcileSample(ctx context.Context) error {
+	count := min(r.orderCount, sampledOrderCount)
+	return r.forEachChunk(ctx, count, 1, func(ctx context.Context, number, _ int64) error {
+		index := number * r.orderCount / count
+		status, placed := *r.getFinalStatus(index), r.newRequest(index)
+		response, err := r.gateways.ReadSnapshot(ctx, newEffectsRequest(placed))
+		if err != nil {
+			return err
+		}
+		if status.getResult() == statusCommitted {
+			if !containsEffects(response, placed) || response.Orders[0].State != status.getOrderState() {
+				r.violations.add("order %s committed and is %s, but a read returned {%v}", placed.OrderId, status.getOrderState(), response)
+			}
+		} else if len(response.Orders)+len(response.Holds) > 0 || len(response.Coupons) != 1 || response.Coupons[0].RedeemedByOrderId == placed.OrderId {
+			r.violations.add("order %s did not commit, but a read returned {%v}", placed.OrderId, response)
+		}
+		return nil
+	})
+}
+
+func (r *run) readFinalStock(ctx context.Context, sold []int64, stock *StockReport) error {
+	*stock = StockReport{ItemPrefix: r.saleID + "-item-", Initial: r.initialStock, Change: make([]int64, len(sold))}
+	for chunk := range slices.Chunk(r.itemIDs, maxRowsPerCall) {
+		response, err := r.gateways.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{SnapshotTs: stock.SnapshotTS, ItemIds: chunk})
+		if err != nil {
+			return err
+		}
+		stock.SnapshotTS = response.SnapshotTs
+		stockByID := map[string]int64{}
+		for _, item := range response.Items {
+			stockByID[item.ItemId] = item.Stock
+		}
+		for _, itemID := range chunk {
+			units, exists := stockByID[itemID]
+			if !exists || units < 0 {
+				r.violations.add("%s is missing or has negative stock %d", itemID, units)
+			}
+			stock.Final = append(stock.Final, units)
+		}
+	}
+	for item, units := range stock.Final {
+		totals := &r.ledger.items[item]
+		stock.Change[item] = totals.restocked.Load() - sold[item]
+		if limit := totals.stockLimit.Load(); units > limit {
+			r.violations.add("%s has stock %d, but an order for %d was answered sold out", r.itemIDs[item], units, limit+1)
+		}
+	}
+	return nil
+}

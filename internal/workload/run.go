@@ -1,0 +1,193 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	// drainTimeout is how long after the end of the schedule orders may be answered or retried.
+	drainTimeout = 45 * time.Second
+	// Rates per lane at which its sender, its receiver and its connection are mostly idle.
+	streamLaneRate = 75_000
+	callLaneRate   = 15_000
+)
+
+// run is one worker's execution of a workload.
+type run struct {
+	*generator
+	parent       context.Context
+	ctx          context.Context // Cancelled when the measurement ends.
+	start        time.Time
+	gateways     *Gateways
+	httpGateways *httpGateways
+	lanes        []*lane
+	ledger       *ledger
+	recorder     *recorder
+	violations   *violations
+	background   sync.WaitGroup // Goroutines that end once ctx is cancelled.
+
+	// initialBalances has the balances of the accounts to reconcile, which are this worker's first.
+	initialBalances []int64
+}
+
+// Run loads the catalog, sends the orders, and checks the final state. Wrong answers are in the
+// report; an error means that the run could not be completed. onStart, if not nil, is called when
+// the first order is due, and must not block.
+func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*Report, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}, httpGateways: newHTTPGateways(config)}
+	defer r.httpGateways.transport.CloseIdleConnections()
+	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
+	laneCount := r.chooseLaneCount()
+	var err error
+	if r.gateways, err = DialGateways(r.Addresses, max(laneCount, int(r.Spec.StockReadRate/r.WorkerCount/callLaneRate)), r.DialOptions); err != nil {
+		return nil, err
+	}
+	defer r.gateways.Close()
+	for number := range laneCount {
+		statuses := make([]orderStatus, countShare(r.orderCount, int64(number), int64(laneCount)))
+		r.lanes = append(r.lanes, &lane{run: r, number: int64(number), statuses: statuses, firstOutcomes: map[int32]*jorvikv1.Outcome{}})
+	}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	if onStart != nil {
+		onStart(r.itemIDs[0])
+	}
+	r.Logf("measurement started: %d orders in %v", r.orderCount, r.schedule.duration)
+	r.measure(ctx)
+	r.Logf("measurement finished")
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return r.reconcile(ctx)
+}
+
+func (r *run) chooseLaneCount() int {
+	if r.LaneCount > 0 {
+		return r.LaneCount
+	}
+	var peakRate float64
+	for _, phase := range r.Spec.Phases {
+		peakRate = max(peakRate, phase.Rate/float64(r.WorkerCount))
+	}
+	laneRate := float64(callLaneRate)
+	if r.Interface == InterfaceStream {
+		laneRate = streamLaneRate
+	}
+	// A multiple of the number of gateways loads them equally.
+	return len(r.Addresses) * int(math.Ceil(peakRate/laneRate/float64(len(r.Addresses))))
+}
+
+func (r *run) getLane(index int64) *lane { return r.lanes[index%int64(len(r.lanes))] }
+
+func (r *run) getElapsed() time.Duration { return time.Since(r.start) }
+
+// sleepUntil returns the elapsed time once it has reached offset or the run is cancelled.
+func (r *run) sleepUntil(offset time.Duration) time.Duration {
+	for {
+		now := r.getElapsed()
+		if now >= offset || r.ctx.Err() != nil {
+			return now
+		}
+		sleepPrecisely(min(offset-now, 100*time.Millisecond))
+	}
+}
+
+func (r *run) prepare(ctx context.Context) error {
+	// An unreachable or misconfigured gateway is reported at once, without retries.
+	probeContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var err error
+	for index := range r.Addresses {
+		_, err = r.gateways.Get(index).GetOutcome(probeContext, &jorvikv1.GetOutcomeRequest{OrderId: r.getOrderID(0)})
+		if !IsTransient(status.Code(err)) {
+			break
+		}
+	}
+	if err == nil {
+		return fmt.Errorf("order %d of prefix %s was already placed: use another prefix or a higher first order", r.FirstOrder, r.Prefix)
+	}
+	if status.Code(err) != codes.NotFound {
+		return fmt.Errorf("gateways %v: %w", r.Addresses, err)
+	}
+	catalog := &loader{r.generator, r.gateways}
+	// Every worker creates every item, so that none depends on another's progress.
+	if _, err := catalog.loadTable(ctx, "items", int64(r.Spec.Items), catalog.createItems); err != nil {
+		return err
+	}
+	accountsAreNew, err := catalog.loadShared(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.checkLoaded(ctx); err != nil {
+		return err
+	}
+	return r.loadInitialBalances(ctx, accountsAreNew)
+}
+
+// checkLoaded detects a run that is larger than the load that it reuses.
+func (r *run) checkLoaded(ctx context.Context) error {
+	request := &jorvikv1.ReadSnapshotRequest{
+		ShopperIds:  []string{r.getShopperID(r.accountCount - 1)},
+		CouponCodes: []string{r.getCouponCode(r.orderCount - 1)},
+	}
+	response, err := r.gateways.ReadSnapshot(ctx, request)
+	if err == nil && (len(response.Accounts) == 0 || len(response.Coupons) == 0) {
+		err = fmt.Errorf("prefix %s needs %d accounts and %d coupons, but fewer are loaded", r.Prefix, r.Spec.Accounts, r.FirstOrder+r.schedule.orderCount)
+	}
+	return err
+}
+
+func (r *run) waitForStart(ctx context.Context) error {
+	r.start = time.Now()
+	if r.StartAt.IsZero() {
+		return nil
+	}
+	delay := r.StartAt.Sub(r.start)
+	if delay < 0 {
+		return fmt.Errorf("the start time %s passed %v ago", r.StartAt.Format(time.RFC3339), -delay.Round(time.Millisecond))
+	}
+	r.start = r.start.Add(delay) // Keeps the monotonic reading, so that clock steps do not affect the run.
+	r.Logf("waiting %v for the start time", delay.Round(time.Millisecond))
+	sleepContext(ctx, delay)
+	return ctx.Err()
+}
+
+// measure sends the whole schedule and waits for the answers. No goroutine outlives it.
+func (r *run) measure(ctx context.Context) {
+	var cancel context.CancelFunc
+	r.ctx, cancel = context.WithCancel(ctx)
+	// Unlike a context deadline, the timer is not sent to gateways.
+	defer time.AfterFunc(r.schedule.duration+drainTimeout, cancel).Stop()
+	var senders sync.WaitGroup
+	for _, l := range r.lanes {
+		senders.Go(l.sendScheduled)
+		r.background.Go(l.sendRetries)
+	}
+	for _, op := range r.listOperations() {
+		senders.Go(func() { r.repeatOperation(op) })
+	}
+	senders.Wait()
+	for _, l := range r.lanes {
+		for !l.isIdle() && r.ctx.Err() == nil {
+			time.Sleep(retryInterval)
+		}
+	}
+	cancel()
+	r.background.Wait()
+}
