@@ -86,8 +86,9 @@ func (s *Service) createLedgers(kind ledgerKind, field string, rowCount int, get
 	mutations := make([]kv.Mutation, 0, 2*rowCount)
 	for index := range identifiers {
 		identifier, initial := getRow(index)
+		value := a.commit(wire.AppendUvarint(a.buffer, uint64(initial)))
 		mutations = append(mutations,
-			kv.Mutation{Kind: kv.Insert, Key: a.buildTaggedKey(kind.table, identifier, tagInitial), Value: a.commit(wire.AppendUvarint(a.buffer, uint64(initial)))},
+			kv.Mutation{Kind: kv.Insert, Key: a.buildTaggedKey(kind.table, identifier, tagInitial), Value: value},
 			kv.Mutation{Kind: kv.CreateCounter, Key: a.buildKey(kind.table, identifier), Delta: initial})
 	}
 	s.createRows(identifiers, mutations, done)

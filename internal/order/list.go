@@ -136,6 +136,9 @@ func validateOrderFilters(request *jorvikv1.ListOrdersRequest) error {
 	if _, isKnown := jorvikv1.OrderState_name[int32(request.State)]; !isKnown {
 		return newInvalidError("state %d is not an OrderState", request.State)
 	}
+	if request.ShopperId != "" && request.PartitionCount > 1 {
+		return newInvalidError("partition_count cannot be combined with shopper_id")
+	}
 	return cmp.Or(
 		validateOptionalIdentifier("shopper_id", request.ShopperId),
 		validateOptionalIdentifier("item_id", request.ItemId),

@@ -2,7 +2,9 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +34,8 @@ type pageRequest interface {
 	GetSnapshotTs() uint64
 	GetPageSize() int32
 	GetPageToken() string
+	GetPartitionIndex() uint32
+	GetPartitionCount() uint32
 }
 
 // listing describes the elements of a paged call.
@@ -88,6 +92,8 @@ type pager[T any] struct {
 	listing[T]
 	service  *Service
 	pageSize int
+	// hashes is the partition, as positions relative to the start of each table.
+	hashes   keyspace.Range
 	deadline time.Duration
 	done     func(page[T], error)
 
@@ -104,42 +110,59 @@ type pager[T any] struct {
 func listPage[T any](s *Service, request pageRequest, l listing[T], done func(page[T], error)) {
 	p := &pager[T]{
 		listing: l, service: s, done: done, cursor: l.start,
-		pageSize:   min(int(request.GetPageSize()), jorvikv1.MaxBatchSize),
+		pageSize:   min(cmp.Or(int(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize),
 		snapshotTS: keyspace.Timestamp(request.GetSnapshotTs()),
 		deadline:   s.Runtime.Now() + maxScanDuration,
 	}
-	var err error
-	if token := request.GetPageToken(); token != "" {
-		p.snapshotTS, p.cursor, err = l.decodePageToken(token)
-	}
-	switch {
-	case err != nil:
+	if err := p.applyRequest(request); err != nil {
 		done(page[T]{}, err)
 		return
-	case p.pageSize < 0:
-		done(page[T]{}, newInvalidError("page_size is %d; the minimum is 0", p.pageSize))
-		return
-	case p.pageSize == 0:
-		p.pageSize = defaultPageSize
 	}
 	p.scanRows()
 }
 
+func (p *pager[T]) applyRequest(request pageRequest) (err error) {
+	index, count := keyspace.Position(request.GetPartitionIndex()), keyspace.Position(max(request.GetPartitionCount(), 1))
+	switch {
+	case p.pageSize < 0:
+		return newInvalidError("page_size is %d; the minimum is 0", p.pageSize)
+	case count > jorvikv1.MaxPartitionCount:
+		return newInvalidError("partition_count is %d; the maximum is %d", count, jorvikv1.MaxPartitionCount)
+	case index >= count:
+		return newInvalidError("partition_index is %d; the maximum is %d", index, count-1)
+	case count > 1:
+		p.scope += fmt.Sprintf(" partition %d/%d", index, count)
+	}
+	p.hashes = keyspace.Range{Start: index << 32 / count, End: (index + 1) << 32 / count}
+	if token := request.GetPageToken(); token != "" {
+		p.snapshotTS, p.cursor, err = p.decodePageToken(token)
+	}
+	return err
+}
+
+// scanRows scans from the cursor, within the partition's part of the cursor's table.
 func (p *pager[T]) scanRows() {
-	end, nextCursor := p.end, []byte(nil)
-	if tableEnd := keyspace.Table(p.cursor[0]).Range().End.Key(); bytes.Compare(tableEnd, p.end) < 0 {
-		end, nextCursor = tableEnd, tableEnd
+	table := keyspace.Table(p.cursor[0]).Range()
+	end := slices.MinFunc([][]byte{p.end, (table.Start + p.hashes.End).Key()}, bytes.Compare)
+	start := slices.MaxFunc([][]byte{p.cursor, (table.Start + p.hashes.Start).Key()}, bytes.Compare)
+	if bytes.Compare(start, end) >= 0 {
+		p.done(page[T]{}, newInvalidError("page_token is outside the partition"))
+		return
+	}
+	var nextCursor []byte
+	if bytes.Compare(table.End.Key(), p.end) < 0 {
+		nextCursor = table.End.Key()
 	}
 	// The limit doubles while the rows scanned so far yield too few elements.
 	limit := min(max(p.pageSize-len(p.elements)+ledgerKeyCount, p.scannedRowCount), maxScanLimit)
-	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: p.cursor, End: end, Limit: limit, IncludeFences: p.includeFences}
+	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: start, End: end, Limit: limit, IncludeFences: p.includeFences}
 	p.service.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {
 			p.done(page[T]{}, ConvertError(result.Err))
 			return
 		}
 		p.snapshotTS, p.cursor = result.SnapshotTS, result.Resume
-		if p.cursor == nil {
+		if p.cursor == nil || bytes.Compare(p.cursor, end) >= 0 {
 			p.cursor = nextCursor
 		}
 		var isFull bool

@@ -99,7 +99,9 @@ func measurePlacement(request *jorvikv1.PlaceOrderRequest) (mutationCount, byteC
 // each line with a limit. classifyRejection depends on the order.
 func appendPlacementMutations(mutations []kv.Mutation, a *arena, request *jorvikv1.PlaceOrderRequest) []kv.Mutation {
 	orderKey := a.buildKey(TableOrder, request.OrderId)
-	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: a.commit(appendHeldRecord(a.buffer, request))})
+	record := a.commit(appendHeldRecord(a.buffer, request))
+	hold := a.commit(appendHold(a.buffer, stateHeld, request.Amount))
+	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: record})
 	for _, line := range request.Lines {
 		stock := newAddition(a.buildKey(TableStock, line.ItemId), -line.Quantity)
 		stock.MayExhaust = true
@@ -114,11 +116,7 @@ func appendPlacementMutations(mutations []kv.Mutation, a *arena, request *jorvik
 	}
 	mutations = append(mutations,
 		newAddition(a.buildKey(TableShopper, request.ShopperId), -request.Amount),
-		kv.Mutation{
-			Kind:  kv.InsertDependent,
-			Key:   a.buildHoldKey(request.ShopperId, request.OrderId),
-			Value: a.commit(appendHold(a.buffer, stateHeld, request.Amount)),
-		})
+		kv.Mutation{Kind: kv.InsertDependent, Key: a.buildHoldKey(request.ShopperId, request.OrderId), Value: hold})
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
 			key := a.buildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId)

@@ -376,12 +376,14 @@ func (x *ShardStatus) GetError() string {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest. A page_token carries its own snapshot.
-	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`       // Default 100, at most 10,000.
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs     uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest. A page_token carries its own snapshot.
+	PageSize       int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`       // Default 100, at most 10,000.
+	PageToken      string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PartitionIndex uint32                 `protobuf:"varint,4,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest.
+	PartitionCount uint32                 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -433,6 +435,20 @@ func (x *BackupRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *BackupRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
 }
 
 type BackupResponse struct {
@@ -623,13 +639,15 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\a \x01(\x03R\tlockCount\x12+\n" +
 	"\x12oldest_lock_age_ms\x18\b \x01(\x03R\x0foldestLockAgeMs\x12\x14\n" +
-	"\x05error\x18\t \x01(\tR\x05error\"l\n" +
+	"\x05error\x18\t \x01(\tR\x05error\"\xbe\x01\n" +
 	"\rBackupRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"m\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12'\n" +
+	"\x0fpartition_index\x18\x04 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"m\n" +
 	"\x0eBackupResponse\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +

@@ -17,6 +17,8 @@ const (
 	MaxLineCount = 100
 	// MaxBatchSize is the most orders, rows or keys of one message.
 	MaxBatchSize = 10_000
+	// MaxPartitionCount is the most parts that a listing is split into.
+	MaxPartitionCount = 256
 	// MaxMessageSize is the largest encoded request that a gateway accepts.
 	MaxMessageSize = 16 << 20
 )
