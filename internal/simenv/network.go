@@ -93,8 +93,8 @@ func (s *Simulator) Heal() {
 
 // BreakConnection reports a disconnect to two hosts although neither crashed.
 func (s *Simulator) BreakConnection(host, peer *Host) {
-	host.reportDisconnect(peer.address)
-	peer.reportDisconnect(host.address)
+	host.ReportDisconnect(peer.address)
+	peer.ReportDisconnect(host.address)
 }
 
 // LocalAddress implements transport.Network.
@@ -123,7 +123,7 @@ func (p *Process) Send(to keyspace.Address, channel transport.Channel, data []by
 	}
 	switch receiver := s.hostsByAddress[to]; receiver {
 	case nil:
-		p.host.reportDisconnect(to)
+		p.host.ReportDisconnect(to)
 	case p.host:
 		s.scheduleDelivery(receiver, time.Microsecond, message)
 	default:
@@ -139,7 +139,7 @@ func (s *Simulator) transmit(sender, receiver *Host, message Message) {
 	if receiver.process == nil {
 		if !receiver.isSilent && s.now >= outgoing.redialTime {
 			outgoing.redialTime = s.now + redialInterval
-			sender.reportDisconnect(receiver.address)
+			sender.ReportDisconnect(receiver.address)
 		}
 		return
 	}
@@ -189,13 +189,15 @@ func (h *Host) closeConnections() {
 	for _, peer := range h.simulator.hosts {
 		outgoing, incoming := h.getLink(peer), peer.getLink(h)
 		if (outgoing.isConnected || incoming.isConnected) && !h.isSilent && !outgoing.isBlocked {
-			peer.reportDisconnect(h.address)
+			peer.ReportDisconnect(h.address)
 		}
 		outgoing.isConnected, incoming.isConnected = false, false
 	}
 }
 
-func (h *Host) reportDisconnect(peer keyspace.Address) {
+// ReportDisconnect calls the OnDisconnect callbacks of the host's process after
+// a network delay. The peer notices nothing.
+func (h *Host) ReportDisconnect(peer keyspace.Address) {
 	process := h.process
 	if process == nil {
 		return
