@@ -9,10 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
+
+var grpcErrorPrefix = regexp.MustCompile(`rpc error: code = (\w+) desc = `)
 
 // Run executes the command line in args and returns the process exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -25,7 +28,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(stderr, "jorvik:", err)
+	fmt.Fprintln(stderr, "jorvik:", grpcErrorPrefix.ReplaceAllString(err.Error(), "$1: "))
 	// An error without an exit status comes from cobra's validation of flags and arguments.
 	if exit, ok := errors.AsType[*exitError](err); ok && exit.status != exitUsage {
 		return exit.status
@@ -39,7 +42,7 @@ func newRootCommand() *cobra.Command {
 	root.Example = `  jorvik demo
   jorvik cluster up --dir ./data
   jorvik import items items.csv
-  jorvik order place --order-id order-1 --shopper-id alice --line lamp=1 --amount 1999
+  jorvik order place --order-id order-1 --shopper-id alice --item lamp --amount 1999
   jorvik status`
 	root.Version = getVersion()
 	root.SilenceErrors = true
@@ -47,6 +50,16 @@ func newRootCommand() *cobra.Command {
 	root.SetUsageTemplate(usageTemplate)
 	root.AddCommand(
 		newStatusCommand(),
+		newOrderCommand(),
+		newItemCommand(),
+		newAccountCommand(),
+		newCouponCommand(),
+		newImportCommand(),
+		newExportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newAuditCommand(),
+		newBenchCommand(),
 	)
 	assignExitStatuses(root)
 	return root

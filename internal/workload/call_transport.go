@@ -94,17 +94,26 @@ type httpGateways struct {
 }
 
 func newHTTPGateways(config Config) *httpGateways {
-	transport := &http.Transport{}
-	if config.HTTPTransport != nil {
-		transport = config.HTTPTransport.Clone()
+	h := &httpGateways{
+		transport: &http.Transport{
+			TLSClientConfig:     config.Connection.TLS,
+			MaxIdleConnsPerHost: maxCallsInFlight,
+			MaxConnsPerHost:     maxCallsInFlight,
+			DisableCompression:  true,
+		},
+		header: http.Header{"Content-Type": {"application/json"}},
 	}
-	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = maxCallsInFlight, maxCallsInFlight
-	transport.DisableCompression = true
-	header := http.Header{"Content-Type": {"application/json"}}
-	for name, values := range config.HTTPHeader {
-		header[name] = values
+	if token := config.Connection.Token; token != "" {
+		h.header.Set("Authorization", "Bearer "+token)
 	}
-	return &httpGateways{transport: transport, urls: config.HTTPURLs, header: header}
+	scheme := "http://"
+	if config.Connection.TLS != nil {
+		scheme = "https://"
+	}
+	for _, address := range config.HTTPAddresses {
+		h.urls = append(h.urls, scheme+address+"/v1/orders")
+	}
+	return h
 }
 
 func (h *httpGateways) placeOrder(ctx context.Context, order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
@@ -112,7 +121,7 @@ func (h *httpGateways) placeOrder(ctx context.Context, order *jorvikv1.PlaceOrde
 	if err != nil {
 		return nil, err
 	}
-	url := h.urls[h.next.Add(1)%uint32(len(h.urls))] + "/v1/orders"
+	url := h.urls[h.next.Add(1)%uint32(len(h.urls))]
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -23,7 +24,7 @@ func Load(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	gateways, err := DialGateways(config.Addresses, 4, config.DialOptions)
+	gateways, err := gatewaypool.Dial(config.Connection, 4)
 	if err != nil {
 		return err
 	}
@@ -34,7 +35,7 @@ func Load(ctx context.Context, config Config) error {
 
 type loader struct {
 	*generator
-	gateways *Gateways
+	gateways *gatewaypool.Pool
 }
 
 // loadShared creates the rows that runs may share, and reports whether it created every account.
@@ -53,13 +54,13 @@ func (l *loader) loadShared(ctx context.Context) (accountsAreNew bool, err error
 }
 
 // createFunc creates the rows in [start, end) and returns how many existed.
-type createFunc func(ctx context.Context, gateway *Gateway, start, end int64) (int, error)
+type createFunc func(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error)
 
 func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, create createFunc) (int64, error) {
 	started := time.Now()
 	var existingCount, loadedCount, reportCount atomic.Int64
 	err := l.forEachChunk(ctx, rowCount, maxRowsPerCall, func(ctx context.Context, start, end int64) error {
-		err := l.gateways.Retry(ctx, func(ctx context.Context, gateway *Gateway) error {
+		err := l.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
 			count, err := create(ctx, gateway, start, end)
 			existingCount.Add(int64(count))
 			return err
@@ -81,7 +82,7 @@ func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, cr
 // forEachChunk calls visit concurrently for consecutive ranges that cover [0, total).
 func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, visit func(ctx context.Context, start, end int64) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(min(callsPerGateway*len(g.Addresses), maxConcurrentCalls))
+	group.SetLimit(min(callsPerGateway*len(g.Connection.Addresses), maxConcurrentCalls))
 	for start := int64(0); start < total && groupContext.Err() == nil; start += chunkSize {
 		group.Go(func() error { return visit(groupContext, start, min(start+chunkSize, total)) })
 	}
@@ -91,7 +92,7 @@ func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, vi
 	return ctx.Err()
 }
 
-func (l *loader) createItems(ctx context.Context, gateway *Gateway, start, end int64) (int, error) {
+func (l *loader) createItems(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
 	request := &jorvikv1.CreateItemsRequest{}
 	for _, itemID := range l.itemIDs[start:end] {
 		request.Items = append(request.Items, &jorvikv1.Item{ItemId: itemID, Stock: l.initialStock})
@@ -100,7 +101,7 @@ func (l *loader) createItems(ctx context.Context, gateway *Gateway, start, end i
 	return len(response.GetExistingItemIds()), err
 }
 
-func (l *loader) createAccounts(ctx context.Context, gateway *Gateway, start, end int64) (int, error) {
+func (l *loader) createAccounts(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
 	request := &jorvikv1.CreateAccountsRequest{Accounts: make([]*jorvikv1.Account, 0, end-start)}
 	for shopper := start; shopper < end; shopper++ {
 		request.Accounts = append(request.Accounts, &jorvikv1.Account{ShopperId: l.getShopperID(shopper), Balance: initialBalance})
@@ -109,7 +110,7 @@ func (l *loader) createAccounts(ctx context.Context, gateway *Gateway, start, en
 	return len(response.GetExistingShopperIds()), err
 }
 
-func (l *loader) createCoupons(ctx context.Context, gateway *Gateway, start, end int64) (int, error) {
+func (l *loader) createCoupons(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
 	request := &jorvikv1.CreateCouponsRequest{CouponCodes: make([]string, 0, end-start)}
 	for coupon := start; coupon < end; coupon++ {
 		request.CouponCodes = append(request.CouponCodes, l.getCouponCode(coupon))

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"regexp"
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
+	"github.com/jorvik-market/jorvik/client"
 )
 
 // LatencyLimit is the time within which 99% of orders must be answered for a run to pass.
@@ -31,12 +30,8 @@ type Config struct {
 	Spec      Spec
 	Interface Interface
 
-	Addresses   []string // The gRPC addresses of gateways.
-	DialOptions []grpc.DialOption
-	HTTPURLs    []string // The base URLs of gateways, for InterfaceHTTP.
-	// HTTPTransport is optional, and is cloned.
-	HTTPTransport *http.Transport
-	HTTPHeader    http.Header
+	Connection    client.Config // Only the addresses and credentials are used.
+	HTTPAddresses []string      // For InterfaceHTTP.
 
 	Prefix     string // Starts or seeds every identifier.
 	Seed       uint64 // Determines the contents of orders.
@@ -69,9 +64,9 @@ func (c Config) Validate() error {
 	switch {
 	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceHTTP:
 		return fmt.Errorf("interface is %q, expected stream, unary or http", c.Interface)
-	case c.Interface == InterfaceHTTP && len(c.HTTPURLs) == 0:
+	case c.Interface == InterfaceHTTP && len(c.HTTPAddresses) == 0:
 		return errors.New("the http interface needs the HTTP address of a gateway")
-	case len(c.Addresses) == 0:
+	case len(c.Connection.Addresses) == 0:
 		return errors.New("no gateway address")
 	case !prefixPattern.MatchString(c.Prefix):
 		return fmt.Errorf("prefix %q does not match %s", c.Prefix, prefixPattern)

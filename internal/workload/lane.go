@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -59,7 +60,7 @@ func (l *lane) newTransport(gatewayIndex int) transport {
 		return newCallTransport(l, l.httpGateways.placeOrder)
 	case InterfaceUnary:
 		return newCallTransport(l, func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
-			return l.gateways.findReady(gatewayIndex).PlaceOrder(ctx, request)
+			return l.gateways.FindReady(gatewayIndex).PlaceOrder(ctx, request)
 		})
 	default:
 		return &streamTransport{lane: l, gatewayIndex: gatewayIndex}
@@ -196,7 +197,7 @@ func (l *lane) handleOutcome(r *reply, now time.Duration) {
 }
 
 func (l *lane) handleError(r *reply, now time.Duration) {
-	isTransient := IsTransient(r.code)
+	isTransient := gatewaypool.IsTransient(r.code)
 	if !isTransient {
 		l.violations.add("order %s: unexpected error %s: %s", l.getOrderID(int64(r.index)), r.code, r.message)
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 // errNoOrder means that an operation was skipped because no committed order was available.
@@ -53,7 +54,7 @@ func (r *run) repeatOperation(op operation) {
 			return
 		}
 		r.recorder.recordOperation(op.name, due, r.getElapsed(), err == nil)
-		if err != nil && !IsTransient(status.Code(err)) {
+		if err != nil && !gatewaypool.IsTransient(status.Code(err)) {
 			r.violations.add("%s: %v", op.name, err)
 		}
 	})
@@ -145,10 +146,10 @@ func MatchesRequest(record *jorvikv1.Order, placed *jorvikv1.PlaceOrderRequest) 
 
 // write retries call to completion, because reconciliation needs its result, and checks the
 // commit_ts that it returns.
-func (r *run) write(identifier string, call func(context.Context, *Gateway) (uint64, error)) error {
+func (r *run) write(identifier string, call func(context.Context, *gatewaypool.Gateway) (uint64, error)) error {
 	floorTS := r.ledger.acknowledgedTS.Load()
 	var commitTS uint64
-	err := r.gateways.Retry(r.parent, func(ctx context.Context, gateway *Gateway) (err error) {
+	err := r.gateways.Retry(r.parent, func(ctx context.Context, gateway *gatewaypool.Gateway) (err error) {
 		commitTS, err = call(ctx, gateway)
 		return err
 	})
@@ -166,7 +167,7 @@ func (r *run) restockItem(number int64, due time.Duration) error {
 	request := &jorvikv1.AdjustStockRequest{RequestId: fmt.Sprintf("%s-restock-%d", r.saleID, r.toGlobal(number)), ItemId: r.itemIDs[item], Delta: units}
 	totals := &r.ledger.items[item]
 	totals.returnsSent.Add(units)
-	err := r.write(request.RequestId, func(ctx context.Context, gateway *Gateway) (uint64, error) {
+	err := r.write(request.RequestId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
 		response, err := gateway.AdjustStock(ctx, request)
 		return response.GetCommitTs(), err
 	})
@@ -183,7 +184,7 @@ func (r *run) captureOrder(number int64, _ time.Duration) error {
 		return errNoOrder
 	}
 	request := &jorvikv1.CaptureOrderRequest{OrderId: r.getOrderID(held.index)}
-	return r.write(request.OrderId, func(ctx context.Context, gateway *Gateway) (uint64, error) {
+	return r.write(request.OrderId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
 		response, err := gateway.CaptureOrder(ctx, request)
 		return checkTransition(response.GetOrder(), err, held, jorvikv1.OrderState_ORDER_STATE_CAPTURED)
 	})
@@ -200,7 +201,7 @@ func (r *run) cancelOrder(number int64, _ time.Duration) error {
 		r.ledger.items[line.item].returnsSent.Add(line.quantity)
 	}
 	request := &jorvikv1.CancelOrderRequest{OrderId: r.getOrderID(held.index)}
-	err := r.write(request.OrderId, func(ctx context.Context, gateway *Gateway) (uint64, error) {
+	err := r.write(request.OrderId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
 		response, err := gateway.CancelOrder(ctx, request)
 		return checkTransition(response.GetOrder(), err, held, jorvikv1.OrderState_ORDER_STATE_CANCELLED)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -55,7 +56,7 @@ func (r *run) resolveUnknowns(ctx context.Context) error {
 		r.Logf("resolving %d unknown orders", len(unknown))
 	}
 	return r.forEachChunk(ctx, int64(len(unknown)), 1, func(ctx context.Context, offset, _ int64) error {
-		return r.gateways.Retry(ctx, func(ctx context.Context, gateway *Gateway) error {
+		return r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
 			response, err := gateway.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: r.getOrderID(unknown[offset])})
 			if err == nil {
 				status := r.getFinalStatus(unknown[offset])

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -27,7 +28,7 @@ type run struct {
 	parent       context.Context
 	ctx          context.Context // Cancelled when the measurement ends.
 	start        time.Time
-	gateways     *Gateways
+	gateways     *gatewaypool.Pool
 	httpGateways *httpGateways
 	lanes        []*lane
 	ledger       *ledger
@@ -51,7 +52,7 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
 	laneCount := r.chooseLaneCount()
 	var err error
-	if r.gateways, err = DialGateways(r.Addresses, max(laneCount, int(r.Spec.StockReadRate/r.WorkerCount/callLaneRate)), r.DialOptions); err != nil {
+	if r.gateways, err = gatewaypool.Dial(r.Connection, max(laneCount, int(r.Spec.StockReadRate/r.WorkerCount/callLaneRate))); err != nil {
 		return nil, err
 	}
 	defer r.gateways.Close()
@@ -90,7 +91,7 @@ func (r *run) chooseLaneCount() int {
 		laneRate = streamLaneRate
 	}
 	// A multiple of the number of gateways loads them equally.
-	return len(r.Addresses) * int(math.Ceil(peakRate/laneRate/float64(len(r.Addresses))))
+	return len(r.Connection.Addresses) * int(math.Ceil(peakRate/laneRate/float64(len(r.Connection.Addresses))))
 }
 
 func (r *run) getLane(index int64) *lane { return r.lanes[index%int64(len(r.lanes))] }
@@ -110,12 +111,12 @@ func (r *run) sleepUntil(offset time.Duration) time.Duration {
 
 func (r *run) prepare(ctx context.Context) error {
 	// An unreachable or misconfigured gateway is reported at once, without retries.
-	probeContext, cancel := context.WithTimeout(ctx, callTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, gatewaypool.CallTimeout)
 	defer cancel()
 	var err error
-	for index := range r.Addresses {
+	for index := range r.Connection.Addresses {
 		_, err = r.gateways.Get(index).GetOutcome(probeContext, &jorvikv1.GetOutcomeRequest{OrderId: r.getOrderID(0)})
-		if !IsTransient(status.Code(err)) {
+		if !gatewaypool.IsTransient(status.Code(err)) {
 			break
 		}
 	}
@@ -123,7 +124,7 @@ func (r *run) prepare(ctx context.Context) error {
 		return fmt.Errorf("order %d of prefix %s was already placed: use another prefix or a higher first order", r.FirstOrder, r.Prefix)
 	}
 	if status.Code(err) != codes.NotFound {
-		return fmt.Errorf("gateways %v: %w", r.Addresses, err)
+		return fmt.Errorf("gateways %v: %w", r.Connection.Addresses, err)
 	}
 	catalog := &loader{r.generator, r.gateways}
 	// Every worker creates every item, so that none depends on another's progress.
@@ -164,7 +165,7 @@ func (r *run) waitForStart(ctx context.Context) error {
 	}
 	r.start = r.start.Add(delay) // Keeps the monotonic reading, so that clock steps do not affect the run.
 	r.Logf("waiting %v for the start time", delay.Round(time.Millisecond))
-	sleepContext(ctx, delay)
+	gatewaypool.Sleep(ctx, delay)
 	return ctx.Err()
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 // send is one transmission of an order.
@@ -73,7 +74,7 @@ func (t *streamTransport) openStream() error {
 		t.gatewayIndex++
 	}
 	ctx, cancel := context.WithCancel(t.lane.ctx)
-	client, err := t.lane.gateways.findReady(t.gatewayIndex).PlaceOrders(ctx)
+	client, err := t.lane.gateways.FindReady(t.gatewayIndex).PlaceOrders(ctx)
 	if err != nil {
 		cancel()
 		return err
@@ -171,9 +172,9 @@ func (s *orderStream) takeUnanswered() []send {
 
 // cancelWhenStalled abandons a gateway that is paused or unreachable.
 func (s *orderStream) cancelWhenStalled(ctx context.Context) {
-	for sleepContext(ctx, time.Second) {
+	for gatewaypool.Sleep(ctx, time.Second) {
 		s.mutex.Lock()
-		isStalled := len(s.pending) > 0 && s.lane.getElapsed()-s.pending[0].sentAt > callTimeout
+		isStalled := len(s.pending) > 0 && s.lane.getElapsed()-s.pending[0].sentAt > gatewaypool.CallTimeout
 		s.mutex.Unlock()
 		if isStalled {
 			s.cancel()
