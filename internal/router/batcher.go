@@ -1,0 +1,98 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// targetMessageSize starts a new message, well below the transport's limit.
+const targetMessageSize = 512 << 10
+
+// batcher builds one message at a time in a buffer that stays in the CPU cache.
+type batcher struct {
+	// now is the time given to SetTime.
+	now     time.Duration
+	message []byte
+	command kv.Command
+}
+
+// SetTime starts a task of the owner at the given time.
+func (r *Router) SetTime(now time.Duration) {
+	r.now = now
+	r.updateRoutes()
+}
+
+// HasQueuedCommands reports whether Flush has work to do.
+func (r *Router) HasQueuedCommands() bool { return len(r.pendingShards) > 0 }
+
+// Flush sends the queued commands in one message per destination node.
+func (r *Router) Flush() {
+	slices.SortFunc(r.pendingShards, func(a, b *shard) int {
+		return cmp.Or(cmp.Compare(a.leader, b.leader), cmp.Compare(a.route.ID, b.route.ID))
+	})
+	for i, target := range r.pendingShards {
+		target.isPending = false
+		if target.leader == "" {
+			r.markSuspect(target)
+			continue
+		}
+		r.appendBatches(target)
+		if i+1 == len(r.pendingShards) || r.pendingShards[i+1].leader != target.leader {
+			r.sendMessage(target.leader)
+		}
+	}
+	r.pendingShards = r.pendingShards[:0]
+	r.startTicking()
+}
+
+func (r *Router) appendBatches(target *shard) {
+	if target.sentCount == 0 && !target.isSuspect {
+		target.heardAt = r.now
+	}
+	start := r.beginBatch(target.route.ID)
+	for _, id := range target.queue {
+		queued := r.requests.find(id)
+		if queued == nil {
+			continue
+		}
+		if len(r.message) >= targetMessageSize {
+			wire.EndSection(r.message, start)
+			r.sendMessage(target.leader)
+			start = r.beginBatch(target.route.ID)
+		}
+		queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
+		target.sentCount++
+		queued.handler.FillCommand(int(queued.tag), &r.command)
+		r.command.ID = id
+		r.message = r.command.Append(r.message)
+	}
+	wire.EndSection(r.message, start)
+	target.queue = target.queue[:0]
+}
+
+func (r *Router) beginBatch(id keyspace.ShardID) (start int) {
+	if len(r.message) == 0 {
+		r.message = kv.BeginRequest(r.message, r.config.Session)
+	}
+	r.message, start = kv.BeginBatch(r.message, id)
+	return start
+}
+
+func (r *Router) sendMessage(to keyspace.Address) {
+	r.config.Network.Send(to, transport.ChannelShardRequest, bytes.Clone(r.message))
+	r.message = r.message[:0]
+}
+
+// sendProbe asks one node whether it leads the shard.
+func (r *Router) sendProbe(id keyspace.ShardID, to keyspace.Address) {
+	start := r.beginBatch(id)
+	wire.EndSection(r.message, start)
+	r.sendMessage(to)
+}

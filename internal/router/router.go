@@ -1,0 +1,122 @@
+// Package router delivers commands to the leaders of their shards.
+//
+// It batches by destination node, finds leaders, follows splits, and repeats a
+// command until it is answered, cancelled or past its deadline. A Router
+// belongs to one loop, and has no timer or allocation per command.
+package router
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// Handler is the source of a command and the receiver of its reply. The tag
+// tells one handler's commands apart.
+type Handler interface {
+	// FillCommand sets every field of command but ID, each time that it is sent.
+	FillCommand(tag int, command *kv.Command)
+	// HandleReply is called once unless the request is cancelled. The status is
+	// never StatusWrongShard, and is StatusTimeout at the deadline.
+	HandleReply(tag int, reply kv.Reply)
+}
+
+// Config holds the dependencies of a Router.
+type Config struct {
+	Loop      loop.Loop
+	Network   transport.Network
+	Directory Directory
+	Session   kv.SessionID
+	// RunTask runs a timer's task the way that the owner runs its own, which
+	// includes a later call of Flush.
+	RunTask func(task func())
+}
+
+// Router sends commands for one loop.
+type Router struct {
+	config   Config
+	requests requestTable
+	shardTable
+	// pendingShards have queued commands.
+	pendingShards []*shard
+	// unrouted are requests for which the directory has no usable entry yet.
+	unrouted []kv.RequestID
+	batcher
+
+	isTicking bool
+	scannedAt time.Duration
+}
+
+// New returns a Router. Its owner passes it replies and disconnections.
+func New(config Config) *Router { return &Router{config: config} }
+
+// Send queues a command for the shard of key until the next Flush.
+func (r *Router) Send(key []byte, handler Handler, tag int, deadline time.Duration) kv.RequestID {
+	added := r.requests.add()
+	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), keyspace.GetPosition(key), deadline
+	r.route(added)
+	return added.id
+}
+
+// Cancel forgets a request, and reports whether a shard may have received it.
+func (r *Router) Cancel(id kv.RequestID) (wasSent bool) {
+	cancelled := r.requests.find(id)
+	if cancelled == nil {
+		return false
+	}
+	wasSent = cancelled.wasSent
+	r.remove(cancelled)
+	return wasSent
+}
+
+func (r *Router) route(routed *request) {
+	target := r.findShard(routed.position)
+	if target == nil {
+		r.unrouted = append(r.unrouted, routed.id)
+		r.startTicking()
+		return
+	}
+	target.queue = append(target.queue, routed.id)
+	if !target.isPending {
+		target.isPending = true
+		r.pendingShards = append(r.pendingShards, target)
+	}
+}
+
+func (r *Router) remove(removed *request) {
+	removed.clearSent()
+	r.requests.remove(removed)
+}
+
+func (r *Router) finish(finished *request, reply kv.Reply) {
+	handler, tag := finished.handler, int(finished.tag)
+	r.remove(finished)
+	handler.HandleReply(tag, reply)
+}
+
+// HandleReplies processes a reply message that was addressed to this session.
+func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) {
+	if source := r.shardByID[header.Shard]; source != nil {
+		r.observeLeader(source, from, header)
+	}
+	var reply kv.Reply
+	for reader := wire.NewReader(replies); reader.Len() > 0; {
+		id, err := reply.Decode(&reader)
+		if err != nil {
+			return
+		}
+		switch answered := r.requests.find(id); {
+		case answered == nil:
+		case reply.Status != kv.StatusWrongShard:
+			r.finish(answered, reply)
+		case answered.sentTo != nil:
+			answered.clearSent()
+			r.unrouted = append(r.unrouted, id)
+			r.config.Directory.Refresh()
+		}
+	}
+}

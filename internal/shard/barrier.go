@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+const (
+	// pipelineDelay is how long a round must have been in flight before the next
+	// starts beside it. Below that, waiting for it makes a larger, cheaper entry.
+	pipelineDelay = 3 * time.Millisecond
+	// targetEntrySize starts a round at once.
+	targetEntrySize = 512 << 10
+	// maxUnappliedBytes bounds memory while the group cannot commit.
+	maxUnappliedBytes = 64 << 20
+	maxQueuedLoads    = 1 << 18
+)
+
+// barrier holds replies back until everything that their evaluation saw has
+// applied, and a quorum has confirmed the leadership since they arrived (S5).
+// One round covers all requests since the last: with a log entry if they had
+// effects, else with a ReadIndex.
+type barrier struct {
+	open round
+	// proposed are the rounds whose entries have not applied, oldest first.
+	proposed       []round
+	inFlightCount  int
+	unappliedBytes int
+	flushedAt      time.Duration
+	isFlushPosted  bool
+}
+
+type round struct {
+	replies outbox
+	reads   []read
+}
+
+func (l *leader) reply(r *request, reply kv.Reply) { l.open.replies.add(l, r, reply) }
+
+func (l *leader) isBackedUp() bool {
+	return l.unappliedBytes > maxUnappliedBytes || len(l.queuedLoads) > maxQueuedLoads
+}
+
+// scheduleFlush ends the open round after the batches already queued on the loop.
+func (l *leader) scheduleFlush() {
+	entrySize := l.evaluator.EntrySize()
+	switch {
+	case entrySize >= targetEntrySize:
+		l.flush()
+	case l.isFlushPosted || l.inFlightCount > 0 && l.now-l.flushedAt < pipelineDelay:
+	case entrySize > 0 || len(l.open.replies.messages) > 0 || len(l.open.reads) > 0:
+		l.isFlushPosted = true
+		l.machine.loop.Post(func() {
+			l.isFlushPosted = false
+			l.run(l.flush)
+		})
+	}
+}
+
+func (l *leader) flush() {
+	l.unblockReads()
+	l.reportLockCount(l.evaluator.LockCount())
+	closed := l.open
+	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
+	l.inFlightCount++
+	l.flushedAt = l.now
+	if l.evaluator.EntrySize() == 0 {
+		l.machine.group.Confirm(func() { l.release(closed) })
+		return
+	}
+	entry := l.evaluator.TakeEntry()
+	l.unappliedBytes += len(entry)
+	l.proposed = append(l.proposed, closed)
+	proposalCount.Inc()
+	proposedBytes.Add(float64(len(entry)))
+	l.machine.group.Propose(entry)
+}
+
+// finishProposal is called when the oldest proposed entry has applied.
+func (l *leader) finishProposal(entrySize int) {
+	applied := l.proposed[0]
+	l.proposed[0] = round{}
+	l.proposed = l.proposed[1:]
+	l.unappliedBytes -= entrySize
+	l.release(applied)
+	l.evaluator.FinishEntry()
+}
+
+func (l *leader) release(confirmed round) {
+	l.run(func() {
+		l.inFlightCount--
+		confirmed.replies.send(l)
+		l.executeReads(confirmed.reads)
+	})
+}
+
+// outbox collects replies into one message per client.
+type outbox struct {
+	messages []replyMessage
+	// lastIndex is the message used last; a batch's replies are consecutive.
+	lastIndex int
+	sizeHint  int
+}
+
+type replyMessage struct {
+	to   client
+	data []byte
+}
+
+func (o *outbox) getMessage(l *leader, to client) *replyMessage {
+	if o.lastIndex < len(o.messages) && o.messages[o.lastIndex].to == to {
+		return &o.messages[o.lastIndex]
+	}
+	for o.lastIndex = 0; o.lastIndex < len(o.messages); o.lastIndex++ {
+		if o.messages[o.lastIndex].to == to {
+			return &o.messages[o.lastIndex]
+		}
+	}
+	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
+	o.messages = append(o.messages, replyMessage{to, header.Append(make([]byte, 0, 32+o.sizeHint))})
+	return &o.messages[o.lastIndex]
+}
+
+func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
+	if r.client.address != "" {
+		message := o.getMessage(l, r.client)
+		message.data = reply.Append(message.data, r.ID)
+	}
+}
+
+func (o *outbox) getMeanSize() int {
+	total := 0
+	for _, message := range o.messages {
+		total += len(message.data)
+	}
+	return total / max(len(o.messages), 1)
+}
+
+func (o *outbox) send(l *leader) {
+	for _, message := range o.messages {
+		l.machine.service.config.Network.Send(message.to.address, transport.ChannelShardReply, message.data)
+	}
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	// A leader with more than maxClients forgets those idle for clientIdleTimeout.
+	maxClients        = 4096
+	clientIdleTimeout = 30 * time.Second
+)
+
+// leader evaluates a shard's commands for one leadership.
+type leader struct {
+	machine   *machine
+	evaluator *mvcc.Evaluator
+	term      uint64
+	isStopped bool
+	// now is the time at which the current task began.
+	now time.Duration
+	// clients holds when each router was last heard, to redirect them at the end.
+	clients map[client]time.Duration
+
+	barrier
+	loader
+	waitQueues
+	// blockedReads wait for locks.
+	blockedReads []read
+	settlement
+}
+
+// request is a command with its sender.
+type request struct {
+	kv.Command
+	client client
+}
+
+func newLeader(m *machine) *leader {
+	l := &leader{machine: m, now: m.service.config.Runtime.Now(), clients: map[client]time.Duration{}}
+	_, l.term = m.group.Leader()
+	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.RowCacheSize, l.now)
+	l.scheduleTimers()
+	return l
+}
+
+// stop tells the routers to send their unanswered commands elsewhere.
+func (l *leader) stop() {
+	l.isStopped = true
+	l.reportLockCount(0)
+	bySession := func(a, b client) int { return cmp.Compare(a.session, b.session) }
+	for _, to := range slices.SortedFunc(maps.Keys(l.clients), bySession) {
+		l.machine.sendRedirect(to)
+	}
+}
+
+// run runs task, unless the leadership has ended, and then starts whatever the
+// task made possible. Every entry into the leader goes through it.
+func (l *leader) run(task func()) {
+	if l.isStopped {
+		return
+	}
+	l.now = l.machine.service.config.Runtime.Now()
+	task()
+	l.wakeWaiters()
+	l.startLoad()
+	l.scheduleFlush()
+	l.scheduleTimers()
+}
+
+func (l *leader) handleBatch(from client, commands []byte) {
+	l.run(func() {
+		l.addClient(from)
+		// Even a probe is answered only past the barrier, so that a leader without
+		// a quorum attracts no traffic.
+		l.open.replies.getMessage(l, from)
+		next := request{client: from}
+		for reader := wire.NewReader(commands); reader.Len() > 0; {
+			if next.Decode(&reader) != nil {
+				malformedRequests.Inc()
+				return
+			}
+			l.handleRequest(&next)
+		}
+	})
+}
+
+func (l *leader) addClient(from client) {
+	if len(l.clients) > maxClients {
+		maps.DeleteFunc(l.clients, func(_ client, heardAt time.Duration) bool { return l.now-heardAt > clientIdleTimeout })
+	}
+	l.clients[from] = l.now
+}
+
+func (l *leader) handleRequest(r *request) {
+	switch {
+	case !l.machine.keys.Contains(keyspace.GetPosition(r.Key)):
+		l.reply(r, kv.Reply{Status: kv.StatusWrongShard})
+	case r.Op.IsPrewrite() && l.isBackedUp():
+		droppedPrewrites.Inc() // The router sends it again.
+	case r.Op == kv.OpRead || r.Op == kv.OpScan:
+		l.startRead(r)
+	case r.Op == kv.OpSetSafePoint:
+		l.evaluator.SetSafePoint(r.StartTS)
+		l.startRead(r)
+	case r.Op == kv.OpCollectGarbage:
+		l.evaluator.CollectGarbage(r.StartTS)
+		l.replyWithRangeEnd(r)
+	case r.Op == kv.OpGetStatistics:
+		l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
+	default:
+		row := l.evaluator.Pin(r.Key)
+		if l.evaluator.NeedsHistory(row, &r.Command) {
+			l.queueLoad(row, r)
+			return
+		}
+		l.evaluateOrQueue(row, r)
+		l.evaluator.Unpin(row)
+	}
+}
+
+func (l *leader) evaluateOrQueue(row *mvcc.Row, r *request) {
+	if !l.tryEvaluate(row, r) {
+		l.addWaiter(row, r)
+	}
+}
+
+// tryEvaluate answers the request, or returns false if it must wait for a lock.
+func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
+	lockCount := l.evaluator.LockCount()
+	reply := l.evaluate(row, r)
+	if reply.Status == mvcc.MustWait {
+		return false
+	}
+	l.reply(r, reply)
+	if row.WaiterCount > 0 {
+		if r.Op == kv.OpRollbackPrimary || r.Op == kv.OpRollbackSecondary {
+			l.removePrewrites(row, r.StartTS)
+		}
+		if l.evaluator.LockCount() < lockCount {
+			l.markSettled(row)
+		}
+	}
+	return true
+}
+
+func (l *leader) evaluate(row *mvcc.Row, r *request) kv.Reply {
+	switch r.Op {
+	case kv.OpPrewrite, kv.OpPrewriteFirst:
+		return l.evaluator.Prewrite(row, &r.Command, l.now)
+	case kv.OpCommitPrimary:
+		l.sampleLifetime(row, r)
+		return l.evaluator.CommitPrimary(row, r.StartTS, r.CommitTS, l.now)
+	case kv.OpCommitSecondary:
+		l.sampleLifetime(row, r)
+		return l.evaluator.CommitSecondary(row, r.StartTS, r.CommitTS, l.now)
+	case kv.OpRollbackPrimary:
+		return l.evaluator.RollbackPrimary(row, r.StartTS)
+	case kv.OpRollbackSecondary:
+		return l.evaluator.RollbackSecondary(row, r.StartTS)
+	case kv.OpFence:
+		return l.evaluator.Fence(row, r.StartTS, r.Value)
+	case kv.OpRestore:
+		restored, err := kv.DecodeRow(r.Key, r.Value)
+		if err != nil {
+			return kv.Reply{Status: kv.StatusMismatch}
+		}
+		return l.evaluator.Restore(row, restored)
+	default:
+		return row.Inspect()
+	}
+}
+
+func (l *leader) getStatistics() kv.ShardStatistics {
+	statistics := kv.ShardStatistics{LockCount: l.evaluator.LockCount()}
+	if oldest := l.evaluator.OldestLock(); oldest != nil {
+		statistics.OldestLockAge = l.now - oldest.GrantedAt
+	}
+	return statistics
+}
+
+func (l *leader) replyWithRangeEnd(r *request) {
+	l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.machine.keys.End.Key()})
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+// machine is the replica.StateMachine of a data shard.
+type machine struct {
+	*mvcc.State
+	service *Service
+	group   replica.Group
+	loop    loop.Loop
+	id      keyspace.ShardID
+	keys    keyspace.Range
+	// leader is nil on a follower.
+	leader *leader
+}
+
+func (m *machine) Apply(entry []byte) {
+	m.State.Apply(entry)
+	if m.leader != nil {
+		m.leader.finishProposal(len(entry))
+	}
+}
+
+func (m *machine) StartLeading() { m.leader = newLeader(m) }
+
+func (m *machine) StopLeading() {
+	if m.leader != nil {
+		m.leader.stop()
+		m.leader = nil
+	}
+}
+
+func (m *machine) Close() {
+	m.StopLeading()
+	m.service.removeMachine(m)
+	m.State.Close()
+}
+
+func (m *machine) handleBatch(from client, commands []byte) {
+	if m.leader == nil {
+		m.sendRedirect(from)
+		return
+	}
+	m.leader.handleBatch(from, commands)
+}
+
+func (m *machine) sendRedirect(to client) {
+	leader, _ := m.group.Leader()
+	m.service.sendRedirect(to, m.id, leader)
+}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+)
+
+// read is an OpRead, an OpScan, or the lock scan of an OpSetSafePoint. It waits
+// only for the locks that existed when it arrived: later ones commit above its
+// snapshot (S1, S11).
+type read struct {
+	request
+	lockSequence uint64
+	bounds       kv.ScanBounds
+}
+
+func (l *leader) startRead(r *request) {
+	started := read{request: *r, lockSequence: l.evaluator.LockSequence()}
+	if r.Op == kv.OpScan {
+		var err error
+		if started.bounds, err = kv.DecodeScanBounds(r.Value); err != nil || bytes.Compare(r.Key, started.bounds.End) >= 0 {
+			malformedRequests.Inc()
+			return
+		}
+	}
+	if !l.tryUnblock(&started) {
+		l.blockedReads = append(l.blockedReads, started)
+	}
+}
+
+// getBlockers returns the locks that r must wait for, oldest first.
+func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
+	return func(yield func(*mvcc.Lock) bool) {
+		lock, next := l.evaluator.OldestLock(), (*mvcc.Lock).NextInShard
+		if r.Op == kv.OpRead {
+			lock, next = l.evaluator.FindOldestLock(r.Key), (*mvcc.Lock).NextInRow
+		}
+		for ; lock != nil && lock.Sequence <= r.lockSequence; lock = next(lock) {
+			isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
+			if lock.StartTS <= r.StartTS && isInScan && !yield(lock) {
+				return
+			}
+		}
+	}
+}
+
+// tryUnblock moves r into the open round if no lock blocks it.
+func (l *leader) tryUnblock(r *read) bool {
+	for range l.getBlockers(r) {
+		return false
+	}
+	if r.Op == kv.OpSetSafePoint {
+		l.replyWithRangeEnd(&r.request)
+	} else {
+		l.open.reads = append(l.open.reads, *r)
+	}
+	return true
+}
+
+// unblockReads runs before each round, since a settlement always causes one.
+func (l *leader) unblockReads() {
+	blocked := l.blockedReads[:0]
+	for i := range l.blockedReads {
+		if r := &l.blockedReads[i]; !l.tryUnblock(r) {
+			blocked = append(blocked, *r)
+		}
+	}
+	clear(l.blockedReads[len(blocked):])
+	l.blockedReads = blocked
+}
+
+// executeReads reads from the applied state, which past the barrier holds every
+// commit at or below the reads' snapshots.
+func (l *leader) executeReads(reads []read) {
+	reads = slices.DeleteFunc(reads, func(r read) bool {
+		if r.Op == kv.OpScan {
+			l.executeScan(r)
+		}
+		return r.Op == kv.OpScan
+	})
+	if len(reads) == 0 {
+		return
+	}
+	keys, snapshots := make([][]byte, len(reads)), make([]keyspace.Timestamp, len(reads))
+	for i := range reads {
+		keys[i], snapshots[i] = reads[i].Key, reads[i].StartTS
+	}
+	reader := l.machine.NewReader(keys)
+	var rows []kv.Row
+	l.readInBackground(func() (err error) {
+		rows, err = reader.Read(snapshots)
+		return err
+	}, func() {
+		var replies outbox
+		var encoded []byte
+		for i := range reads {
+			encoded = rows[i].Append(encoded[:0])
+			l.addReadReply(&replies, &reads[i], encoded)
+		}
+		replies.send(l)
+	})
+}
+
+func (l *leader) executeScan(r read) {
+	scanner := l.machine.NewScanner()
+	var encoded []byte
+	l.readInBackground(func() error {
+		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
+		encoded = page.Encode()
+		return err
+	}, func() {
+		var replies outbox
+		l.addReadReply(&replies, &r, encoded)
+		replies.send(l)
+	})
+}
+
+// addReadReply checks the safe point after the read (S11).
+func (l *leader) addReadReply(replies *outbox, r *read, result []byte) {
+	reply := kv.Reply{Status: kv.StatusOK, Value: result}
+	if r.StartTS < l.machine.SafePoint() {
+		reply = kv.Reply{Status: kv.StatusBelowSafePoint}
+	}
+	replies.add(l, &r.request, reply)
+}

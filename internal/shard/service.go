@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+const defaultRowCacheSize = 1 << 20
+
+// Resolver asks a primary for the fate of an attempt, and rolls the attempt
+// back there if it has none (S2, S4).
+type Resolver interface {
+	// ResolveLock calls done once, on any loop. A zero commitTS is a rollback.
+	ResolveLock(primary []byte, startTS keyspace.Timestamp, done func(commitTS keyspace.Timestamp, err error))
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Runtime  loop.Runtime
+	Network  transport.Network
+	Resolver Resolver
+	// RowCacheSize is the most counters that each leader caches, at 64 bytes each.
+	RowCacheSize int
+}
+
+// Service receives the shard requests of one node and hands each batch to its shard.
+type Service struct {
+	config Config
+
+	mutex    sync.RWMutex
+	machines map[keyspace.ShardID]*machine
+}
+
+// NewService returns a Service that handles transport.ChannelShardRequest.
+func NewService(config Config) *Service {
+	config.RowCacheSize = cmp.Or(config.RowCacheSize, defaultRowCacheSize)
+	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}}
+	config.Network.Handle(transport.ChannelShardRequest, s.handleRequest)
+	return s
+}
+
+// OpenMachine is the replica.MachineFactory of data shards.
+func (s *Service) OpenMachine(group replica.Group, record []byte, view storage.View) (replica.StateMachine, error) {
+	descriptor := group.Descriptor()
+	state, err := mvcc.OpenState(descriptor.Range, record, view)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{State: state, service: s, group: group, loop: group.Loop(), id: descriptor.ID, keys: descriptor.Range}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machines[m.id] = m
+	return m, nil
+}
+
+func (s *Service) removeMachine(m *machine) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.machines[m.id] == m {
+		delete(s.machines, m.id)
+	}
+}
+
+// client is the router that sent a command. The zero client is the shard itself.
+type client struct {
+	session kv.SessionID
+	address keyspace.Address
+}
+
+func (s *Service) handleRequest(from keyspace.Address, message []byte) {
+	err := kv.VisitBatches(message, func(session kv.SessionID, shard keyspace.ShardID, commands []byte) {
+		s.mutex.RLock()
+		m := s.machines[shard]
+		s.mutex.RUnlock()
+		sender := client{session, from}
+		if m == nil {
+			s.sendRedirect(sender, shard, "")
+			return
+		}
+		m.loop.Post(func() { m.handleBatch(sender, commands) })
+	})
+	if err != nil {
+		malformedRequests.Inc()
+	}
+}
+
+func (s *Service) sendRedirect(to client, shard keyspace.ShardID, leader keyspace.Address) {
+	header := kv.ReplyHeader{Session: to.session, Shard: shard, LeaderHint: leader}
+	s.config.Network.Send(to.address, transport.ChannelShardReply, header.Append(nil))
+}

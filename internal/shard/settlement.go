@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+)
+
+const (
+	// blockerInterval is how often the locks that block a request are examined.
+	blockerInterval = 4 * time.Millisecond
+	// sweepInterval is how often all locks are compared with maxLockTimeout.
+	sweepInterval    = 250 * time.Millisecond
+	maxSettlingCount = 1 << 14
+)
+
+var (
+	pathRollForward = coverage.NewPath("roll_forward")
+	pathRollBack    = coverage.NewPath("stale_lock_rolled_back")
+	pathSweep       = coverage.NewPath("lock_swept")
+)
+
+// settlement resolves stale locks through their primaries. That is safe at any
+// time, so its timers decide only how long others wait.
+type settlement struct {
+	timeout           lockTimeout
+	settlingCount     int
+	reportedLockCount int
+
+	isBlockerTimerSet, isSweepTimerSet bool
+}
+
+// scheduleTimers sets timers only while there is something to time, so that an
+// idle shard costs nothing.
+func (l *leader) scheduleTimers() {
+	if len(l.queues) > 0 || len(l.blockedReads) > 0 {
+		l.setTimer(&l.isBlockerTimerSet, blockerInterval, (*leader).settleBlockers)
+	}
+	if l.evaluator.LockCount() > 0 {
+		l.setTimer(&l.isSweepTimerSet, sweepInterval, (*leader).sweepLocks)
+	}
+}
+
+func (l *leader) setTimer(isSet *bool, delay time.Duration, task func(*leader)) {
+	if *isSet {
+		return
+	}
+	*isSet = true
+	l.machine.loop.After(delay, func() {
+		*isSet = false
+		l.run(func() { task(l) })
+	})
+}
+
+func (l *leader) settleBlockers() {
+	timeout := l.timeout.get(l.now)
+	// settleIfStale reports whether younger locks can be stale too.
+	settleIfStale := func(lock *mvcc.Lock) bool {
+		age := l.now - lock.GrantedAt
+		if age >= max(timeout, getMinimumTimeout(lock.RetryCount)) {
+			l.settleLock(lock)
+		}
+		return age >= timeout
+	}
+	l.pruneQueues()
+	for _, queue := range l.queues {
+		lock := queue.row.OldestLock()
+		for lock != nil && settleIfStale(lock) {
+			lock = lock.NextInRow()
+		}
+	}
+	for i := range l.blockedReads {
+		for lock := range l.getBlockers(&l.blockedReads[i]) {
+			if !settleIfStale(lock) {
+				break
+			}
+		}
+	}
+}
+
+func (l *leader) sweepLocks() {
+	for lock := l.evaluator.OldestLock(); lock != nil && l.now-lock.GrantedAt >= maxLockTimeout; lock = lock.NextInShard() {
+		pathSweep.Record()
+		l.settleLock(lock)
+	}
+}
+
+// settleLock asks the lock's primary once for all who wait, and then commits or
+// rolls back the lock as a coordinator would.
+func (l *leader) settleLock(lock *mvcc.Lock) {
+	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
+		return
+	}
+	lock.IsSettling = true
+	l.settlingCount++
+	key, startTS := lock.Key, lock.StartTS
+	l.machine.service.config.Resolver.ResolveLock(lock.GetPrimary(), startTS, func(commitTS keyspace.Timestamp, err error) {
+		l.machine.loop.Post(func() {
+			l.run(func() { l.finishSettlement(key, startTS, commitTS, err) })
+		})
+	})
+}
+
+func (l *leader) finishSettlement(key []byte, startTS, commitTS keyspace.Timestamp, err error) {
+	l.settlingCount--
+	settle := request{Command: kv.Command{Op: kv.OpCommitSecondary, CommitTS: commitTS}}
+	settle.Key, settle.StartTS = key, startTS
+	switch {
+	case err != nil:
+		row := l.evaluator.Pin(key)
+		if lock := l.evaluator.FindLock(row, startTS); lock != nil {
+			lock.IsSettling = false
+		}
+		l.evaluator.Unpin(row)
+		return
+	case commitTS == 0:
+		pathRollBack.Record()
+		settle.Op = kv.OpRollbackSecondary
+	default:
+		pathRollForward.Record()
+	}
+	l.handleRequest(&settle)
+}
+
+// sampleLifetime records how long a lock lived until its own coordinator
+// committed it.
+func (l *leader) sampleLifetime(row *mvcc.Row, r *request) {
+	if lock := l.evaluator.FindLock(row, r.StartTS); lock != nil && r.client.address != "" {
+		l.timeout.add(l.now-lock.GrantedAt, l.now)
+	}
+}
+
+func (l *leader) reportLockCount(count int) {
+	lockGauge.Add(float64(count - l.reportedLockCount))
+	l.reportedLockCount = count
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+)
+
+// waiterTimeout drops a waiter that its router has stopped repeating. Otherwise
+// each waiter of a dead gateway would in turn hold the key for a lock timeout.
+const waiterTimeout = 2500 * time.Millisecond
+
+// waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
+type waitQueues struct {
+	queues     []*waitQueue
+	queueByRow map[*mvcc.Row]*waitQueue
+	// settledQueues have had a lock settle since their waiters were evaluated.
+	settledQueues []*waitQueue
+}
+
+type waitQueue struct {
+	row *mvcc.Row
+	// waiters are in priority order. A fence has priority zero, so it goes first.
+	waiters   []*waiter
+	isSettled bool
+}
+
+type waiter struct {
+	request
+	receivedAt time.Duration
+}
+
+func (l *leader) addWaiter(row *mvcc.Row, r *request) {
+	queue := l.queueByRow[row]
+	if queue == nil {
+		queue = &waitQueue{row: l.evaluator.Pin(row.Key())}
+		if l.queueByRow == nil {
+			l.queueByRow = map[*mvcc.Row]*waitQueue{}
+		}
+		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
+	}
+	added := &waiter{*r, l.now}
+	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))
+	})
+	if isRepeated {
+		queue.waiters[index] = added
+		return
+	}
+	queue.waiters = slices.Insert(queue.waiters, index, added)
+	row.WaiterCount++
+	lockWaits.Inc()
+}
+
+func (q *waitQueue) removeWaiters(shouldRemove func(*waiter) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, shouldRemove)
+	q.row.WaiterCount = int32(len(q.waiters))
+}
+
+// removePrewrites drops the queued prewrites of an attempt that was rolled back.
+func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
+	l.queueByRow[row].removeWaiters(func(w *waiter) bool {
+		if !w.Op.IsPrewrite() || w.StartTS != startTS {
+			return false
+		}
+		l.reply(&w.request, kv.Reply{Status: kv.StatusRolledBack})
+		return true
+	})
+}
+
+// markSettled notes that a lock on row has settled. Waiters go ahead of the rest
+// of the batch if the row is now free; otherwise once per task is enough.
+func (l *leader) markSettled(row *mvcc.Row) {
+	queue := l.queueByRow[row]
+	if row.OldestLock() == nil {
+		l.evaluateWaiters(queue)
+	} else if !queue.isSettled {
+		queue.isSettled = true
+		l.settledQueues = append(l.settledQueues, queue)
+	}
+}
+
+func (l *leader) wakeWaiters() {
+	for _, queue := range l.settledQueues {
+		queue.isSettled = false
+		l.evaluateWaiters(queue)
+	}
+	l.settledQueues = l.settledQueues[:0]
+}
+
+// evaluateWaiters evaluates every waiter, so one that fits passes one that does not.
+func (l *leader) evaluateWaiters(queue *waitQueue) {
+	queue.removeWaiters(func(w *waiter) bool {
+		reply := l.evaluate(queue.row, &w.request)
+		if reply.Status != mvcc.MustWait {
+			l.reply(&w.request, reply)
+		}
+		return reply.Status != mvcc.MustWait
+	})
+}
+
+// pruneQueues drops expired waiters and empty queues.
+func (l *leader) pruneQueues() {
+	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
+		queue.removeWaiters(func(w *waiter) bool { return l.now-w.receivedAt > waiterTimeout })
+		if len(queue.waiters) > 0 {
+			return false
+		}
+		delete(l.queueByRow, queue.row)
+		l.evaluator.Unpin(queue.row)
+		return true
+	})
+}

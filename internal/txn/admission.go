@@ -1,0 +1,178 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+)
+
+const (
+	// The window admits what the worker recently finished in targetLatency. Under
+	// overload that keeps the cluster busy, and its queues and locks short.
+	targetLatency = 60 * time.Millisecond
+	minWindow     = 2048
+	// A transaction stops counting against the window after cohortCount periods,
+	// so those stuck on a failed shard do not keep out the others.
+	cohortPeriod = 25 * time.Millisecond
+	cohortCount  = 16
+	// maxActiveCount bounds all started transactions, stuck ones included.
+	maxActiveCount = 1 << 17
+
+	maxQueueLength = 1 << 16
+	// A burst may queue for burstQueueTimeout. Once the queue has not been empty
+	// for that long, the load is above capacity, and waiting would help no one.
+	burstQueueTimeout    = time.Second
+	overloadQueueTimeout = 30 * time.Millisecond
+	// parkTimeout outlasts a failover.
+	parkTimeout = 2 * time.Second
+)
+
+var (
+	errQueueFull   = fmt.Errorf("%w: the gateway's admission queue is full", ErrOverloaded)
+	errUnreachable = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
+
+	pathRefused = coverage.NewPath("admission_refused")
+	pathParked  = coverage.NewPath("admission_awaited_leader")
+)
+
+// admission decides when a transaction starts. It refuses only before the first
+// prewrite, and never delays the commits and rollbacks of those that started.
+type admission struct {
+	interactive, bulk []*transaction
+	// parked transactions need a shard that has no known leader. They lock
+	// nothing elsewhere until it has one.
+	parked       []*transaction
+	queueEmptyAt time.Duration
+	isTicking    bool
+
+	activeCount int
+	// cohorts counts the active transactions by the period of their start.
+	cohorts       [cohortCount]int
+	cohort        int64
+	windowUsed    int
+	finishedCount int
+	// finishRate is a slowly decaying maximum of finishedCount per period.
+	finishRate float64
+}
+
+func (w *worker) submit(transactions []transaction) {
+	if len(w.interactive) == 0 {
+		w.queueEmptyAt = w.now
+	}
+	for i := range transactions {
+		t := &transactions[i]
+		t.worker, t.submittedAt = w, w.now
+		if t.Class == ClassBulk {
+			w.enqueue(&w.bulk, t, errQueueFull)
+		} else {
+			w.enqueue(&w.interactive, t, errQueueFull)
+		}
+	}
+}
+
+func (w *worker) enqueue(queue *[]*transaction, t *transaction, errIfFull error) {
+	if len(*queue) >= maxQueueLength {
+		t.refuse(errIfFull)
+		return
+	}
+	*queue = append(*queue, t)
+}
+
+func (t *transaction) refuse(err error) {
+	pathRefused.Record()
+	t.Handler.Finish(Result{Err: err})
+}
+
+func (w *worker) admitQueued() {
+	if len(w.interactive)+len(w.bulk)+len(w.parked) == 0 {
+		return
+	}
+	w.advanceCohort()
+	timeout := burstQueueTimeout
+	if w.now-w.queueEmptyAt > burstQueueTimeout {
+		timeout = overloadQueueTimeout
+	}
+	w.admitFrom(&w.interactive, timeout)
+	w.admitFrom(&w.bulk, w.config.Timeout/2)
+	if !w.isTicking && len(w.interactive)+len(w.bulk)+len(w.parked) > 0 {
+		w.isTicking = true
+		w.loop.After(cohortPeriod/2, func() { w.run(w.unpark) })
+	}
+}
+
+func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
+	window := max(int(w.finishRate*float64(targetLatency)/float64(cohortPeriod)), minWindow)
+	for ; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
+		switch t := (*queue)[0]; {
+		case w.windowUsed < window && w.activeCount < maxActiveCount:
+			w.startOrPark(t)
+		case w.now-t.submittedAt > timeout:
+			t.refuse(errQueueFull)
+		default:
+			return
+		}
+	}
+}
+
+func (w *worker) startOrPark(t *transaction) {
+	if !w.isReachable(t) {
+		pathParked.Record()
+		w.enqueue(&w.parked, t, errUnreachable)
+		return
+	}
+	t.cohort = w.cohort
+	w.cohorts[w.cohort%cohortCount]++
+	w.windowUsed++
+	w.activeCount++
+	t.start()
+}
+
+func (w *worker) isReachable(t *transaction) bool {
+	for i := range t.Mutations {
+		if !w.router.IsReachable(t.Mutations[i].Key) {
+			return false
+		}
+	}
+	return true
+}
+
+// unpark moves transactions whose shards have leaders again into the bulk queue,
+// so that the backlog of a failover does not delay new orders.
+func (w *worker) unpark() {
+	w.isTicking = false
+	parked := w.parked[:0]
+	for _, t := range w.parked {
+		switch {
+		case w.isReachable(t):
+			w.enqueue(&w.bulk, t, errQueueFull)
+		case w.now-t.submittedAt > parkTimeout:
+			t.refuse(errUnreachable)
+		default:
+			parked = append(parked, t)
+		}
+	}
+	clear(w.parked[len(parked):])
+	w.parked = parked
+}
+
+func (w *worker) advanceCohort() {
+	const decayPerPeriod = 0.95
+	current := int64(w.now / cohortPeriod)
+	for w.cohort = max(w.cohort, current-cohortCount); w.cohort < current; {
+		w.cohort++
+		w.windowUsed -= w.cohorts[w.cohort%cohortCount]
+		w.cohorts[w.cohort%cohortCount] = 0
+		w.finishRate, w.finishedCount = max(w.finishRate*decayPerPeriod, float64(w.finishedCount)), 0
+	}
+}
+
+func (w *worker) recordFinish(t *transaction) {
+	w.advanceCohort()
+	w.activeCount--
+	w.finishedCount++
+	if w.cohort-t.cohort < cohortCount {
+		w.cohorts[t.cohort%cohortCount]--
+		w.windowUsed--
+	}
+}

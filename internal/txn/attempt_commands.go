@@ -1,0 +1,60 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// An attempt is the router.Handler of all its commands. A command's tag is the
+// index of its mutation followed by opBits of its operation.
+const opBits = 8
+
+func selectOp(index int, primaryOp, secondaryOp kv.Op) kv.Op {
+	if index == 0 {
+		return primaryOp
+	}
+	return secondaryOp
+}
+
+func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID {
+	return a.worker.router.Send(a.Mutations[index].Key, a, index<<opBits|int(op), deadline)
+}
+
+// FillCommand implements router.Handler.
+func (a *attempt) FillCommand(tag int, command *kv.Command) {
+	index := tag >> opBits
+	command.Op, command.StartTS, command.CommitTS = kv.Op(tag), a.startTS, a.commitTS
+	if !command.Op.IsPrewrite() {
+		command.Key, command.Value = a.Mutations[index].Key, nil
+		if command.Op == kv.OpFence {
+			command.Value = a.fence
+		}
+		return
+	}
+	command.Mutation, command.Priority, command.RetryCount, command.Primary = a.Mutations[index], a.priority, a.retryCount, nil
+	if index > 0 {
+		command.Primary = a.Mutations[0].Key
+	}
+}
+
+// HandleReply implements router.Handler. A prewrite is cancelled when its
+// attempt moves on, so every reply belongs to the current step.
+func (a *attempt) HandleReply(tag int, reply kv.Reply) {
+	switch op := kv.Op(tag); {
+	case a.abandonStep == stepAbandoned:
+	case op.IsPrewrite():
+		a.handlePrewrite(tag>>opBits, reply)
+	case op == kv.OpCommitPrimary:
+		a.handlePrimaryCommit(reply)
+	case op == kv.OpFence:
+		a.finish(newResult(reply))
+	}
+}
+
+func newResult(reply kv.Reply) Result {
+	if reply.Status == kv.StatusTimeout {
+		return Result{Err: errShardTimeout}
+	}
+	return Result{Status: reply.Status, CommitTS: reply.CommitTS, Value: reply.Value}
+}

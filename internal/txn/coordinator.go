@@ -1,0 +1,97 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/router"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+const (
+	// defaultTimeout leaves room for a failing oracle call within the 20 s in
+	// which every order gets its result.
+	defaultTimeout = 12 * time.Second
+	// submitChunkSize spreads a large submission over the workers.
+	submitChunkSize = 1024
+)
+
+// Config holds the dependencies and settings of a Coordinator.
+type Config struct {
+	Runtime   loop.Runtime
+	Network   transport.Network
+	Directory router.Directory
+	Oracle    Oracle
+	// LoopCount is the number of workers; the default is 1.
+	LoopCount int
+	// AbandonRate is the share of ClassFaultInjected attempts that stop at a
+	// random step without cleaning up. It is zero except in fault tests.
+	AbandonRate float64
+	// Timeout is how long a call may take before it ends with ErrUnavailable.
+	Timeout time.Duration
+}
+
+// Coordinator runs transactions and reads. Its methods are safe for concurrent
+// use and never block. Each calls its callback once, on a worker's loop.
+type Coordinator struct {
+	config       Config
+	firstSession kv.SessionID
+	workers      []*worker
+	nextWorker   atomic.Uint64
+}
+
+// NewCoordinator returns the process's Coordinator, which handles
+// transport.ChannelShardReply.
+func NewCoordinator(config Config) *Coordinator {
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	c := &Coordinator{config: config, firstSession: kv.SessionID(config.Runtime.Uint64())}
+	for i := range max(config.LoopCount, 1) {
+		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))
+		c.workers = append(c.workers, newWorker(&c.config, workerLoop, c.firstSession+kv.SessionID(i)))
+	}
+	config.Network.Handle(transport.ChannelShardReply, c.handleReplies)
+	config.Network.OnDisconnect(func(peer keyspace.Address) {
+		for _, w := range c.workers {
+			w.post(func() { w.router.HandleDisconnect(peer) })
+		}
+	})
+	return c
+}
+
+func (c *Coordinator) handleReplies(from keyspace.Address, message []byte) {
+	header, replies, err := kv.DecodeReplyHeader(message)
+	if index := uint64(header.Session - c.firstSession); err == nil && index < uint64(len(c.workers)) {
+		w := c.workers[index]
+		w.post(func() { w.router.HandleReplies(from, header, replies) })
+	}
+}
+
+// dispatch runs task on the next worker.
+func (c *Coordinator) dispatch(task func(*worker)) {
+	w := c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
+	w.post(func() { task(w) })
+}
+
+// Submit runs each transaction and reports to its Handler.
+func (c *Coordinator) Submit(transactions []Transaction) {
+	for len(transactions) > 0 {
+		chunk := make([]transaction, min(len(transactions), submitChunkSize))
+		for i := range chunk {
+			chunk[i].Transaction = transactions[i]
+		}
+		transactions = transactions[len(chunk):]
+		c.dispatch(func(w *worker) { w.submit(chunk) })
+	}
+}
+
+// Close stops the workers. Unfinished calls get no callback.
+func (c *Coordinator) Close() {
+	for _, w := range c.workers {
+		w.loop.Close()
+	}
+}

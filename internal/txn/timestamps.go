@@ -1,0 +1,120 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const (
+	// maxPrefetchAge limits how stale a first attempt's start_ts may be. It is
+	// only an identity, but a stale one makes more readers wait for its locks.
+	maxPrefetchAge   = 100 * time.Millisecond
+	minPrefetchCount = 64
+	maxPrefetchCount = 16_384
+	// One oracle call is in flight at a time, unless it takes longer than this.
+	oraclePipelineDelay = 2 * time.Millisecond
+	maxOracleCalls      = 4
+)
+
+// timestamps batches a worker's calls of the oracle.
+type timestamps struct {
+	waiting     timestampBatch
+	callCount   int
+	lastCallAt  time.Duration
+	prefetchEnd keyspace.Timestamp
+	// prefetched is the next unused start_ts, from a call made at prefetchedAt.
+	prefetched   keyspace.Timestamp
+	prefetchedAt time.Duration
+	// prefetchUses counts the start_ts taken since then.
+	prefetchUses  int
+	isPrefetching bool
+}
+
+// timestampBatch is everything that waits for one oracle call. All of it was
+// queued before the call began, as S1 and S11 require.
+type timestampBatch struct {
+	commits []*attempt
+	starts  []*attempt
+	reads   []*snapshotRead
+}
+
+func (w *worker) takePrefetched() (keyspace.Timestamp, bool) {
+	w.prefetchUses++
+	if w.prefetched == w.prefetchEnd || w.now-w.prefetchedAt > maxPrefetchAge {
+		return 0, false
+	}
+	w.prefetched++
+	return w.prefetched - 1, true
+}
+
+// getPrefetchCount returns how many start_ts to add to the next call: none while
+// the current ones are fresh and plentiful.
+func (w *worker) getPrefetchCount() int {
+	remaining := int(w.prefetchEnd - w.prefetched)
+	if w.isPrefetching || w.prefetchUses == 0 || remaining > w.prefetchUses && w.now-w.prefetchedAt < maxPrefetchAge/8 {
+		return 0
+	}
+	return min(4*w.prefetchUses+minPrefetchCount, maxPrefetchCount)
+}
+
+func (w *worker) requestTimestamps() {
+	batch := w.waiting
+	if len(batch.commits)+len(batch.starts)+len(batch.reads) == 0 ||
+		w.callCount >= maxOracleCalls || w.callCount > 0 && w.now-w.lastCallAt < oraclePipelineDelay {
+		return
+	}
+	w.waiting = timestampBatch{commits: make([]*attempt, 0, len(batch.commits))}
+	w.callCount++
+	w.lastCallAt = w.now
+	calledAt, prefetchCount := w.now, w.getPrefetchCount()
+	w.isPrefetching = w.isPrefetching || prefetchCount > 0
+	count := 1 + len(batch.reads) + len(batch.starts) + prefetchCount
+	w.config.Oracle.GetTimestamps(count, func(first keyspace.Timestamp, err error) {
+		w.post(func() {
+			w.callCount--
+			w.isPrefetching = w.isPrefetching && prefetchCount == 0
+			if err != nil {
+				w.failTimestamps(batch, fmt.Errorf("%w: timestamp oracle: %w", ErrUnavailable, err))
+				return
+			}
+			if prefetchCount > 0 {
+				w.prefetchEnd = first + keyspace.Timestamp(count)
+				w.prefetched, w.prefetchedAt, w.prefetchUses = w.prefetchEnd-keyspace.Timestamp(prefetchCount), calledAt, 0
+			}
+			w.assignTimestamps(batch, first)
+		})
+	})
+}
+
+// assignTimestamps gives the batch's commits the first timestamp, and each read
+// and attempt one of its own.
+func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp) {
+	for _, committing := range batch.commits {
+		committing.commitPrimary(first)
+	}
+	w.startReads(batch.reads, first)
+	next := first + 1 + keyspace.Timestamp(len(batch.reads))
+	for i, starting := range batch.starts {
+		starting.prewrite(next + keyspace.Timestamp(i))
+	}
+}
+
+// failTimestamps ends everything that waits for the oracle, which has already
+// retried for seconds.
+func (w *worker) failTimestamps(batch timestampBatch, err error) {
+	waiting := w.waiting
+	w.waiting = timestampBatch{}
+	for _, failed := range [...]timestampBatch{batch, waiting} {
+		for _, committing := range failed.commits {
+			committing.abort(Result{Err: err})
+		}
+		for _, starting := range failed.starts {
+			starting.abort(Result{Err: err})
+		}
+		for _, read := range failed.reads {
+			read.done(ReadResult{Err: err})
+		}
+	}
+}

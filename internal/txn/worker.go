@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/router"
+)
+
+const (
+	// Messages gather for gatherTimePerTransaction per transaction in flight, up
+	// to maxGatherTime. An idle worker therefore adds no delay.
+	gatherTimePerTransaction = 10 * time.Microsecond
+	minGatherTime            = 300 * time.Microsecond
+	maxGatherTime            = 2 * time.Millisecond
+)
+
+// worker is one loop of a Coordinator.
+type worker struct {
+	config *Config
+	loop   loop.Loop
+	router *router.Router
+	random *rand.Rand
+	// now is the time at which the current task began.
+	now time.Duration
+
+	admission
+	timestamps
+	exhausted    exhaustedKeys
+	readKeyCount int
+
+	flushedAt        time.Duration
+	isFlushScheduled bool
+}
+
+func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
+	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}}
+	w.router = router.New(router.Config{
+		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
+		Session: session, RunTask: w.run,
+	})
+	return w
+}
+
+func (w *worker) post(task func()) { w.loop.Post(func() { w.run(task) }) }
+
+// run runs task and then starts whatever it made possible. Every entry into the
+// worker goes through it.
+func (w *worker) run(task func()) {
+	w.now = w.config.Runtime.Now()
+	w.router.SetTime(w.now)
+	task()
+	w.admitQueued()
+	w.requestTimestamps()
+	w.scheduleFlush()
+}
+
+func (w *worker) scheduleFlush() {
+	if !w.router.HasQueuedCommands() {
+		return
+	}
+	gatherTime := min(time.Duration(w.activeCount)*gatherTimePerTransaction, maxGatherTime)
+	remaining := w.flushedAt + gatherTime - w.now
+	switch {
+	case gatherTime >= minGatherTime && remaining <= 0:
+		// Timers fire late, so a busy worker does not wait for its own.
+		w.flush()
+	case w.isFlushScheduled:
+	case gatherTime < minGatherTime:
+		w.isFlushScheduled = true
+		w.post(w.flushOnSchedule)
+	default:
+		w.isFlushScheduled = true
+		w.loop.After(remaining, func() { w.run(w.checkFlushTimer) })
+	}
+}
+
+func (w *worker) checkFlushTimer() { w.isFlushScheduled = false }
+
+func (w *worker) flushOnSchedule() {
+	w.isFlushScheduled = false
+	w.flush()
+}
+
+func (w *worker) flush() {
+	w.flushedAt = w.now
+	w.router.Flush()
+}
+
+// getDeadline returns the deadline of a call that starts now.
+func (w *worker) getDeadline() time.Duration { return w.now + w.config.Timeout }
