@@ -45,7 +45,7 @@ func newGateway(client *Client, address string) (*gateway, error) {
 		return nil, err
 	}
 	// The passthrough scheme resolves the host name again on every reconnect.
-	connection, err := grpc.NewClient("passthrough:///"+address, getDialOptions(client.config)...)
+	connection, err := grpc.NewClient("passthrough:///"+address, client.config.GetDialOptions()...)
 	if err != nil {
 		return nil, err
 	}
@@ -57,10 +57,12 @@ func newGateway(client *Client, address string) (*gateway, error) {
 	return g, nil
 }
 
-func getDialOptions(config Config) []grpc.DialOption {
+// GetDialOptions returns the client's TLS, token, codec and flow control settings, for callers that
+// use the generated gRPC stubs directly.
+func (c Config) GetDialOptions() []grpc.DialOption {
 	transportCredentials := insecure.NewCredentials()
-	if config.TLS != nil {
-		transportCredentials = credentials.NewTLS(config.TLS)
+	if c.TLS != nil {
+		transportCredentials = credentials.NewTLS(c.TLS)
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
@@ -74,8 +76,8 @@ func getDialOptions(config Config) []grpc.DialOption {
 			MinConnectTimeout: 5 * time.Second,
 		}),
 	}
-	if config.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+	if c.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.Token)))
 	}
 	return options
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"os"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/security"
 )
 
 const (
@@ -56,7 +56,7 @@ func (f *clientFlags) getConfig() (client.Config, error) {
 	}
 	if caFile := cmp.Or(f.caFile, os.Getenv("JORVIK_CA_FILE")); caFile != "" {
 		var err error
-		if config.TLS, err = loadClientTLS(caFile); err != nil {
+		if config.TLS, err = security.LoadClientTLS(caFile); err != nil {
 			return client.Config{}, err
 		}
 	} else if f.useTLS {
@@ -88,18 +88,6 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 	return store, nil
 }
 
-func loadClientTLS(caFile string) (*tls.Config, error) {
-	certificates, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-	}
-	return config, nil
-}
-
 // newClientCommand completes cmd with the client flags and a RunE that connects and then calls run.
 func newClientCommand(cmd *cobra.Command, run func(*cobra.Command, *client.Client, *clientFlags) error) *cobra.Command {
 	flags := addClientFlags(cmd)
@@ -112,4 +100,24 @@ func newClientCommand(cmd *cobra.Command, run func(*cobra.Command, *client.Clien
 		return run(cmd, store, flags)
 	}
 	return cmd
+}
+
+// writeResult writes value as JSON if --json is set, and otherwise text.
+func (f *clientFlags) writeResult(cmd *cobra.Command, value any, text string) error {
+	if f.outputJSON {
+		return writeJSON(cmd.OutOrStdout(), value)
+	}
+	table := newTableWriter(cmd.OutOrStdout())
+	fmt.Fprintln(table, text)
+	return table.Flush()
+}
+
+// requireFlags makes a command line without one of the named flags a usage error.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+		cmd.Flags().Lookup(name).Usage += " (required)"
+	}
 }

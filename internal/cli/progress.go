@@ -31,3 +31,15 @@ func isTerminal(writer io.Writer) bool {
 	file, ok := writer.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }
+
+// newProgressReader returns a reader of source that advances the returned progress bar.
+func newProgressReader(cmd *cobra.Command, description string, source io.Reader) (io.Reader, *progressbar.ProgressBar) {
+	totalBytes := int64(-1)
+	if file, ok := source.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			totalBytes = info.Size()
+		}
+	}
+	bar := newProgressBar(cmd, description, totalBytes, progressbar.OptionShowBytes(true))
+	return io.TeeReader(source, bar), bar
+}

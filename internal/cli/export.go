@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/csvimport"
+)
+
+// exportTable describes how one table is listed and written as CSV.
+type exportTable[Message proto.Message] struct {
+	name       string
+	header     []string
+	list       func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[Message, error]
+	getRecords func(Message) [][]string
+}
+
+func newExportCommand() *cobra.Command {
+	return newGroupCommand("export", "Write one snapshot of a table as CSV or JSON Lines",
+		newExportOrdersCommand(),
+		exportTable[*jorvikv1.Item]{
+			name: "items", header: []string{"item_id", "stock", "total_supplied"}, list: (*client.Client).ListItems,
+			getRecords: func(item *jorvikv1.Item) [][]string {
+				return [][]string{{csvimport.EscapeText(item.ItemId), formatInteger(item.Stock), formatInteger(item.TotalSupplied)}}
+			},
+		}.newCommand(),
+		exportTable[*jorvikv1.Account]{
+			name: "accounts", header: []string{"shopper_id", "balance", "total_funded"}, list: (*client.Client).ListAccounts,
+			getRecords: func(account *jorvikv1.Account) [][]string {
+				return [][]string{{csvimport.EscapeText(account.ShopperId), formatInteger(account.Balance), formatInteger(account.TotalFunded)}}
+			},
+		}.newCommand(),
+		exportTable[*jorvikv1.Coupon]{
+			name: "coupons", header: []string{"coupon_code", "redeemed_by_order_id"}, list: (*client.Client).ListCoupons,
+			getRecords: func(coupon *jorvikv1.Coupon) [][]string {
+				return [][]string{{csvimport.EscapeText(coupon.CouponCode), csvimport.EscapeText(coupon.RedeemedByOrderId)}}
+			},
+		}.newCommand(),
+	)
+}
+
+func newExportOrdersCommand() *cobra.Command {
+	filter := &client.OrderFilter{}
+	cmd := exportTable[*jorvikv1.Order]{
+		name: "orders",
+		header: []string{
+			"order_id", "shopper_id", "sale_id", "state", "line_number", "item_id", "quantity", "per_shopper_limit",
+			"amount", "coupon_code", "commit_ts", "state_commit_ts",
+		},
+		list: func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Order, error] {
+			return store.ListOrders(ctx, snapshotTS, *filter)
+		},
+		getRecords: getOrderRecords,
+	}.newCommand()
+	cmd.Long += "\nCSV has one row per order line. The order's amount is on line_number 1, and 0 on the others."
+	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json"
+	addOrderFilterFlags(cmd, filter)
+	return cmd
+}
+
+func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
+	amount := order.Amount
+	for index, line := range order.Lines {
+		records = append(records, []string{
+			csvimport.EscapeText(order.OrderId), csvimport.EscapeText(order.ShopperId), csvimport.EscapeText(order.SaleId),
+			formatOrderState(order.State), strconv.Itoa(index + 1),
+			csvimport.EscapeText(line.ItemId), formatInteger(line.Quantity), formatInteger(line.PerShopperLimit),
+			formatInteger(amount), csvimport.EscapeText(order.CouponCode),
+			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10),
+		})
+		amount = 0 // So that the sum of the column is the sum over orders.
+	}
+	return records
+}
+
+func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
+
+func (t exportTable[Message]) newCommand() *cobra.Command {
+	var outputPath string
+	var snapshotTS uint64
+	cmd := newClientCommand(&cobra.Command{
+		Use:     t.name,
+		Short:   "Export " + t.name,
+		Long:    "Write the " + t.name + " of one snapshot, in no particular order, as CSV or (with --json) JSON Lines.",
+		Example: fmt.Sprintf("  jorvik export %[1]s --output %[1]s.csv", t.name),
+		Args:    cobra.NoArgs,
+	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) (err error) {
+		if snapshotTS == 0 {
+			if snapshotTS, err = store.GetSnapshotTimestamp(cmd.Context()); err != nil {
+				return err
+			}
+		}
+		messageCount := 0
+		write := func(destination io.Writer) (err error) {
+			bar := newProgressBar(cmd, "exporting", -1, progressbar.OptionShowBytes(true),
+				progressbar.OptionSetVisibility(isTerminal(cmd.ErrOrStderr()) && !isTerminal(destination)))
+			defer bar.Finish()
+			messageCount, err = t.writeMessages(io.MultiWriter(destination, bar), t.list(store, cmd.Context(), snapshotTS), flags.outputJSON)
+			return err
+		}
+		if outputPath == "" {
+			err = write(cmd.OutOrStdout())
+		} else {
+			err = writeFileAtomically(outputPath, write)
+		}
+		if err != nil {
+			return fmt.Errorf("the export is incomplete: %w", err)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "exported %d %s of snapshot %d\n", messageCount, t.name, snapshotTS)
+		return nil
+	})
+	cmd.Flags().StringVar(&outputPath, "output", "", "write `FILE`, atomically, instead of standard output")
+	cmd.Flags().Uint64Var(&snapshotTS, "snapshot-ts", 0, "export the snapshot at `TIMESTAMP`, which an earlier export printed (default: now)")
+	cmd.Flags().Lookup("json").Usage = "write JSON Lines instead of CSV"
+	return cmd
+}
+
+func (t exportTable[Message]) writeMessages(destination io.Writer, messages iter.Seq2[Message, error], asJSON bool) (messageCount int, err error) {
+	buffered := bufio.NewWriterSize(destination, 256<<10)
+	writeMessage := newJSONLineWriter[Message](buffered)
+	if !asJSON {
+		csvWriter := csv.NewWriter(buffered) // It adopts a *bufio.Writer, so there is one buffer to flush.
+		if err := csvWriter.Write(t.header); err != nil {
+			return 0, err
+		}
+		writeMessage = func(message Message) error {
+			for _, record := range t.getRecords(message) {
+				if err := csvWriter.Write(record); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+	}
+	for message, err := range messages {
+		if err == nil {
+			err = writeMessage(message)
+		}
+		if err != nil {
+			return 0, err
+		}
+		messageCount++
+	}
+	return messageCount, buffered.Flush()
+}
+
+func newJSONLineWriter[Message proto.Message](destination io.Writer) func(Message) error {
+	encoder := json.NewEncoder(destination) // It removes the whitespace that protojson randomizes.
+	encoder.SetEscapeHTML(false)
+	return func(message Message) error {
+		encoded, err := protoJSON.Marshal(message)
+		if err != nil {
+			return err
+		}
+		return encoder.Encode(json.RawMessage(encoded))
+	}
+}

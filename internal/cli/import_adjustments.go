@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/csvimport"
+)
+
+const adjustmentConcurrency = 512
+
+// importAdjustments applies the rows of each item or account in file order, and those of different
+// ones concurrently. A row that the store rejects does not stop the others.
+func importAdjustments(ctx context.Context, store *client.Client, staged *csvimport.StagedFile, report *importReport) error {
+	if err := checkTargetsExist(ctx, store, staged); err != nil {
+		return err
+	}
+	startTS, err := store.GetSnapshotTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	var rejectionsMutex sync.Mutex
+	rejections := &csvimport.ValidationError{}
+	applyRow := func(ctx context.Context, row csvimport.Row) error {
+		commitTS, err := sendAdjustment(ctx, store, staged.Schema, row)
+		switch code := status.Code(err); {
+		case code == codes.FailedPrecondition || code == codes.AlreadyExists || code == codes.NotFound:
+			rejectionsMutex.Lock()
+			defer rejectionsMutex.Unlock()
+			rejections.Add(&csvimport.LineError{Line: row.Line, Cause: err})
+		case err != nil:
+			return &csvimport.LineError{Line: row.Line, Cause: err}
+		case commitTS <= startTS: // A repeated request returns its original commit timestamp.
+			report.addRows(1, row.ID)
+		default:
+			report.addRows(1)
+		}
+		return nil
+	}
+	for rows, err := range staged.ReadBatches(bulkBatchSize) {
+		if err != nil {
+			return err
+		}
+		if err := applyRowsByTarget(ctx, rows, applyRow); err != nil {
+			return err
+		}
+	}
+	if rejections.ProblemCount > 0 {
+		return rejections
+	}
+	return nil
+}
+
+func applyRowsByTarget(ctx context.Context, rows []csvimport.Row, applyRow func(context.Context, csvimport.Row) error) error {
+	rowsByTarget := make(map[string][]csvimport.Row)
+	for _, row := range rows {
+		rowsByTarget[row.Target] = append(rowsByTarget[row.Target], row)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(adjustmentConcurrency)
+	for _, targetRows := range rowsByTarget {
+		group.Go(func() error {
+			for _, row := range targetRows {
+				if err := applyRow(ctx, row); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func sendAdjustment(ctx context.Context, store *client.Client, schema csvimport.Schema, row csvimport.Row) (commitTS uint64, err error) {
+	if schema == csvimport.StockAdjustments {
+		return store.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{RequestId: row.ID, ItemId: row.Target, Delta: row.Value})
+	}
+	return store.AdjustBalance(ctx, &jorvikv1.AdjustBalanceRequest{RequestId: row.ID, ShopperId: row.Target, Delta: row.Value})
+}
+
+// checkTargetsExist finds a mistyped item or shopper ID before any row is applied.
+func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimport.StagedFile) error {
+	problems := &csvimport.ValidationError{}
+	for rows, err := range staged.ReadBatches(bulkBatchSize) {
+		if err != nil {
+			return err
+		}
+		exists, err := readTargets(ctx, store, staged.Schema, rows)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if !exists[row.Target] {
+				problems.Add(&csvimport.LineError{Line: row.Line, Cause: fmt.Errorf("%s %q does not exist", staged.Schema.TargetColumn, row.Target)})
+			}
+		}
+	}
+	if problems.ProblemCount > 0 {
+		return problems
+	}
+	return nil
+}
+
+func readTargets(ctx context.Context, store *client.Client, schema csvimport.Schema, rows []csvimport.Row) (exists map[string]bool, err error) {
+	request := &jorvikv1.ReadSnapshotRequest{}
+	targets := &request.ShopperIds
+	if schema == csvimport.StockAdjustments {
+		targets = &request.ItemIds
+	}
+	exists = make(map[string]bool)
+	for _, row := range rows {
+		if _, isListed := exists[row.Target]; !isListed {
+			exists[row.Target] = false
+			*targets = append(*targets, row.Target)
+		}
+	}
+	snapshot, err := store.ReadSnapshot(ctx, request)
+	for _, item := range snapshot.GetItems() {
+		exists[item.ItemId] = true
+	}
+	for _, account := range snapshot.GetAccounts() {
+		exists[account.ShopperId] = true
+	}
+	return exists, err
+}

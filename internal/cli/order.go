@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+)
+
+var errNotCommitted = errors.New("the order did not commit")
+
+func newOrderCommand() *cobra.Command {
+	return newGroupCommand("order", "Place, resolve, read, capture and cancel orders",
+		newOrderPlaceCommand(),
+		newOrderListCommand(),
+		newOrderIDCommand("resolve", "Return an order's final outcome; abort the order if it has none", resolveOrder),
+		newOrderIDCommand("get", "Show an order, or its rejected or aborted outcome", getOrder),
+		newOrderIDCommand("capture", "Consume the payment hold of a committed order", captureOrder),
+		newOrderIDCommand("cancel", "Return an order's stock and funds; abort the order if it has no outcome", cancelOrder),
+	)
+}
+
+// newOrderIDCommand returns a subcommand whose only parameter is --order-id.
+func newOrderIDCommand(name, summary string, run func(*cobra.Command, *client.Client, *clientFlags, string) error) *cobra.Command {
+	var orderID string
+	cmd := newClientCommand(&cobra.Command{
+		Use:     name + " --order-id ID",
+		Short:   summary,
+		Example: "  jorvik order " + name + " --order-id order-1",
+		Args:    cobra.NoArgs,
+	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
+		return run(cmd, store, flags, orderID)
+	})
+	cmd.Flags().StringVar(&orderID, "order-id", "", "the order's `ID`")
+	requireFlags(cmd, "order-id")
+	return cmd
+}
+
+func resolveOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+	outcome, err := store.ResolveOrder(cmd.Context(), orderID)
+	if err != nil {
+		return err
+	}
+	return writeOutcome(cmd, flags, orderID, outcome)
+}
+
+func getOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+	outcome, err := store.GetOutcome(cmd.Context(), orderID)
+	if status.Code(err) == codes.NotFound {
+		return fmt.Errorf("order %q has no outcome; if it was sent, it may still commit until `jorvik order resolve` decides it", orderID)
+	}
+	if err != nil {
+		return err
+	}
+	if client.GetOutcomeStatus(outcome) != client.StatusCommitted {
+		return writeOutcome(cmd, flags, orderID, outcome)
+	}
+	snapshot, err := store.ReadSnapshot(cmd.Context(), &jorvikv1.ReadSnapshotRequest{OrderIds: []string{orderID}})
+	if err != nil {
+		return err
+	}
+	if len(snapshot.Orders) == 0 {
+		return fmt.Errorf("order %q committed at %d, but is absent from snapshot %d", orderID, outcome.CommitTs, snapshot.SnapshotTs)
+	}
+	// CancelOrderResponse is the message that holds both an order and its outcome.
+	result := &jorvikv1.CancelOrderResponse{Order: snapshot.Orders[0], Outcome: outcome}
+	return flags.writeResult(cmd, result, formatOrder(result.Order))
+}
+
+func captureOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+	order, err := store.CaptureOrder(cmd.Context(), orderID)
+	if err != nil {
+		return err
+	}
+	return flags.writeResult(cmd, &jorvikv1.CaptureOrderResponse{Order: order}, formatOrder(order))
+}
+
+func cancelOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+	response, err := store.CancelOrder(cmd.Context(), orderID)
+	if err != nil {
+		return err
+	}
+	if response.Order == nil {
+		return flags.writeResult(cmd, response, formatOutcome(orderID, response.Outcome))
+	}
+	return flags.writeResult(cmd, response, formatOrder(response.Order))
+}
+
+// writeOutcome writes outcome, and returns an error unless the order committed.
+func writeOutcome(cmd *cobra.Command, flags *clientFlags, orderID string, outcome *jorvikv1.Outcome) error {
+	if err := flags.writeResult(cmd, &jorvikv1.PlaceOrderResponse{Outcome: outcome}, formatOutcome(orderID, outcome)); err != nil {
+		return err
+	}
+	if client.GetOutcomeStatus(outcome) != client.StatusCommitted {
+		return errNotCommitted
+	}
+	return nil
+}
+
+func formatOutcome(orderID string, outcome *jorvikv1.Outcome) string {
+	outcomeStatus := client.GetOutcomeStatus(outcome)
+	text := fmt.Sprintf("order_id\t%s\noutcome\t%v", orderID, outcomeStatus)
+	switch outcomeStatus {
+	case client.StatusCommitted:
+		text += fmt.Sprintf("\ncommit_ts\t%d", outcome.CommitTs)
+	case client.StatusRejected:
+		text += "\nreason\t" + strings.ToLower(strings.TrimPrefix(outcome.RejectReason.String(), "REJECT_REASON_"))
+	}
+	return text + formatOptionalField("item_id", outcome.GetItemId())
+}
+
+func formatOrder(order *jorvikv1.Order) string {
+	return formatOutcome(order.OrderId, &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: order.CommitTs}) +
+		fmt.Sprintf("\nstate\t%s\nshopper_id\t%s\nitems\t%s\namount\t%d",
+			formatOrderState(order.State), order.ShopperId, formatOrderLines(order.Lines), order.Amount) +
+		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId)
+}
+
+func formatOptionalField(name, value string) string {
+	if value == "" {
+		return ""
+	}
+	return "\n" + name + "\t" + value
+}
+
+func formatOrderLines(lines []*jorvikv1.OrderLine) string {
+	texts := make([]string, len(lines))
+	for index, line := range lines {
+		texts[index] = fmt.Sprintf("%s=%d", line.ItemId, line.Quantity)
+	}
+	return strings.Join(texts, " ")
+}
+
+const orderStatePrefix = "ORDER_STATE_"
+
+func formatOrderState(state jorvikv1.OrderState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), orderStatePrefix))
+}

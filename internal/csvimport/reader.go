@@ -1,0 +1,147 @@
+package csvimport
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	readBufferBytes = 256 << 10
+	// maxRecordBytes bounds memory when an unclosed quote makes the rest of the file one cell.
+	maxRecordBytes = 1 << 20
+)
+
+var errRecordTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRecordBytes)
+
+// LineError is a problem with one line of a file.
+type LineError struct {
+	Line  int64
+	Cause error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
+func (e *LineError) Unwrap() error { return e.Cause }
+
+// rowReader parses the rows below a header.
+type rowReader struct {
+	header   Header
+	source   *recordLimiter
+	records  *csv.Reader
+	lastLine int64
+}
+
+func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
+	text := transform.NewReader(source, transform.Chain(unicode.BOMOverride(transform.Nop), newlineNormalizer{}))
+	buffered := bufio.NewReaderSize(text, readBufferBytes)
+	prefix, err := buffered.Peek(readBufferBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	header, dataOffset, err := findHeader(prefix, schemas)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := buffered.Discard(dataOffset); err != nil {
+		return nil, err
+	}
+	limiter := &recordLimiter{source: buffered}
+	return &rowReader{header: header, source: limiter, records: newCSVReader(limiter, header.delimiter), lastLine: header.Line}, nil
+}
+
+// readRow returns the next row that is not empty, a *LineError after which reading may continue,
+// io.EOF, or another error that ends the file.
+func (r *rowReader) readRow() (Row, error) {
+	for {
+		r.source.byteCount = 0
+		cells, err := r.records.Read()
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok && r.source.byteCount <= maxRecordBytes {
+			return Row{}, &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: parseError.Err}
+		}
+		if err != nil {
+			if r.source.byteCount > maxRecordBytes {
+				err = errRecordTooLong
+			}
+			return Row{}, fmt.Errorf("after line %d: %w", r.lastLine, err)
+		}
+		line, _ := r.records.FieldPos(0)
+		r.lastLine = r.header.Line + int64(line)
+		for index, cell := range cells {
+			cells[index] = strings.TrimFunc(cell, isPadding)
+		}
+		if !slices.ContainsFunc(cells, isNotEmpty) {
+			continue
+		}
+		row, err := r.parseRow(cells)
+		if err != nil {
+			return Row{}, &LineError{Line: r.lastLine, Cause: err}
+		}
+		return row, nil
+	}
+}
+
+func (r *rowReader) parseRow(cells []string) (row Row, err error) {
+	header, schema := &r.header, &r.header.Schema
+	if len(cells) > header.columnCount && slices.ContainsFunc(cells[header.columnCount:], isNotEmpty) {
+		return Row{}, fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q",
+			len(cells), header.columnCount, header.delimiter)
+	}
+	if len(cells) <= max(header.idIndex, header.targetIndex, header.valueIndex) {
+		return Row{}, fmt.Errorf("the row has %d cells, and the header has %d", len(cells), header.columnCount)
+	}
+	row.Line = r.lastLine
+	if row.ID, err = parseIdentifier(schema.IDColumn, cells[header.idIndex]); err != nil {
+		return Row{}, err
+	}
+	if header.targetIndex >= 0 {
+		if row.Target, err = parseIdentifier(schema.TargetColumn, cells[header.targetIndex]); err != nil {
+			return Row{}, err
+		}
+	}
+	if header.valueIndex >= 0 {
+		row.Value, err = schema.parseValue(cells[header.valueIndex])
+	}
+	return row, err
+}
+
+func isNotEmpty(cell string) bool { return cell != "" }
+
+// recordLimiter fails once more than maxRecordBytes have been read since byteCount was reset.
+type recordLimiter struct {
+	source    io.Reader
+	byteCount int
+}
+
+func (l *recordLimiter) Read(buffer []byte) (int, error) {
+	if l.byteCount > maxRecordBytes {
+		return 0, errRecordTooLong
+	}
+	count, err := l.source.Read(buffer)
+	l.byteCount += count
+	return count, err
+}
+
+// newlineNormalizer converts a lone CR, the line ending of "CSV (Macintosh)", to LF.
+type newlineNormalizer struct{ transform.NopResetter }
+
+func (newlineNormalizer) Transform(destination, source []byte, atEOF bool) (written, read int, err error) {
+	count := copy(destination, source)
+	if count < len(source) {
+		err = transform.ErrShortDst
+	} else if !atEOF && count > 0 && source[count-1] == '\r' {
+		count, err = count-1, transform.ErrShortSrc
+	}
+	for index, character := range source[:count] {
+		if character == '\r' && (index+1 == len(source) || source[index+1] != '\n') {
+			destination[index] = '\n'
+		}
+	}
+	return count, count, err
+}

@@ -1,0 +1,79 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Schema names the columns of one kind of file. TargetColumn and ValueColumn are optional.
+type Schema struct {
+	IDColumn        string // Unique within a file.
+	TargetColumn    string // A second identifier.
+	ValueColumn     string // An integer.
+	AllowsNegatives bool
+}
+
+// The kinds of file.
+var (
+	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock"}
+	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance"}
+	Coupons            = Schema{IDColumn: "coupon_code"}
+	StockAdjustments   = Schema{IDColumn: "request_id", TargetColumn: "item_id", ValueColumn: "delta", AllowsNegatives: true}
+	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true}
+)
+
+func (s Schema) getColumns() []string {
+	return slices.DeleteFunc([]string{s.IDColumn, s.TargetColumn, s.ValueColumn}, func(name string) bool { return name == "" })
+}
+
+// String returns the schema's header line.
+func (s Schema) String() string { return strings.Join(s.getColumns(), ",") }
+
+// Row is one valid row. Its fields correspond to the columns of a Schema.
+type Row struct {
+	Line   int64 // Of the source file, starting at 1.
+	ID     string
+	Target string
+	Value  int64
+}
+
+const maxIdentifierBytes = 128
+
+func parseIdentifier(column, cell string) (string, error) {
+	identifier := unescapeText(cell)
+	switch {
+	case identifier == "":
+		return "", fmt.Errorf("%s is empty", column)
+	case len(identifier) > maxIdentifierBytes:
+		return "", fmt.Errorf("%s is %d bytes, and the limit is %d", column, len(identifier), maxIdentifierBytes)
+	case !utf8.ValidString(identifier):
+		return "", fmt.Errorf("%s %q is not UTF-8; save the file as \"CSV UTF-8\"", column, identifier)
+	case strings.ContainsFunc(identifier, unicode.IsControl):
+		return "", fmt.Errorf("%s %q contains a control character", column, identifier)
+	case isSpreadsheetArtifact(cell):
+		return "", fmt.Errorf("%s %q looks like a rounded number, an error value, a total or a repeated header; if it is the identifier, write it as '%s",
+			column, cell, cell)
+	}
+	return identifier, nil
+}
+
+func (s Schema) parseValue(cell string) (int64, error) {
+	value, err := strconv.ParseInt(cell, 10, 64)
+	switch {
+	case cell == "":
+		return 0, fmt.Errorf("%s is empty", s.ValueColumn)
+	case errors.Is(err, strconv.ErrRange):
+		return 0, fmt.Errorf("%s %.40s does not fit in 64 bits", s.ValueColumn, cell)
+	case err != nil:
+		return 0, fmt.Errorf("%s %.40q is not a plain integer; remove separators, decimals and units, and write money in minor units (1999 for 19.99)",
+			s.ValueColumn, cell)
+	case value < 0 && !s.AllowsNegatives:
+		return 0, fmt.Errorf("%s is %d, and must not be negative", s.ValueColumn, value)
+	}
+	return value, nil
+}
