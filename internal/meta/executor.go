@@ -1,0 +1,124 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+const (
+	// planDelay gathers the reports that arrive together into one plan.
+	planDelay = 50 * time.Millisecond
+	// stepTimeoutHeartbeats is how many heartbeat intervals a step may take to show
+	// its effect before the shard is planned again.
+	stepTimeoutHeartbeats = 2
+)
+
+var stepNames = map[replica.ChangeKind]string{
+	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
+	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
+}
+
+// executor sends the planner's steps to the shards' leaders. It expects no reply:
+// a step applies only at its epoch, and its effect arrives in a heartbeat.
+type executor struct {
+	isPlanning, isRequested bool
+	sent                    map[keyspace.ShardID]sentStep
+	nextShardID             keyspace.ShardID
+}
+
+type sentStep struct {
+	placement.Step
+	sentAt time.Duration
+}
+
+func (l *leader) requestPlan() {
+	e := &l.executor
+	e.isRequested = true
+	if e.isPlanning {
+		return
+	}
+	e.isPlanning = true
+	l.group.Loop().After(planDelay, l.whileLeading(func() {
+		e.isRequested = false
+		cluster := l.describeCluster()
+		var steps []placement.Step
+		// Planning a large cluster takes milliseconds, which the oracle cannot spare.
+		l.group.Loop().Background(func() { steps = placement.Plan(cluster) }, l.whileLeading(func() {
+			l.executeSteps(steps)
+			e.isPlanning = false
+			if e.isRequested {
+				l.requestPlan()
+			}
+		}))
+	}))
+}
+
+func (l *leader) describeCluster() placement.Cluster {
+	now := l.runtime.Now()
+	cluster := placement.Cluster{
+		Nodes: make([]placement.Node, len(l.state.Nodes)), Shards: make([]placement.Shard, len(l.state.Shards)),
+		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes,
+	}
+	for i, node := range l.state.Nodes {
+		cluster.Nodes[i] = node.toPlacement()
+		cluster.Nodes[i].Health = l.getHealth(node)
+		cluster.Nodes[i].IsRateLimited = now-l.getSession(node.Address).balancedAt < l.config.BalanceInterval
+	}
+	for i := range l.state.Shards {
+		record, shard := &l.state.Shards[i], &cluster.Shards[i]
+		shard.Descriptor = record.Descriptor
+		if led := l.findLeadership(record); led != nil && led.Descriptor.Epoch == record.Epoch {
+			shard.Leader, shard.SizeBytes, shard.Lost, shard.Lagging = record.Leader, led.SizeBytes, led.Lost, led.Lagging
+		}
+		if sent, isSent := l.executor.sent[record.ID]; isSent {
+			shard.IsChanging = sent.Epoch == record.Epoch && sent.Leader == record.Leader &&
+				now-sent.sentAt < stepTimeoutHeartbeats*l.config.HeartbeatInterval
+		}
+	}
+	updateLeaderMetrics(cluster, l.state.SafePoint)
+	return cluster
+}
+
+func (l *leader) executeSteps(steps []placement.Step) {
+	if len(steps) == 0 {
+		return
+	}
+	e, now := &l.executor, l.runtime.Now()
+	for i := range steps {
+		step := &steps[i]
+		if step.Kind == replica.Split {
+			step.ChildID = e.nextShardID
+			e.nextShardID++
+			l.propose(command{NextShardID: e.nextShardID})
+		}
+		if step.IsBalancing {
+			l.recordBalancing(step, now)
+		}
+		previous := e.sent[step.ShardID]
+		if previous.Kind != step.Kind || previous.Epoch != step.Epoch || previous.Address != step.Address {
+			l.logger.Info("placement step", "kind", stepNames[step.Kind], "shard", step.ShardID, "epoch", step.Epoch, "target", step.Address)
+		}
+		e.sent[step.ShardID] = sentStep{Step: *step, sentAt: now}
+	}
+	// A child's ID must be durable before any shard uses it.
+	l.group.Confirm(func() {
+		for _, step := range steps {
+			placementSteps.WithLabelValues(stepNames[step.Kind]).Inc()
+			message := encode(request{ClusterID: l.state.ClusterID, Change: &step.Change})
+			l.server.config.Network.Send(step.Leader, transport.ChannelMetaRequest, message)
+		}
+	})
+}
+
+func (l *leader) recordBalancing(step *placement.Step, now time.Duration) {
+	for _, member := range l.state.findShard(step.ShardID).Replicas {
+		l.getSession(member.Address).balancedAt = now
+	}
+	if step.Address != "" {
+		l.getSession(step.Address).balancedAt = now
+	}
+}

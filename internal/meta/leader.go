@@ -1,0 +1,145 @@
+package meta
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/tso"
+)
+
+// leader is the state of one leadership of the metadata group. None of it is
+// replicated: a successor rebuilds it from heartbeats. The group's loop owns it.
+type leader struct {
+	server  *Server
+	config  *Config
+	runtime loop.Runtime
+	logger  *slog.Logger
+	group   replica.Group
+	state   *state
+	oracle  *tso.Oracle
+
+	isStopped bool
+	sessions  map[keyspace.Address]*session
+	// observingSince is the start of the period in which this process could hear
+	// heartbeats. Silence before it says nothing about a node.
+	observingSince, lastTickAt time.Duration
+
+	executor  executor
+	collector collector
+}
+
+func startLeader(m *machine) *leader {
+	config := &m.server.config
+	l := &leader{
+		server: m.server, config: &config.Config, runtime: config.Runtime, logger: config.Logger,
+		group: m.group, state: &m.state, sessions: map[keyspace.Address]*session{},
+		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
+		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
+		collector: collector{safePoint: m.state.SafePoint},
+	}
+	l.oracle = tso.NewOracle(tso.OracleConfig{
+		Runtime: config.Runtime, Network: config.Network, Group: m.group,
+		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound,
+		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
+	})
+	m.server.oracle.Store(l.oracle)
+	m.publishHint()
+	l.logger.Info("leading the metadata group")
+	l.repeat(l.config.HeartbeatInterval, func() {
+		m.publishHint()
+		l.tick()
+	})
+	l.repeat(l.config.GCInterval, l.collectGarbage)
+	return l
+}
+
+func (l *leader) stop() {
+	l.isStopped = true
+	l.oracle.Stop()
+	l.server.oracle.CompareAndSwap(l.oracle, nil)
+	clearLeaderMetrics()
+}
+
+// whileLeading wraps a task that must not run after the leadership has ended.
+func (l *leader) whileLeading(task func()) func() {
+	return func() {
+		if !l.isStopped {
+			task()
+		}
+	}
+}
+
+// repeat runs task now and then once per interval, until the leadership ends.
+func (l *leader) repeat(interval time.Duration, task func()) {
+	task()
+	l.group.Loop().After(interval, l.whileLeading(func() { l.repeat(interval, task) }))
+}
+
+func (l *leader) propose(c command) { l.group.Propose(encode(c)) }
+
+func (l *leader) tick() {
+	now := l.runtime.Now()
+	if now-l.lastTickAt > l.config.getLivenessTimeout() {
+		l.observingSince = now
+	}
+	l.lastTickAt = now
+	l.oracle.Advance()
+	l.announceToSilentNodes()
+	l.requestPlan()
+}
+
+func (l *leader) handleRequest(from keyspace.Address, r request, respond func(reply)) {
+	// Confirm waits for the proposals made before it, and excludes a deposed leader.
+	respondConfirmed := func(err error) { l.group.Confirm(func() { respond(newErrorReply(err)) }) }
+	switch {
+	case r.Heartbeat != nil:
+		respond(reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)})
+	case r.Directory != nil:
+		if changes := l.state.getDirectoryChanges(r.Directory.AfterVersion); len(changes.Routes) == 0 {
+			respond(reply{Directory: changes})
+		} else {
+			l.respondInBackground(respond, reply{Directory: changes})
+		}
+	case r.Status:
+		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
+	case r.Hold != nil:
+		respondConfirmed(l.collector.hold(*r.Hold))
+	case r.AdvanceAbove != nil:
+		respondConfirmed(l.advanceTimestamps(*r.AdvanceAbove))
+	case r.Decommission != nil:
+		respondConfirmed(l.decommission(r.Decommission))
+	default:
+		respond(newErrorReply(fmt.Errorf("%w: the metadata leader's version does not know this request", ErrRefused)))
+	}
+}
+
+// respondInBackground keeps the encoding of a large reply off the oracle's loop.
+func (l *leader) respondInBackground(respond func(reply), answer reply) {
+	l.group.Loop().Background(func() { respond(answer) }, func() {})
+}
+
+func (l *leader) advanceTimestamps(above keyspace.Timestamp) error {
+	if above >= tso.MaxTimestamp {
+		return fmt.Errorf("%w: timestamp %d is not below %d", ErrRefused, above, tso.MaxTimestamp)
+	}
+	l.oracle.AdvanceAbove(above)
+	return nil
+}
+
+func (l *leader) decommission(r *decommissionRequest) error {
+	node := l.state.findNode(r.Address)
+	if node == nil {
+		return fmt.Errorf("%w: the cluster has no node at %s", ErrRefused, r.Address)
+	}
+	if remaining := l.state.countActiveNodes() - 1; !r.IsCancel && !node.IsDecommissioning && remaining < placement.ReplicationFactor {
+		return fmt.Errorf("%w: %d nodes would remain, but a shard needs %d; add a node first", ErrRefused, remaining, placement.ReplicationFactor)
+	}
+	l.propose(command{Decommission: r})
+	l.group.Confirm(l.requestPlan)
+	return nil
+}

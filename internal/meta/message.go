@@ -1,0 +1,192 @@
+package meta
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+// The errors of Client. Each may be wrapped.
+var (
+	// ErrUnavailable reports that no answer arrived in time. The request may still take effect.
+	ErrUnavailable = errors.New("metadata group unavailable")
+	// ErrSnapshotExpired reports that the safe point has passed a snapshot.
+	ErrSnapshotExpired = errors.New("snapshot expired")
+	// ErrRefused reports a request that repeating will not help.
+	ErrRefused = errors.New("refused")
+	// ErrWrongCluster reports that two processes belong to different clusters.
+	ErrWrongCluster = errors.New("wrong cluster")
+
+	errNotLeader = errors.New("not the metadata leader")
+)
+
+// errorCodes numbers the errors that cross the network. Append only.
+var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader}
+
+// request is a message of transport.ChannelMetaRequest with one operation set.
+// Every operation is idempotent.
+type request struct {
+	ID uint64 `json:",omitzero"`
+	// ClusterID is zero if the sender has none yet.
+	ClusterID ClusterID `json:",omitzero"`
+
+	// Any server answers these.
+	Locate      *locateRequest   `json:",omitzero"`
+	Probe       bool             `json:",omitzero"`
+	Bootstrap   *Membership      `json:",omitzero"`
+	DeclareLost keyspace.Address `json:",omitzero"`
+	Change      *replica.Change  `json:",omitzero"`
+
+	// Only the leader answers these.
+	Initialize   *initialization      `json:",omitzero"`
+	Heartbeat    *heartbeat           `json:",omitzero"`
+	Directory    *directoryRequest    `json:",omitzero"`
+	Status       bool                 `json:",omitzero"`
+	Hold         *keyspace.Timestamp  `json:",omitzero"`
+	AdvanceAbove *keyspace.Timestamp  `json:",omitzero"`
+	Decommission *decommissionRequest `json:",omitzero"`
+}
+
+// reply is a message of transport.ChannelMetaReply.
+type reply struct {
+	ID    uint64       `json:",omitzero"`
+	Hint  leaderHint   `json:",omitzero"`
+	Error *remoteError `json:",omitzero"`
+	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
+	AnnouncedTo keyspace.NodeID `json:",omitzero"`
+
+	Probe              probeReply     `json:",omitzero"`
+	Heartbeat          heartbeatReply `json:",omitzero"`
+	Directory          directoryReply `json:",omitzero"`
+	Status             Status         `json:",omitzero"`
+	AlreadyInitialized bool           `json:",omitzero"`
+}
+
+// leaderHint is what a process knows of the metadata group.
+type leaderHint struct {
+	ClusterID ClusterID
+	// Leader has led in Term.
+	Leader keyspace.Address
+	Term   uint64
+	// Members were the group's at Epoch.
+	Members []keyspace.Address
+	Epoch   uint64
+}
+
+type locateRequest struct {
+	// IsServer lets a probe discover servers that no --join lists.
+	IsServer bool
+}
+
+type probeReply struct {
+	Node       nodeRecord
+	Membership Membership
+	Seeds      []keyspace.Address
+	// Peers are the other servers that this one has heard of.
+	Peers []keyspace.Address
+}
+
+type heartbeat struct {
+	NodeID keyspace.NodeID
+	Zone   string
+	// Incarnation identifies the process. A new one must echo the leader's Challenge,
+	// so that a delayed message cannot bring back an earlier identity.
+	Incarnation uint64
+	Challenge   uint64 `json:",omitzero"`
+	// Report is omitted once the leader has acknowledged ReportVersion.
+	ReportVersion uint64
+	Report        *nodeReport `json:",omitzero"`
+	// IsStarting asks for heartbeatReply.Recovering.
+	IsStarting bool `json:",omitzero"`
+}
+
+type nodeReport struct {
+	IsReady  bool
+	Replicas []replicaReport
+	Awaited  []keyspace.Address `json:",omitzero"`
+}
+
+type replicaReport struct {
+	ShardID    keyspace.ShardID
+	ReplicaID  keyspace.ReplicaID
+	Leadership *leadershipReport `json:",omitzero"`
+}
+
+type leadershipReport struct {
+	Descriptor    keyspace.Descriptor
+	Term          uint64
+	SizeBytes     int64
+	Lost, Lagging []keyspace.ReplicaID `json:",omitzero"`
+}
+
+type heartbeatReply struct {
+	// Challenge, if set, means that the heartbeat was not accepted.
+	Challenge     uint64 `json:",omitzero"`
+	ReportVersion uint64 `json:",omitzero"`
+	// Create lists the node's shards of the initial layout that it lacks.
+	Create []keyspace.Descriptor `json:",omitzero"`
+	// Obsolete lists the shards that have removed a replica which the node reports.
+	Obsolete []keyspace.Descriptor `json:",omitzero"`
+	// Recovering is a shard that must be rebuilt before the node counts as ready.
+	Recovering keyspace.ShardID `json:",omitzero"`
+}
+
+type directoryRequest struct {
+	// AfterVersion is the directory version up to which the client has every change.
+	AfterVersion uint64
+}
+
+type directoryReply struct {
+	Routes  []keyspace.Route `json:",omitzero"`
+	Version uint64
+	HasMore bool `json:",omitzero"`
+}
+
+type decommissionRequest struct {
+	Address  keyspace.Address
+	IsCancel bool
+}
+
+// remoteError carries an error and its sentinel between processes.
+type remoteError struct {
+	Code    uint
+	Message string
+}
+
+func (e *remoteError) Error() string { return e.Message }
+
+func (e *remoteError) Is(target error) bool {
+	return e.Code < uint(len(errorCodes)) && errorCodes[e.Code] == target
+}
+
+func newErrorReply(err error) reply {
+	if err == nil {
+		return reply{}
+	}
+	remote := &remoteError{Message: err.Error()}
+	for code, sentinel := range errorCodes {
+		if errors.Is(err, sentinel) {
+			remote.Code = uint(code)
+		}
+	}
+	return reply{Error: remote}
+}
+
+// encode returns the JSON form of value. Unknown fields are ignored on decoding,
+// so versions of the binary can be mixed during a rolling upgrade.
+func encode[T request | reply | command | state](value T) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("meta: encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+func decode[T request | reply | command | state](encoded []byte) (T, error) {
+	var value T
+	err := json.Unmarshal(encoded, &value)
+	return value, err
+}

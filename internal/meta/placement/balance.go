@@ -1,0 +1,88 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+// Differences in total count above these thresholds are balanced when no table
+// gains or loses by it. Moving a replica copies data, so it needs more reason.
+const (
+	replicaCountThreshold = 3
+	leaderCountThreshold  = 1
+)
+
+// canBalance reports whether optional work on the shard may start now.
+func (s *shardState) canBalance() bool {
+	return !slices.ContainsFunc(s.voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
+}
+
+// isImprovement reports whether moving shard from source to target evens out the load.
+func isImprovement(source, target *load, shard *shardState, countThreshold int) bool {
+	order := compareLoads(source, target, shard, shard.getWidth())
+	return order > 0 || order == 0 && source.count-target.count > countThreshold
+}
+
+// planSplit halves a shard that is too large, or that is more than one and a half
+// times as wide as the node count calls for.
+func (p *planner) planSplit(shard *shardState) {
+	if shard.getWidth() < 2 || len(shard.learners) > 0 || !shard.canBalance() {
+		return
+	}
+	isTooWide := slices.ContainsFunc(p.Tables, func(spec TableSpec) bool {
+		tableWidth := int64(spec.Table.Range().End - spec.Table.Range().Start)
+		return spec.Table == shard.getTable() && 2*shard.getWidth()*int64(spec.getShardCount(p.activeNodeCount)) > 3*tableWidth
+	})
+	if isTooWide || shard.SizeBytes > p.SplitSizeBytes {
+		step := p.addStep(shard, replica.Split, 0, "")
+		step.SplitPosition = shard.Range.Start + keyspace.Position(shard.getWidth()/2)
+		step.IsBalancing = true
+	}
+}
+
+// planMove adds a learner where it would replace a voter with advantage.
+// planRepair then promotes it and removes that voter.
+func (p *planner) planMove(shard *shardState) {
+	if len(shard.voters) != shard.expectedVoterCount || len(shard.learners) > 0 || !shard.canBalance() {
+		return
+	}
+	source := chooseRemoval(shard, shard.voters)
+	others := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.ID == source.ID })
+	target := p.chooseTarget(shard, others, func(node *nodeState) bool {
+		return node.canBalance() && p.isUsefulTarget(shard, node)
+	})
+	if target != nil {
+		p.addLearner(shard, target).IsBalancing = true
+	}
+}
+
+// isUsefulTarget reports whether some voter would better be on target.
+func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
+	return slices.ContainsFunc(shard.voters, func(source member) bool {
+		if p.zoneCount > 1 && source.node.Zone != target.Zone {
+			remainingCount := countInZone(shard.voters, source.node.Zone) - 1
+			if order := cmp.Compare(remainingCount, countInZone(shard.voters, target.Zone)); order != 0 {
+				return order > 0
+			}
+		}
+		return shard.ID != keyspace.MetaShardID && isImprovement(&source.node.replicas, &target.replicas, shard, replicaCountThreshold)
+	})
+}
+
+// planTransfer hands leadership to the least loaded voter. The metadata leader
+// stays, because a new one postpones garbage collection.
+func (p *planner) planTransfer(shard *shardState) {
+	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
+	if shard.ID == keyspace.MetaShardID || index < 0 || !shard.canBalance() {
+		return
+	}
+	target := slices.MinFunc(shard.voters, func(a, b member) int {
+		return cmp.Or(compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
+	})
+	if isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {
+		p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
+	}
+}

@@ -1,0 +1,100 @@
+// Package placement decides where replicas and leaders go. It is pure: Plan maps
+// a picture of the cluster to the next steps, and remembers nothing. A move that
+// takes several steps is continued from the shard's descriptor alone, so a new
+// metadata leader finishes what its predecessor began.
+//
+// Keys are hashed, so a shard's load is taken to be the width of its range. Every
+// balancing step improves, in this order, a shard's zone count, the sum of squared
+// loads in one table, or the sum of squared counts. Balancing therefore ends.
+package placement
+
+import (
+	"math"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+const (
+	// ReplicationFactor is the number of voters of a data shard.
+	ReplicationFactor = 3
+	// largeClusterNodeCount is the size from which the metadata group has five voters.
+	largeClusterNodeCount = 9
+	// maxShardsForNodeCount caps the shards that a table gets for the node count
+	// alone. More groups would cost memory and batch size, and spread no load.
+	maxShardsForNodeCount = 256
+)
+
+// TableSpec says how finely a table is split.
+type TableSpec struct {
+	Table keyspace.Table
+	// ShardsPerNode times the node count is the table's shard count, at least one.
+	ShardsPerNode float64
+}
+
+func (t TableSpec) getShardCount(nodeCount int) int {
+	return min(max(int(math.Round(t.ShardsPerNode*float64(nodeCount))), 1), maxShardsForNodeCount)
+}
+
+// GetVoterCount returns the number of voters that a shard should have.
+func GetVoterCount(id keyspace.ShardID, nodeCount int) int {
+	if id == keyspace.MetaShardID && nodeCount >= largeClusterNodeCount {
+		return 5
+	}
+	return ReplicationFactor
+}
+
+// Health is how far a node can be relied on. Higher is better.
+type Health uint8
+
+const (
+	// Dead nodes have been silent for so long that their replicas are rebuilt.
+	Dead Health = iota
+	// Down nodes are silent, and expected back.
+	Down
+	// Live nodes send heartbeats. They receive replicas only for repairs.
+	Live
+	// Stable nodes have been ready for a while, and take part in balancing.
+	Stable
+)
+
+// Node is the current identity at one address.
+type Node struct {
+	ID                keyspace.NodeID
+	Address           keyspace.Address
+	Zone              string
+	Health            Health
+	IsDecommissioning bool
+	// IsRateLimited excludes a node from balancing because it recently took part.
+	IsRateLimited bool
+}
+
+// Shard is a descriptor with its leader's report.
+type Shard struct {
+	keyspace.Descriptor
+	// Leader is empty if no live leader has reported this epoch.
+	Leader    keyspace.Address
+	SizeBytes int64
+	// Lost members never return. Lagging members are unreachable or behind.
+	Lost, Lagging []keyspace.ReplicaID
+	// IsChanging reports a step that has been sent and has not shown its effect.
+	IsChanging bool
+}
+
+// Cluster is the input of Plan.
+type Cluster struct {
+	Nodes  []Node
+	Shards []Shard
+	Tables []TableSpec
+	// SplitSizeBytes is the size above which a shard splits.
+	SplitSizeBytes int64
+}
+
+// Step is a change and the node that must run it. The ChildID of a split is left
+// to the caller.
+type Step struct {
+	replica.Change
+	Leader keyspace.Address
+	// IsBalancing marks the first step of optional work, which the caller paces.
+	IsBalancing bool
+}

@@ -1,0 +1,189 @@
+package meta
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/tso"
+)
+
+const (
+	// searcherExpiry is how long a server that searched for the leader is named in probes.
+	searcherExpiry   = 10 * time.Second
+	maxSearcherCount = 1 << 13
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Config
+	Runtime loop.Runtime
+	Network transport.Network
+	Logger  *slog.Logger
+	// Client is the process's client, which must not have been used yet.
+	Client *Client
+	NodeID keyspace.NodeID
+	Zone   string
+	// Membership is what the data directory holds. SaveMembership replaces it
+	// durably, and may block on the disk.
+	Membership     Membership
+	SaveMembership func(Membership) error
+	// CollectGarbage runs S13 over every shard.
+	CollectGarbage func(safePoint keyspace.Timestamp, done func(error))
+	// OnFatal reports a condition with which the node must not continue.
+	OnFatal func(error)
+}
+
+// Server is a storage node's part of the control plane. It tells callers where
+// the leader is, reports to the leader, runs placement steps, and serves the
+// metadata group if the node holds a replica of it.
+type Server struct {
+	config ServerConfig
+	client *Client
+	host   *replica.Host
+	agent  agent
+
+	machine    atomic.Pointer[machine]
+	oracle     atomic.Pointer[tso.Oracle]
+	membership atomic.Pointer[Membership]
+	// membershipUpdates is owned by the client's loop; the first is in progress.
+	membershipUpdates []func()
+
+	searcherMutex sync.Mutex
+	searchedAt    map[keyspace.Address]time.Duration
+}
+
+// NewServer returns a Server whose OpenMachine can be given to a replica.Host.
+func NewServer(config ServerConfig) *Server {
+	config.setDefaults()
+	s := &Server{config: config, client: config.Client, searchedAt: map[keyspace.Address]time.Duration{}}
+	s.agent.server = s
+	s.membership.Store(&config.Membership)
+	s.client.locator.isServer = true
+	s.client.locator.setCluster(config.Membership.ClusterID)
+	return s
+}
+
+// Start takes transport.ChannelMetaRequest and ChannelOracleRequest and begins to
+// send heartbeats. Closing the client and the host stops the server.
+func (s *Server) Start(host *replica.Host) {
+	s.host = host
+	s.config.Network.Handle(transport.ChannelMetaRequest, s.handleRequest)
+	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
+		if oracle := s.oracle.Load(); oracle != nil {
+			oracle.HandleRequest(from, message)
+		}
+	})
+	s.config.Network.OnDisconnect(func(peer keyspace.Address) {
+		s.postToLeader(func(l *leader) { l.handleDisconnect(peer) })
+	})
+	s.client.loop.Post(func() {
+		s.client.onAnnouncement = s.isAnnouncementCredible
+		s.createInitialReplica()
+		s.verifyCluster()
+		s.agent.start()
+	})
+}
+
+func (s *Server) postToLeader(task func(*leader)) {
+	if m := s.machine.Load(); m != nil {
+		m.group.Loop().Post(func() {
+			if m.leader != nil {
+				task(m.leader)
+			}
+		})
+	}
+}
+
+func (s *Server) handleRequest(from keyspace.Address, message []byte) {
+	r, err := decode[request](message)
+	if err != nil {
+		return
+	}
+	respond := func(answer reply) { s.sendReply(from, r, answer) }
+	if id := s.getMembership().ClusterID; id != 0 && r.ClusterID != 0 && r.ClusterID != id {
+		respond(newErrorReply(fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, s.config.Network.LocalAddress(), id, r.ClusterID)))
+		return
+	}
+	if r.Locate != nil && r.Locate.IsServer {
+		s.recordSearcher(from)
+	}
+	switch m := s.machine.Load(); {
+	case r.Bootstrap != nil:
+		s.client.loop.Post(func() { s.bootstrap(*r.Bootstrap, respond) })
+	case r.DeclareLost != "":
+		s.declareLost(r.DeclareLost, respond)
+	case r.Change != nil:
+		s.applyChange(*r.Change)
+	case m != nil:
+		m.group.Loop().Post(func() { m.handleRequest(from, r) })
+	case r.Locate != nil:
+		respond(reply{})
+	case r.Probe:
+		respond(s.newProbeReply(nil))
+	default:
+		respond(newErrorReply(errNotLeader))
+	}
+}
+
+// sendReply is safe for concurrent use.
+func (s *Server) sendReply(to keyspace.Address, r request, answer reply) {
+	answer.ID, answer.Hint = r.ID, s.client.locator.getHint()
+	s.config.Network.Send(to, transport.ChannelMetaReply, encode(answer))
+}
+
+func (s *Server) recordSearcher(address keyspace.Address) {
+	s.searcherMutex.Lock()
+	defer s.searcherMutex.Unlock()
+	if len(s.searchedAt) == maxSearcherCount {
+		clear(s.searchedAt)
+	}
+	s.searchedAt[address] = s.config.Runtime.Now()
+}
+
+func (s *Server) newProbeReply(registered []nodeRecord) reply {
+	now := s.config.Runtime.Now()
+	s.searcherMutex.Lock()
+	maps.DeleteFunc(s.searchedAt, func(_ keyspace.Address, at time.Duration) bool { return now-at > searcherExpiry })
+	peers := slices.Collect(maps.Keys(s.searchedAt))
+	s.searcherMutex.Unlock()
+	peers = append(peers, s.client.locator.getHint().Members...)
+	for _, node := range registered {
+		peers = append(peers, node.Address)
+	}
+	for _, status := range s.host.GetReplicas() {
+		for _, member := range slices.Concat(status.Descriptor.Replicas, status.AwaitedVoters) {
+			peers = append(peers, member.Address)
+		}
+	}
+	slices.Sort(peers)
+	return reply{Probe: probeReply{
+		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone},
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
+	}}
+}
+
+func (s *Server) declareLost(address keyspace.Address, respond func(reply)) {
+	s.postToLeader(func(l *leader) { l.getSession(address).isLost = true })
+	s.host.DeclareLost(address, func(err error) {
+		s.NotifyChange()
+		respond(newErrorReply(err))
+	})
+}
+
+func (s *Server) applyChange(change replica.Change) {
+	s.host.ApplyChange(change, func(_ keyspace.Descriptor, err error) {
+		if err != nil {
+			s.config.Logger.Debug("placement step failed", "kind", stepNames[change.Kind], "shard", change.ShardID, "error", err)
+		}
+		s.NotifyChange()
+	})
+}

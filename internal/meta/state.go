@@ -1,0 +1,203 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
+)
+
+// directoryPageSize bounds the routes in one reply, and with that the time for
+// which a client's first fetch occupies the oracle's connection.
+const directoryPageSize = 256
+
+// ClusterID is a cluster's random identity. Zero means none.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// state is the whole replicated state of the metadata group.
+type state struct {
+	// ClusterID is zero until an initialization applies.
+	ClusterID  ClusterID
+	InitCallID uint64
+	Tables     []TableSpec
+	// Nodes is sorted by address, and Shards by ID.
+	Nodes  []nodeRecord
+	Shards []shardRecord
+	// DirectoryVersion is the highest Version in Shards.
+	DirectoryVersion uint64
+	NextShardID      keyspace.ShardID
+	TimestampBound   keyspace.Timestamp
+	SafePoint        keyspace.Timestamp
+}
+
+// nodeRecord is the current identity at an address. A replica at that address with
+// another NodeID is lost (S14).
+type nodeRecord struct {
+	Address           keyspace.Address
+	ID                keyspace.NodeID
+	Zone              string `json:",omitzero"`
+	IsDecommissioning bool   `json:",omitzero"`
+}
+
+func (n nodeRecord) toPlacement() placement.Node {
+	return placement.Node{ID: n.ID, Address: n.Address, Zone: n.Zone, IsDecommissioning: n.IsDecommissioning}
+}
+
+type shardRecord struct {
+	keyspace.Route
+	// Term is that of Leader, or zero if no leader has reported yet.
+	Term uint64
+	// Version is unique, and higher for a later change.
+	Version uint64 `json:",omitzero"`
+}
+
+// command is one log entry. Its fields apply independently.
+type command struct {
+	Initialize *initialization `json:",omitzero"`
+	// Register sets the identity and zone at an address.
+	Register       *nodeRecord          `json:",omitzero"`
+	Decommission   *decommissionRequest `json:",omitzero"`
+	Shards         []shardRecord        `json:",omitzero"`
+	NextShardID    keyspace.ShardID     `json:",omitzero"`
+	TimestampBound keyspace.Timestamp   `json:",omitzero"`
+	SafePoint      keyspace.Timestamp   `json:",omitzero"`
+}
+
+type initialization struct {
+	ClusterID ClusterID
+	// CallID tells a resent request from another call.
+	CallID uint64
+	Tables []TableSpec
+	Nodes  []nodeRecord
+	Shards []keyspace.Descriptor
+}
+
+func (s *state) apply(c command) {
+	if c.Initialize != nil && s.ClusterID == 0 {
+		s.initialize(c.Initialize)
+	}
+	if c.Register != nil {
+		s.registerNode(*c.Register)
+	}
+	if c.Decommission != nil {
+		if node := s.findNode(c.Decommission.Address); node != nil {
+			node.IsDecommissioning = !c.Decommission.IsCancel
+		}
+	}
+	for _, reported := range c.Shards {
+		s.mergeShard(reported)
+	}
+	s.NextShardID = max(s.NextShardID, c.NextShardID)
+	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
+	s.SafePoint = max(s.SafePoint, c.SafePoint)
+}
+
+func (s *state) initialize(initial *initialization) {
+	s.ClusterID, s.InitCallID, s.Tables = initial.ClusterID, initial.CallID, initial.Tables
+	s.NextShardID = keyspace.MetaShardID + 1
+	for _, node := range initial.Nodes {
+		s.registerNode(node)
+	}
+	for _, descriptor := range initial.Shards {
+		s.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})
+		s.NextShardID = max(s.NextShardID, descriptor.ID+1)
+	}
+}
+
+func (s *state) searchNodes(address keyspace.Address) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.Nodes, address, func(n nodeRecord, address keyspace.Address) int { return cmp.Compare(n.Address, address) })
+}
+
+func (s *state) findNode(address keyspace.Address) *nodeRecord {
+	if index, isFound := s.searchNodes(address); isFound {
+		return &s.Nodes[index]
+	}
+	return nil
+}
+
+// registerNode keeps a decommission only for the identity that it was meant for.
+func (s *state) registerNode(node nodeRecord) {
+	index, isFound := s.searchNodes(node.Address)
+	if !isFound {
+		s.Nodes = slices.Insert(s.Nodes, index, node)
+		return
+	}
+	node.IsDecommissioning = s.Nodes[index].IsDecommissioning && s.Nodes[index].ID == node.ID
+	s.Nodes[index] = node
+}
+
+func (s *state) searchShards(id keyspace.ShardID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.Shards, id, func(r shardRecord, id keyspace.ShardID) int { return cmp.Compare(r.ID, id) })
+}
+
+func (s *state) findShard(id keyspace.ShardID) *shardRecord {
+	if index, isFound := s.searchShards(id); isFound {
+		return &s.Shards[index]
+	}
+	return nil
+}
+
+// isNewer reports whether mergeShard would change the directory.
+func (s *state) isNewer(reported shardRecord) bool {
+	known := s.findShard(reported.ID)
+	return known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term
+}
+
+// mergeShard takes the newer descriptor and the newer leader, so reports may
+// arrive in any order.
+func (s *state) mergeShard(reported shardRecord) {
+	if !s.isNewer(reported) {
+		return
+	}
+	index, isFound := s.searchShards(reported.ID)
+	if !isFound {
+		s.Shards = slices.Insert(s.Shards, index, reported)
+	}
+	known := &s.Shards[index]
+	if reported.Epoch > known.Epoch {
+		known.Descriptor = reported.Descriptor
+	}
+	if reported.Term > known.Term {
+		known.Leader, known.Term = reported.Leader, reported.Term
+	}
+	s.DirectoryVersion++
+	known.Version = s.DirectoryVersion
+}
+
+// getDirectoryChanges returns the oldest page of the changes after afterVersion.
+func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
+	changes := directoryReply{Version: s.DirectoryVersion}
+	if afterVersion >= s.DirectoryVersion {
+		return changes
+	}
+	var changed []*shardRecord
+	for i := range s.Shards {
+		if shard := &s.Shards[i]; shard.Version > afterVersion && shard.ID != keyspace.MetaShardID {
+			changed = append(changed, shard)
+		}
+	}
+	if len(changed) > directoryPageSize {
+		slices.SortFunc(changed, func(a, b *shardRecord) int { return cmp.Compare(a.Version, b.Version) })
+		changed = changed[:directoryPageSize]
+		changes.Version, changes.HasMore = changed[directoryPageSize-1].Version, true
+	}
+	for _, shard := range changed {
+		changes.Routes = append(changes.Routes, shard.Route)
+	}
+	return changes
+}
+
+// countActiveNodes returns the number of nodes that are not being decommissioned.
+func (s *state) countActiveNodes() int {
+	count := 0
+	for _, node := range s.Nodes {
+		if !node.IsDecommissioning {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,92 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// Status is the metadata leader's picture of the cluster.
+type Status struct {
+	ClusterID ClusterID
+	// Meta is the metadata group, whose leader issues the timestamps.
+	Meta keyspace.Route
+	// Nodes is sorted by address. It omits decommissioned nodes that have stopped.
+	Nodes []NodeStatus
+	// Shards holds the data shards, sorted by range.
+	Shards    []ShardStatus
+	SafePoint keyspace.Timestamp
+}
+
+// NodeStatus describes the current identity at one address.
+type NodeStatus struct {
+	ID                        keyspace.NodeID
+	Address                   keyspace.Address
+	Zone                      string
+	IsLive, IsDecommissioning bool
+	// ReplicaCount and LeaderCount cover the data shards.
+	ReplicaCount, LeaderCount int
+	// Awaited lists the nodes that this node's replicas wait for (S15).
+	Awaited []keyspace.Address
+}
+
+// ShardStatus describes one data shard. Its Leader is empty while that is not live.
+type ShardStatus struct {
+	keyspace.Route
+	// SizeBytes is the leader's size, rounded down by at most an eighth.
+	SizeBytes int64
+}
+
+// CountMemberships returns the number of groups, including the metadata group,
+// with a member at address.
+func (s Status) CountMemberships(address keyspace.Address) int {
+	count := 0
+	for _, shard := range append([]ShardStatus{{Route: s.Meta}}, s.Shards...) {
+		if slices.ContainsFunc(shard.Replicas, func(r keyspace.Replica) bool { return r.Address == address }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *leader) getStatus() Status {
+	status := Status{
+		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint,
+		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
+	}
+	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
+	for i := range l.state.Shards {
+		record := &l.state.Shards[i]
+		if record.ID == keyspace.MetaShardID {
+			continue
+		}
+		shard := ShardStatus{Route: record.Route}
+		if record.Term == 0 || !l.isLive(l.sessions[record.Leader]) {
+			shard.Leader = ""
+		}
+		if led := l.findLeadership(record); led != nil {
+			shard.SizeBytes = led.SizeBytes
+		}
+		for _, member := range shard.Replicas {
+			replicaCounts[member.NodeID]++
+		}
+		leaderCounts[shard.Leader]++
+		status.Shards = append(status.Shards, shard)
+	}
+	slices.SortFunc(status.Shards, func(a, b ShardStatus) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	for _, record := range l.state.Nodes {
+		s := l.getSession(record.Address)
+		node := NodeStatus{
+			ID: record.ID, Address: record.Address, Zone: record.Zone, IsLive: l.isLive(s), IsDecommissioning: record.IsDecommissioning,
+			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address],
+		}
+		if node.IsLive {
+			node.Awaited = s.report.Awaited
+		}
+		if node.IsLive || !node.IsDecommissioning || node.ReplicaCount > 0 {
+			status.Nodes = append(status.Nodes, node)
+		}
+	}
+	return status
+}

@@ -1,0 +1,131 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const probeTimeout = 3 * time.Second
+
+// survey is the result of probing the seeds, and every server that they name,
+// transitively. It needs no metadata group.
+type survey struct {
+	// servers holds one answer per node, sorted by address.
+	servers []probeReply
+	// seeds holds the addresses that the client or any server lists in --join.
+	seeds map[keyspace.Address]bool
+	// silent holds the sorted addresses that did not answer.
+	silent []keyspace.Address
+}
+
+func (c *Client) runSurvey(done func(survey)) {
+	result := survey{seeds: map[keyspace.Address]bool{}}
+	isProbed := map[keyspace.Address]bool{}
+	openCount := 0
+	var probeAll func(addresses []keyspace.Address, areSeeds bool)
+	handleAnswer := func(address keyspace.Address, answer probeReply, err error) {
+		if err != nil {
+			result.silent = append(result.silent, address)
+		} else {
+			result.servers = append(result.servers, answer)
+			probeAll(answer.Seeds, true)
+			probeAll(answer.Peers, false)
+		}
+		if openCount--; openCount == 0 {
+			slices.Sort(result.silent)
+			slices.SortFunc(result.servers, func(a, b probeReply) int { return cmp.Compare(a.Node.Address, b.Node.Address) })
+			// Two spellings of an address may reach the same server.
+			result.servers = slices.CompactFunc(result.servers, func(a, b probeReply) bool { return a.Node == b.Node })
+			done(result)
+		}
+	}
+	probeAll = func(addresses []keyspace.Address, areSeeds bool) {
+		for _, address := range addresses {
+			result.seeds[address] = result.seeds[address] || areSeeds
+			if !isProbed[address] {
+				isProbed[address] = true
+				openCount++
+				c.startCall(address, request{Probe: true}, probeTimeout, func(r reply, err error) { handleAnswer(address, r.Probe, err) })
+			}
+		}
+	}
+	if probeAll(c.config.Seeds, true); openCount == 0 {
+		done(result)
+	}
+}
+
+// getMembership returns the cluster that the servers belong to, zero if none.
+func (s survey) getMembership() (Membership, error) {
+	var membership Membership
+	var firstAddress keyspace.Address
+	for _, server := range s.servers {
+		switch id := server.Membership.ClusterID; {
+		case id == 0:
+		case membership.ClusterID == 0:
+			membership, firstAddress = server.Membership, server.Node.Address
+		case id != membership.ClusterID:
+			return Membership{}, fmt.Errorf("%w: %s belongs to cluster %s, but %s to cluster %s",
+				ErrWrongCluster, firstAddress, membership.ClusterID, server.Node.Address, id)
+		case membership.InitialGroup == nil:
+			membership = server.Membership
+		}
+	}
+	return membership, nil
+}
+
+// CountServers returns the number of running servers that the seeds lead to.
+func (c *Client) CountServers(done func(count int)) {
+	c.loop.Post(func() { c.runSurvey(func(result survey) { done(len(result.servers)) }) })
+}
+
+// DeclareLost tells every reachable server that the node at address will not
+// return, so that no replica waits for it (S15). It needs no quorum, and refuses
+// a node that is running.
+func (c *Client) DeclareLost(address keyspace.Address, done func(acknowledged []keyspace.Address, err error)) {
+	c.loop.Post(func() {
+		c.runSurvey(func(result survey) {
+			if err := result.checkLost(address); err != nil {
+				done(nil, err)
+				return
+			}
+			c.broadcastLost(address, result.servers, done)
+		})
+	})
+}
+
+func (s survey) checkLost(address keyspace.Address) error {
+	if _, err := s.getMembership(); err != nil {
+		return err
+	}
+	switch {
+	case len(s.servers) == 0:
+		return fmt.Errorf("%w: no answer from %v", ErrUnavailable, s.silent)
+	case slices.ContainsFunc(s.servers, func(server probeReply) bool { return server.Node.Address == address }):
+		return fmt.Errorf("%w: the node at %s is running", ErrRefused, address)
+	case !slices.Contains(s.silent, address):
+		return fmt.Errorf("%w: no server knows a stopped node at %s; the nodes that do not answer are %v", ErrRefused, address, s.silent)
+	}
+	return nil
+}
+
+func (c *Client) broadcastLost(address keyspace.Address, servers []probeReply, done func([]keyspace.Address, error)) {
+	var acknowledged []keyspace.Address
+	var firstErr error
+	openCount := len(servers)
+	for _, server := range servers {
+		c.startCall(server.Node.Address, request{DeclareLost: address}, callTimeout, func(_ reply, err error) {
+			if err == nil {
+				acknowledged = append(acknowledged, server.Node.Address)
+			}
+			firstErr = cmp.Or(firstErr, err)
+			if openCount--; openCount == 0 {
+				slices.Sort(acknowledged)
+				done(acknowledged, firstErr)
+			}
+		})
+	}
+}

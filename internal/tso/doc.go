@@ -1,0 +1,13 @@
+// Package tso is the timestamp oracle, which runs on the leader of the metadata
+// group, and its batching client.
+//
+// Invariants (S12):
+//   - A timestamp leaves the oracle only after a bound above it has committed in
+//     the current term. A new term starts at the previous bound.
+//   - A reply leaves only after a quorum has confirmed the leadership in a round
+//     that began after the request arrived, so a deposed leader issues nothing.
+//   - The client matches a reply only to calls that were made before the request
+//     was first sent.
+//
+// The wall clock only makes timestamps readable. Order never depends on it.
+package tso

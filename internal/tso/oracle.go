@@ -1,0 +1,183 @@
+package tso
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+const (
+	// MaxTimestamp bounds the clock and AdvanceAbove, which leaves counting alone
+	// more than a thousand years of timestamps before an overflow.
+	MaxTimestamp keyspace.Timestamp = 1 << 62
+
+	// clockWindow is the bound's lead over the clock. Requests wait for the fsync
+	// of each new bound, and a failover moves timestamps ahead by up to this much.
+	clockWindow = 6000 << keyspace.LogicalBits
+	// countWindow is the bound's lead over timestamps that are ahead of the clock.
+	// It is small so that repeated failovers do not add up to a large lead.
+	countWindow = 200 << keyspace.LogicalBits
+	// maxClockRate limits the physical time to this multiple of monotonic time, so
+	// that a wall clock that is wrong for a while does little lasting damage.
+	maxClockRate = 2
+
+	maxQueuedRequests = 1 << 16
+)
+
+var (
+	pathClockJump = coverage.NewPath("oracle_clock_jump_limited")
+
+	issuedTimestamps = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
+	})
+)
+
+// Group is the part of replica.Group that the oracle uses.
+type Group interface {
+	Loop() loop.Loop
+	Confirm(done func())
+}
+
+// OracleConfig configures an Oracle.
+type OracleConfig struct {
+	Runtime   loop.Runtime
+	Network   transport.Network
+	Group     Group
+	ClusterID uint64
+	// PreviousBound is the highest bound that any earlier term committed.
+	PreviousBound keyspace.Timestamp
+	// ProposeBound appends a new bound to Group's log.
+	ProposeBound func(keyspace.Timestamp)
+}
+
+// Oracle issues the timestamps of one leadership. Except for HandleRequest, its
+// methods run on the group's loop.
+type Oracle struct {
+	config    OracleConfig
+	isStopped bool
+	// next is the lowest unissued timestamp. It never exceeds proposedBound.
+	next, proposedBound keyspace.Timestamp
+	// physicalTime is the rate-limited wall clock at the monotonic time clockReadAt.
+	physicalTime time.Time
+	clockReadAt  time.Duration
+
+	mutex sync.Mutex
+	queue []queuedRequest
+	// queuedCount also counts the requests that wait for their confirmation.
+	queuedCount int
+}
+
+type queuedRequest struct {
+	request
+	from  keyspace.Address
+}
+
+// NewOracle starts a leadership's oracle and proposes its first bound.
+func NewOracle(config OracleConfig) *Oracle {
+	o := &Oracle{
+		config:        config,
+		next:          max(config.PreviousBound, 1),
+		proposedBound: config.PreviousBound,
+		physicalTime:  config.Runtime.WallTime().Round(0),
+		clockReadAt:   config.Runtime.Now(),
+	}
+	o.Advance()
+	return o
+}
+
+// Stop ends the leadership. Unanswered requests are dropped; clients resend them.
+func (o *Oracle) Stop() { o.isStopped = true }
+
+// Advance follows the clock, extends the bound ahead of need, and returns a lower
+// bound of every timestamp that is issued later. Call it about once a second.
+func (o *Oracle) Advance() keyspace.Timestamp { return o.allocate(0) }
+
+// AdvanceAbove makes later timestamps exceed floor, which is below MaxTimestamp.
+// That holds in later terms too, once a Group.Confirm that follows has completed.
+func (o *Oracle) AdvanceAbove(floor keyspace.Timestamp) {
+	o.next = max(o.next, floor+1)
+	o.Advance()
+}
+
+// HandleRequest receives a message of transport.ChannelOracleRequest. It is safe
+// for concurrent use.
+func (o *Oracle) HandleRequest(from keyspace.Address, message []byte) {
+	decoded, err := decodeRequest(message)
+	if err != nil || decoded.clusterID != o.config.ClusterID {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.queuedCount == maxQueuedRequests {
+		return
+	}
+	o.queuedCount++
+	o.queue = append(o.queue, queuedRequest{request: decoded, from: from})
+	if len(o.queue) == 1 {
+		o.config.Group.Loop().Post(o.serveBatch)
+	}
+}
+
+func (o *Oracle) serveBatch() {
+	o.mutex.Lock()
+	batch := o.queue
+	o.queue = nil
+	o.mutex.Unlock()
+	if o.isStopped {
+		return
+	}
+	var totalCount uint64
+	for _, queued := range batch {
+		totalCount += queued.count
+	}
+	first := o.allocate(totalCount)
+	// Confirm also waits for every earlier proposal, so the bound has committed.
+	o.config.Group.Confirm(func() {
+		for _, queued := range batch {
+			o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(reply{id: queued.id, first: first}))
+			first += keyspace.Timestamp(queued.count)
+		}
+		issuedTimestamps.Add(float64(totalCount))
+		o.mutex.Lock()
+		o.queuedCount -= len(batch)
+		o.mutex.Unlock()
+	})
+}
+
+// allocate reserves count timestamps, and proposes a bound above them once half
+// of the previous bound's lead is used.
+func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
+	clock := o.readClock()
+	first := max(o.next, clock)
+	o.next = first + keyspace.Timestamp(count)
+	if o.proposedBound < max(clock+clockWindow/2, o.next+countWindow/2) {
+		o.proposedBound = max(clock+clockWindow, o.next+countWindow)
+		o.config.ProposeBound(o.proposedBound)
+	}
+	return first
+}
+
+func (o *Oracle) readClock() keyspace.Timestamp {
+	// Round strips the monotonic reading, with which comparisons would hide a jump.
+	now, wallTime := o.config.Runtime.Now(), o.config.Runtime.WallTime().Round(0)
+	limit := o.physicalTime.Add(maxClockRate * (now - o.clockReadAt))
+	if wallTime.Sub(limit) > time.Second {
+		pathClockJump.Record()
+		wallTime = limit
+	}
+	if wallTime.After(o.physicalTime) {
+		o.physicalTime = wallTime
+	}
+	o.clockReadAt = now
+	if o.physicalTime.After(MaxTimestamp.Time()) {
+		return MaxTimestamp
+	}
+	return keyspace.NewTimestamp(o.physicalTime)
+}
