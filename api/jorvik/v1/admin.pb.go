@@ -278,6 +278,7 @@ type ShardStatus struct {
 	LockCount       int64                  `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	OldestLockAgeMs int64                  `protobuf:"varint,8,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
 	Error           string                 `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"` // Set if the leader did not report its locks.
+	SizeBytes       int64                  `protobuf:"varint,10,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *ShardStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
 }
 
 type BackupRequest struct {
@@ -628,7 +636,7 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12+\n" +
-	"\x11awaited_addresses\x18\b \x03(\tR\x10awaitedAddresses\"\xf7\x01\n" +
+	"\x11awaited_addresses\x18\b \x03(\tR\x10awaitedAddresses\"\x96\x02\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
@@ -639,7 +647,10 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\a \x01(\x03R\tlockCount\x12+\n" +
 	"\x12oldest_lock_age_ms\x18\b \x01(\x03R\x0foldestLockAgeMs\x12\x14\n" +
-	"\x05error\x18\t \x01(\tR\x05error\"\xbe\x01\n" +
+	"\x05error\x18\t \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\n" +
+	" \x01(\x03R\tsizeBytes\"\xbe\x01\n" +
 	"\rBackupRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1b\n" +
