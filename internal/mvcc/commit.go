@@ -8,20 +8,20 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// CommitPrimary is the commit point of the attempt startTS (S2). Without its
+// commitPrimary is the commit point of the attempt startTS (S2). Without its
 // lock, it reports the attempt's fate.
-func (e *Evaluator) CommitPrimary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
+func (e *Evaluator) commitPrimary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
 	lock := e.FindLock(row, startTS)
 	if lock == nil {
-		return e.RollbackPrimary(row, startTS)
+		return e.rollbackPrimary(row, startTS)
 	}
 	e.commitLock(lock, commitTS, now)
 	return kv.Reply{Status: kv.StatusCommitted, CommitTS: commitTS}
 }
 
-// CommitSecondary commits the lock of an attempt whose primary has committed.
+// commitSecondary commits the lock of an attempt whose primary has committed.
 // Without the lock, that has already been done.
-func (e *Evaluator) CommitSecondary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
+func (e *Evaluator) commitSecondary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
 	if lock := e.FindLock(row, startTS); lock != nil {
 		e.commitLock(lock, commitTS, now)
 	}

@@ -10,8 +10,6 @@ import (
 // Evaluator applies the per-key rules on a leader. Its view is State plus the
 // entries that it has produced, so it is valid only while exactly those entries
 // apply to State, in order. It is not safe for concurrent use.
-//
-// A rule takes a pinned row. It must be loaded, unless NeedsHistory says otherwise.
 type Evaluator struct {
 	rows     rowTable
 	counters counterCache
@@ -103,6 +101,29 @@ func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
 		return !row.isLoaded
 	}
 	return kind != kv.InsertDependent
+}
+
+// Evaluate applies the rule of a command that concerns one key. The row must be
+// pinned, and loaded if NeedsHistory says so.
+func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) kv.Reply {
+	switch command.Op {
+	case kv.OpPrewrite, kv.OpPrewriteFirst:
+		return e.prewrite(row, command, now)
+	case kv.OpCommitPrimary:
+		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
+	case kv.OpCommitSecondary:
+		return e.commitSecondary(row, command.StartTS, command.CommitTS, now)
+	case kv.OpRollbackPrimary:
+		return e.rollbackPrimary(row, command.StartTS)
+	case kv.OpRollbackSecondary:
+		return e.rollbackSecondary(row, command.StartTS)
+	case kv.OpFence:
+		return e.fence(row, command.StartTS, command.Value)
+	case kv.OpRestore:
+		return e.restore(row, command.Value)
+	default:
+		return row.inspect()
+	}
 }
 
 // FindOldestLock returns the first lock on key, or nil.

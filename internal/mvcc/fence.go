@@ -8,11 +8,11 @@ import (
 
 var pathFenceRace = coverage.NewPath("fence_race")
 
-// Fence returns the primary's record or fence, writing fence if it has neither
+// fence returns the primary's record or fence, writing fence if it has neither
 // (S6). It rolls back the caller's own attempt, and waits for any other.
-func (e *Evaluator) Fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte) kv.Reply {
+func (e *Evaluator) fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte) kv.Reply {
 	if row.isFenced || row.hasVersion() {
-		return row.Inspect()
+		return row.inspect()
 	}
 	if lock := row.locks.first; lock != nil {
 		if lock.StartTS != ownStartTS {
@@ -24,5 +24,5 @@ func (e *Evaluator) Fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte)
 	row.isFenced, row.value = true, fence
 	e.scratch = append(append(e.scratch[:0], cellFence), fence...)
 	e.writeCell(row, fenceVersion, e.scratch)
-	return row.Inspect()
+	return row.inspect()
 }

@@ -67,8 +67,8 @@ func (h *History) findDecision(startTS keyspace.Timestamp) (reply kv.Reply, isDe
 	return kv.Reply{Status: kv.StatusRolledBack}, found.startTS == startTS || h.isFenced
 }
 
-// Inspect returns the key's latest version or its fence.
-func (h *History) Inspect() kv.Reply {
+// inspect returns the key's latest version or its fence.
+func (h *History) inspect() kv.Reply {
 	switch {
 	case h.isFenced:
 		return kv.Reply{Status: kv.StatusFenced, Value: h.value}

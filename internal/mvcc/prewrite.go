@@ -17,8 +17,8 @@ var (
 	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
 )
 
-// Prewrite checks the command's condition and, if it holds, takes the lock.
-func (e *Evaluator) Prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
+// prewrite checks the command's condition and, if it holds, takes the lock.
+func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
 	if e.FindLock(row, command.StartTS) != nil {
 		return kv.Reply{Status: kv.StatusOK}
 	}
@@ -44,7 +44,7 @@ func (e *Evaluator) Prewrite(row *Row, command *kv.Command, now time.Duration) k
 
 func checkValue(row *Row, request *kv.Lock) kv.Reply {
 	if row.isFenced || request.Kind == kv.Insert && row.hasVersion() {
-		return row.Inspect()
+		return row.inspect()
 	}
 	if reply, isDecided := row.findDecision(request.StartTS); isDecided {
 		if reply.Status == kv.StatusRolledBack {

@@ -2,9 +2,12 @@ package mvcc
 
 import "github.com/jorvik-market/jorvik/internal/kv"
 
-// Restore writes a row of a backup at its CommitTS, unless the key exists.
-func (e *Evaluator) Restore(row *Row, restored kv.Row) kv.Reply {
+// restore writes a row of a backup at its CommitTS, unless the key exists.
+func (e *Evaluator) restore(row *Row, encoded []byte) kv.Reply {
+	restored, err := kv.DecodeRow(row.key, encoded)
 	switch {
+	case err != nil || restored.Kind != kv.RowFence && restored.CommitTS == 0:
+		return kv.Reply{Status: kv.StatusMismatch}
 	case row.isFenced || row.hasVersion() || row.counter.maxCommitTS != 0:
 		return kv.Reply{Status: kv.StatusExists}
 	case row.locks.first != nil:
@@ -13,7 +16,7 @@ func (e *Evaluator) Restore(row *Row, restored kv.Row) kv.Reply {
 	commitTS := restored.CommitTS
 	switch restored.Kind {
 	case kv.RowFence:
-		e.Fence(row, 0, restored.Value)
+		e.fence(row, 0, restored.Value)
 	case kv.RowValue:
 		row.addVersion(decision{commitTS, commitTS}, restored.Value)
 		e.writeCell(row, uint64(commitTS), appendVersion(nil, commitTS, commitTS, restored.Value))

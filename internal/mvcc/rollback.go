@@ -8,9 +8,9 @@ import (
 
 var pathRollbackBeforePrewrite = coverage.NewPath("rollback_before_prewrite")
 
-// RollbackPrimary returns the fate of the attempt startTS. If it has none yet,
+// rollbackPrimary returns the fate of the attempt startTS. If it has none yet,
 // it is rolled back, with a record even if its lock has not arrived (S2, S4).
-func (e *Evaluator) RollbackPrimary(row *Row, startTS keyspace.Timestamp) kv.Reply {
+func (e *Evaluator) rollbackPrimary(row *Row, startTS keyspace.Timestamp) kv.Reply {
 	reply, isDecided := row.findDecision(startTS)
 	if isDecided {
 		return reply
@@ -25,9 +25,9 @@ func (e *Evaluator) RollbackPrimary(row *Row, startTS keyspace.Timestamp) kv.Rep
 	return reply
 }
 
-// RollbackSecondary removes the lock of an attempt that can never commit. It
+// rollbackSecondary removes the lock of an attempt that can never commit. It
 // leaves no record: a delayed prewrite makes a lock that the primary refuses.
-func (e *Evaluator) RollbackSecondary(row *Row, startTS keyspace.Timestamp) kv.Reply {
+func (e *Evaluator) rollbackSecondary(row *Row, startTS keyspace.Timestamp) kv.Reply {
 	if lock := e.FindLock(row, startTS); lock != nil {
 		e.rollbackLock(lock)
 	}

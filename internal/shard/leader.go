@@ -40,7 +40,8 @@ type leader struct {
 // request is a command with its sender.
 type request struct {
 	kv.Command
-	client client
+	client     client
+	receivedAt time.Duration
 }
 
 func newLeader(m *machine) *leader {
@@ -81,7 +82,7 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		// Even a probe is answered only past the barrier, so that a leader without
 		// a quorum attracts no traffic.
 		l.open.replies.getMessage(l, from)
-		next := request{client: from}
+		next := request{client: from, receivedAt: l.now}
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
 			if next.Decode(&reader) != nil {
 				malformedRequests.Inc()
@@ -135,7 +136,10 @@ func (l *leader) evaluateOrQueue(row *mvcc.Row, r *request) {
 // tryEvaluate answers the request, or returns false if it must wait for a lock.
 func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 	lockCount := l.evaluator.LockCount()
-	reply := l.evaluate(row, r)
+	if r.Op == kv.OpCommitPrimary || r.Op == kv.OpCommitSecondary {
+		l.sampleLifetime(row, r)
+	}
+	reply := l.evaluator.Evaluate(row, &r.Command, l.now)
 	if reply.Status == mvcc.MustWait {
 		return false
 	}
@@ -149,33 +153,6 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 		}
 	}
 	return true
-}
-
-func (l *leader) evaluate(row *mvcc.Row, r *request) kv.Reply {
-	switch r.Op {
-	case kv.OpPrewrite, kv.OpPrewriteFirst:
-		return l.evaluator.Prewrite(row, &r.Command, l.now)
-	case kv.OpCommitPrimary:
-		l.sampleLifetime(row, r)
-		return l.evaluator.CommitPrimary(row, r.StartTS, r.CommitTS, l.now)
-	case kv.OpCommitSecondary:
-		l.sampleLifetime(row, r)
-		return l.evaluator.CommitSecondary(row, r.StartTS, r.CommitTS, l.now)
-	case kv.OpRollbackPrimary:
-		return l.evaluator.RollbackPrimary(row, r.StartTS)
-	case kv.OpRollbackSecondary:
-		return l.evaluator.RollbackSecondary(row, r.StartTS)
-	case kv.OpFence:
-		return l.evaluator.Fence(row, r.StartTS, r.Value)
-	case kv.OpRestore:
-		restored, err := kv.DecodeRow(r.Key, r.Value)
-		if err != nil {
-			return kv.Reply{Status: kv.StatusMismatch}
-		}
-		return l.evaluator.Restore(row, restored)
-	default:
-		return row.Inspect()
-	}
 }
 
 func (l *leader) getStatistics() kv.ShardStatistics {

@@ -10,8 +10,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/mvcc"
 )
 
-// waiterTimeout drops a waiter that its router has stopped repeating. Otherwise
-// each waiter of a dead gateway would in turn hold the key for a lock timeout.
+// waiterTimeout drops a waiter or blocked read that its router has stopped
+// repeating. Otherwise each waiter of a dead gateway would in turn hold the key
+// for a lock timeout.
 const waiterTimeout = 2500 * time.Millisecond
 
 // waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
@@ -25,13 +26,8 @@ type waitQueues struct {
 type waitQueue struct {
 	row *mvcc.Row
 	// waiters are in priority order. A fence has priority zero, so it goes first.
-	waiters   []*waiter
+	waiters   []*request
 	isSettled bool
-}
-
-type waiter struct {
-	request
-	receivedAt time.Duration
 }
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
@@ -43,8 +39,8 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 		}
 		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
 	}
-	added := &waiter{*r, l.now}
-	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *waiter) int {
+	added := new(*r)
+	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))
 	})
 	if isRepeated {
@@ -56,18 +52,18 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	lockWaits.Inc()
 }
 
-func (q *waitQueue) removeWaiters(shouldRemove func(*waiter) bool) {
+func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 	q.waiters = slices.DeleteFunc(q.waiters, shouldRemove)
 	q.row.WaiterCount = int32(len(q.waiters))
 }
 
 // removePrewrites drops the queued prewrites of an attempt that was rolled back.
 func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
-	l.queueByRow[row].removeWaiters(func(w *waiter) bool {
+	l.queueByRow[row].removeWaiters(func(w *request) bool {
 		if !w.Op.IsPrewrite() || w.StartTS != startTS {
 			return false
 		}
-		l.reply(&w.request, kv.Reply{Status: kv.StatusRolledBack})
+		l.reply(w, kv.Reply{Status: kv.StatusRolledBack})
 		return true
 	})
 }
@@ -94,19 +90,20 @@ func (l *leader) wakeWaiters() {
 
 // evaluateWaiters evaluates every waiter, so one that fits passes one that does not.
 func (l *leader) evaluateWaiters(queue *waitQueue) {
-	queue.removeWaiters(func(w *waiter) bool {
-		reply := l.evaluate(queue.row, &w.request)
+	queue.removeWaiters(func(w *request) bool {
+		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
 		if reply.Status != mvcc.MustWait {
-			l.reply(&w.request, reply)
+			l.reply(w, reply)
 		}
 		return reply.Status != mvcc.MustWait
 	})
 }
 
-// pruneQueues drops expired waiters and empty queues.
+// pruneQueues drops expired waiters and reads, and empty queues.
 func (l *leader) pruneQueues() {
+	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r read) bool { return l.now-r.receivedAt > waiterTimeout })
 	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
-		queue.removeWaiters(func(w *waiter) bool { return l.now-w.receivedAt > waiterTimeout })
+		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
 		if len(queue.waiters) > 0 {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 var errShardTimeout = fmt.Errorf("%w: a shard did not answer in time", ErrUnavailable)
@@ -64,7 +65,12 @@ func (c *Coordinator) GetShardStatistics(position keyspace.Position, done func(k
 func (c *Coordinator) Restore(rows []kv.Row, counterTS keyspace.Timestamp, done func(error)) {
 	c.dispatch(func(w *worker) {
 		all := newJoin(len(rows), done)
-		finishRow := func(result Result) { all.finishOne(result.Err) }
+		finishRow := func(result Result) {
+			if result.Status == kv.StatusMismatch {
+				result.Err = fmt.Errorf("restored row: %w", wire.ErrMalformed)
+			}
+			all.finishOne(result.Err)
+		}
 		for _, row := range rows {
 			if row.Kind == kv.RowCounter {
 				row.CommitTS = counterTS

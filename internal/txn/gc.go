@@ -8,49 +8,29 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// CollectGarbage makes every shard refuse timestamps below safePoint and settle
-// its locks below it. Only then does it let them drop history (S13).
-func (c *Coordinator) CollectGarbage(safePoint keyspace.Timestamp, done func(error)) {
+// CollectGarbage makes every shard of tables, which must be all that exist, refuse
+// timestamps below safePoint and settle its locks below it. Only then does it let
+// them drop history (S13).
+func (c *Coordinator) CollectGarbage(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error)) {
 	c.dispatch(func(w *worker) {
-		w.sendToAllShards(kv.OpSetSafePoint, safePoint, func(err error) {
+		sendToAllShards := func(op kv.Op, done func(error)) {
+			all := newJoin(len(tables), done)
+			for _, table := range tables {
+				w.sendToRange(op, safePoint, table.Range(), all.finishOne)
+			}
+		}
+		sendToAllShards(kv.OpSetSafePoint, func(err error) {
 			if err != nil {
 				done(err)
 				return
 			}
-			w.sendToAllShards(kv.OpCollectGarbage, safePoint, done)
+			sendToAllShards(kv.OpCollectGarbage, done)
 		})
 	})
 }
 
-// sendToAllShards covers every position of every table. The directory only says
-// where the tables are: progress follows the ranges in the shards' replies, so a
-// split cannot hide keys.
-func (w *worker) sendToAllShards(op kv.Op, safePoint keyspace.Timestamp, done func(error)) {
-	routes, _ := w.config.Directory.GetRoutes()
-	tables, err := listTables(routes)
-	if err != nil {
-		w.config.Directory.Refresh()
-		done(err)
-		return
-	}
-	all := newJoin(len(tables), done)
-	for _, table := range tables {
-		w.sendToRange(op, safePoint, table.Range(), all.finishOne)
-	}
-}
-
-func listTables(routes []keyspace.Route) ([]keyspace.Table, error) {
-	if len(routes) == 0 {
-		return nil, fmt.Errorf("%w: the shard directory is empty", ErrUnavailable)
-	}
-	// Tables are numbered without gaps, so one that a stale directory lacks is still covered.
-	var tables []keyspace.Table
-	for table := routes[0].Range.Start.Table(); table <= routes[len(routes)-1].Range.Start.Table(); table++ {
-		tables = append(tables, table)
-	}
-	return tables, nil
-}
-
+// sendToRange advances by the ranges in the shards' replies, and not by the
+// directory, so a split cannot hide keys.
 func (w *worker) sendToRange(op kv.Op, safePoint keyspace.Timestamp, keys keyspace.Range, done func(error)) {
 	if keys.Start >= keys.End {
 		done(nil)

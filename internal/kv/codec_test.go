@@ -1,0 +1,87 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+var testKey = []byte("\x01hashkey")
+
+var testCommands = []Command{
+	{ID: 1 << 40, Op: OpPrewrite, Lock: Lock{
+		Mutation: Mutation{Kind: CompareAndPut, Key: testKey, Value: []byte("new"), Expected: []byte("old")},
+		StartTS:  9, Priority: 7, RetryCount: 2, Primary: []byte("\x02primary"),
+	}},
+	{Op: OpPrewriteFirst, Lock: Lock{Mutation: Mutation{Kind: Add, Key: testKey, Delta: -3, Bound: -1 << 63}, Primary: testKey}},
+	{Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 12},
+	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
+}
+
+func decodeCommand(encoded []byte) (Command, error) {
+	var command Command
+	reader := wire.NewReader(encoded)
+	err := command.Decode(&reader)
+	command.EncodedLock = nil
+	return command, err
+}
+
+func TestCommandRoundTripAndTruncation(t *testing.T) {
+	for _, expected := range testCommands {
+		encoded := expected.Append(nil)
+		actual, err := decodeCommand(encoded)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		for size := range encoded {
+			_, err := decodeCommand(encoded[:size])
+			require.ErrorIs(t, err, wire.ErrMalformed, "first %d bytes", size)
+		}
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	for _, command := range testCommands {
+		message, start := BeginBatch(BeginRequest(nil, 5), 7)
+		f.Add(wire.EndSection(command.Append(message), start))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_ = VisitBatches(message, func(_ SessionID, _ keyspace.ShardID, commands []byte) {
+			if command, err := decodeCommand(commands); err == nil {
+				require.GreaterOrEqual(t, len(command.Key), keyspace.PrefixSize)
+				again, err := decodeCommand(command.Append(nil))
+				require.NoError(t, err)
+				require.Equal(t, command, again)
+			}
+		})
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	page := Page{Resume: testKey, Rows: []Row{{Key: testKey, Kind: RowCounter, Counter: -5}}}
+	for _, value := range [][]byte{page.Encode(), ScanBounds{End: testKey}.Encode(), ShardStatistics{LockCount: 3}.Encode()} {
+		reply := Reply{Status: StatusOK, Value: value}
+		f.Add(reply.Append(ReplyHeader{Session: 1, Shard: 2, Term: 3}.Append(nil), 4))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, replies, _ := DecodeReplyHeader(message)
+		var reply Reply
+		reader := wire.NewReader(replies)
+		if _, err := reply.Decode(&reader); err != nil {
+			return
+		}
+		if page, err := DecodePage(reply.Value); err == nil {
+			again, err := DecodePage(page.Encode())
+			require.NoError(t, err)
+			require.Equal(t, page, again)
+		}
+		if bounds, err := DecodeScanBounds(reply.Value); err == nil {
+			require.True(t, bounds.Limit >= 1 && bounds.Limit <= maxScanLimit)
+		}
+		if statistics, err := DecodeShardStatistics(reply.Value); err == nil {
+			require.LessOrEqual(t, len(statistics.Encode()), len(reply.Value))
+		}
+	})
+}
