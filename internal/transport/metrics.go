@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	sentBatches = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_transport_sent_batches_total",
+		Help: "Batches of messages written to cluster connections.",
+	})
+	sentMessages = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_transport_sent_messages_total",
+		Help: "Messages written to cluster connections.",
+	})
+	sentBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_transport_sent_bytes_total",
+		Help: "Bytes written to cluster connections, before TLS.",
+	})
+	disconnects = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_transport_disconnects_total",
+		Help: "Cluster connections that broke or could not be opened.",
+	})
+	refusals = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_transport_refusals_total",
+		Help: "Connections refused for their certificate, cluster ID, protocol version or malformed data.",
+	})
+	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_transport_connections",
+		Help: "Open cluster connections.",
+	})
+	droppedMessages = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "jorvik_transport_dropped_messages_total",
+		Help: "Messages dropped before they were written.",
+	}, []string{"reason"})
+
+	droppedQueueFull   = droppedMessages.WithLabelValues("queue_full")
+	droppedTooLarge    = droppedMessages.WithLabelValues("too_large")
+	droppedUnreachable = droppedMessages.WithLabelValues("unreachable")
+)

@@ -1,0 +1,64 @@
+package transport
+
+import "sync"
+
+// queuedFrameOverhead approximates the memory of a queued frame without its message.
+const queuedFrameOverhead = 64
+
+// sendQueue holds the frames that wait for one connection.
+type sendQueue struct {
+	// wake has a value whenever frames has become non-empty.
+	wake chan struct{}
+
+	mutex    sync.Mutex
+	frames   []frame
+	size     int
+	isClosed bool
+}
+
+func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
+
+// push queues f, or drops it if the queue is full. An empty queue takes a frame
+// of any size. It returns false if the queue has closed.
+func (q *sendQueue) push(f frame, maxSize int) bool {
+	size := len(f.message) + queuedFrameOverhead
+	q.mutex.Lock()
+	wasEmpty, isClosed := len(q.frames) == 0, q.isClosed
+	isFull := !wasEmpty && q.size+size > maxSize
+	if !isClosed && !isFull {
+		q.frames, q.size = append(q.frames, f), q.size+size
+	}
+	q.mutex.Unlock()
+	if isFull {
+		droppedQueueFull.Inc()
+	} else if wasEmpty {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+	return !isClosed
+}
+
+// takeAll empties the queue, which reuses the memory of spare.
+func (q *sendQueue) takeAll(spare []frame) []frame {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	frames := q.frames
+	q.frames, q.size = spare[:0], 0
+	return frames
+}
+
+func (q *sendQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.frames) == 0
+}
+
+// closeIfEmpty reports whether it closed the queue.
+func (q *sendQueue) closeIfEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = len(q.frames) == 0
+	return q.isClosed
+}
