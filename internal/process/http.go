@@ -1,0 +1,91 @@
+package process
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+// Check is one condition of readiness. Run must return promptly.
+type Check struct {
+	Name string
+	Run  func() error
+}
+
+// NewMux returns the routes of every process: /healthz, /readyz, /metrics and /debug/pprof/.
+func NewMux(checks ...Check) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", newCheckHandler(nil))
+	mux.Handle("GET /readyz", newCheckHandler(checks))
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /debug/pprof/", requireLocalClient(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", requireLocalClient(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", requireLocalClient(pprof.Trace))
+	return mux
+}
+
+func newCheckHandler(checks []Check) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		var failures []string
+		for _, check := range checks {
+			if err := check.Run(); err != nil {
+				failures = append(failures, fmt.Sprintf("%s: %v", check.Name, err))
+			}
+		}
+		if len(failures) > 0 {
+			http.Error(w, strings.Join(failures, "\n"), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ok")
+	}
+}
+
+// requireLocalClient also refuses what reaches loopback indirectly: a request
+// through a reverse proxy, or from a web page whose host name resolves to it.
+func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		isProxied := r.Header.Get("X-Forwarded-For") != "" || r.Header.Get("Forwarded") != ""
+		if isProxied || !security.IsLoopback(r.RemoteAddr) || !security.IsLoopback(r.Host) {
+			http.Error(w, "profiles are served only to direct requests over loopback", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
+}
+
+// ServeHTTP serves handler in the background until the returned server is shut
+// down. A nil tlsConfig means plaintext.
+func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig.Clone(),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      2 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		var err error
+		if tlsConfig != nil {
+			err = server.ServeTLS(listener, "", "")
+		} else {
+			err = server.Serve(listener)
+		}
+		if !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("HTTP server stopped", "address", listener.Addr().String(), "error", err)
+		}
+	}()
+	return server
+}

@@ -1,0 +1,56 @@
+package process
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// maxHeapHeadroom bounds the garbage that a small heap may accumulate. More
+	// would save little CPU, and every fresh page costs a fault.
+	maxHeapHeadroom = 512 * MiB
+	minGCPercent    = 50
+	// runtimeMinHeap is the heap goal that the runtime enforces at GOGC=100. It
+	// scales with GOGC.
+	runtimeMinHeap = 4 * MiB
+)
+
+// GetMachineMemory returns the physical memory, or the cgroup's limit if that is lower.
+func GetMachineMemory() ByteSize {
+	total, _ := memlimit.FromSystem()
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return ByteSize(total)
+}
+
+// tuneGarbageCollector sets GOGC again after every collection. It avoids
+// GOMEMLIMIT, which collects continuously when the live heap nears the limit, so
+// that an overloaded process would slow down further. GOGC in the environment
+// takes precedence.
+func tuneGarbageCollector(budget ByteSize) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var adjust func(struct{})
+	adjust = func(struct{}) {
+		metrics.Read(samples)
+		debug.SetGCPercent(computeGCPercent(ByteSize(samples[0].Value.Uint64()), budget))
+		runtime.AddCleanup(new([64]byte), adjust, struct{}{})
+	}
+	adjust(struct{}{})
+}
+
+// computeGCPercent lets a small heap grow by a fixed headroom, and a large one
+// double while that fits the budget.
+func computeGCPercent(liveHeap, budget ByteSize) int {
+	liveHeap = max(liveHeap, runtimeMinHeap)
+	headroom := max(min(budget/4, maxHeapHeadroom), liveHeap)
+	headroom = min(headroom, budget*3/4-liveHeap)
+	return max(minGCPercent, int(100*headroom/liveHeap))
+}

@@ -1,0 +1,52 @@
+// Package process holds what every long-running process shares: logging, the
+// memory budget, and the HTTP endpoints for health, metrics and profiles.
+package process
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/pflag"
+)
+
+// Options are the flags that servers and gateways share.
+type Options struct {
+	LogLevel slog.Level
+	// Memory is the budget of the whole process, from which it sizes its caches.
+	Memory ByteSize
+	// CoreCount limits the threads that run Go code. Zero means all available cores.
+	CoreCount uint16
+}
+
+// AddFlags registers --log-level, --memory and --cores.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	o.Memory = (GetMachineMemory() / 4).RoundDown()
+	flags.Var(&o.Memory, "memory", "memory budget, such as 512MiB or 8GiB; the default is a quarter of the machine's")
+	flags.Uint16Var(&o.CoreCount, "cores", 0, "`count` of cores to use at most, for a shared machine (default all)")
+}
+
+// Start configures the process-wide logger and garbage collector, and logs the version.
+func (o Options) Start(role string) *slog.Logger {
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.LogLevel}))
+	slog.SetDefault(logger)
+	runtime.GOMAXPROCS(int(o.CoreCount))
+	if o.Memory > 0 {
+		tuneGarbageCollector(o.Memory)
+	}
+	version := GetVersion()
+	buildInfo.WithLabelValues(role, version).Set(1)
+	memoryBudget.Set(float64(o.Memory))
+	logger.Info("starting", "role", role, "version", version, "pid", os.Getpid(), "memory", o.Memory.String(), "cores", runtime.GOMAXPROCS(0))
+	return logger
+}
+
+// GetVersion returns the module version that the Go toolchain recorded in the binary.
+func GetVersion() string {
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

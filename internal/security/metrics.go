@@ -1,0 +1,11 @@
+package security
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "jorvik_certificate_expiry_timestamp_seconds",
+	Help: "Unix time at which the loaded node certificate expires, or 0 without TLS.",
+})

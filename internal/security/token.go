@@ -1,0 +1,113 @@
+package security
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Role is what a token allows. Each role includes the ones before it.
+type Role uint8
+
+// The roles.
+const (
+	RoleRead Role = iota + 1
+	RoleOrder
+	RoleAdmin
+)
+
+var (
+	roleNames        = []string{RoleRead: "read", RoleOrder: "order", RoleAdmin: "admin"}
+	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+)
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role with the given name.
+func ParseRole(name string) (Role, error) {
+	if index := slices.Index(roleNames, name); index > 0 {
+		return Role(index), nil
+	}
+	return 0, fmt.Errorf("role %q is not read, order or admin", name)
+}
+
+// tokenHash is what is stored of a token. Tokens are random, so a fast hash is enough.
+type tokenHash [sha256.Size]byte
+
+type tokenRecord struct {
+	name string
+	role Role
+}
+
+type tokenTable map[tokenHash]tokenRecord
+
+// parseTokenFile reads lines of the form "NAME ROLE SHA256". A # starts a comment.
+func parseTokenFile(content string) (tokenTable, error) {
+	table := tokenTable{}
+	for i, line := range strings.Split(content, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		// The errors do not quote the line, which may be a token pasted by mistake.
+		if len(fields) != 3 {
+			return nil, fmt.Errorf("line %d has %d fields, expected NAME ROLE SHA256", i+1, len(fields))
+		}
+		role, err := ParseRole(fields[1])
+		if err != nil {
+			return nil, fmt.Errorf("line %d: the second field is not read, order or admin", i+1)
+		}
+		hash, err := hex.DecodeString(fields[2])
+		if err != nil || len(hash) != sha256.Size {
+			return nil, fmt.Errorf("line %d: the third field is not a hexadecimal SHA-256 hash", i+1)
+		}
+		if _, isDuplicate := table[tokenHash(hash)]; isDuplicate {
+			return nil, fmt.Errorf("line %d repeats the hash of an earlier line", i+1)
+		}
+		table[tokenHash(hash)] = tokenRecord{name: fields[0], role: role}
+	}
+	return table, nil
+}
+
+// CreateToken returns a new token and appends its hash to the file at path,
+// which it creates if necessary.
+func CreateToken(path, name string, role Role) (string, error) {
+	if !tokenNamePattern.MatchString(name) {
+		return "", fmt.Errorf("token name %q must be 1 to 64 letters, digits or . _ @ -, and start with a letter or digit", name)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	table, err := parseTokenFile(string(content))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	for _, record := range table {
+		if record.name == name {
+			return "", fmt.Errorf("%s already has a token named %q; delete its line to revoke it", path, name)
+		}
+	}
+	token := "jorvik_" + rand.Text()
+	line := fmt.Sprintf("%s %s %x\n", name, role, sha256.Sum256([]byte(token)))
+	if len(content) > 0 && content[len(content)-1] != '\n' {
+		line = "\n" + line
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.WriteString(line)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", err
+	}
+	return token, nil
+}
