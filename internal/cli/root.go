@@ -50,6 +50,9 @@ func newRootCommand() *cobra.Command {
 	root.SetUsageTemplate(usageTemplate)
 	root.AddCommand(
 		newStatusCommand(),
+		newClusterCommand(),
+		newCertCommand(),
+		newTokenCommand(),
 		newOrderCommand(),
 		newItemCommand(),
 		newAccountCommand(),
