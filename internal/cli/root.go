@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newStatusCommand(),
 		newClusterCommand(),
+		newGatewayCommand(),
 		newCertCommand(),
 		newTokenCommand(),
 		newOrderCommand(),

@@ -34,7 +34,6 @@ type Metadata interface {
 type Config struct {
 	Runtime     loop.Runtime
 	Coordinator Coordinator
-	Oracle      txn.Oracle
 	Metadata    Metadata
 }
 

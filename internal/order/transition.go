@@ -69,22 +69,13 @@ func (s *Service) startTransition(orderID string, target jorvikv1.OrderState, do
 	t.startAttempt()
 }
 
-// startAttempt takes its own timestamp: start_ts identifies the attempt, and
-// concurrent reads at a fresh snapshot share theirs.
 func (t *transition) startAttempt() {
-	t.service.Oracle.GetTimestamps(1, func(startTS keyspace.Timestamp, err error) {
-		if err != nil {
-			t.done(nil, ConvertError(err))
+	t.service.Coordinator.Read(0, [][]byte{appendKey(nil, TableOrder, t.orderID)}, func(result txn.ReadResult) {
+		if result.Err != nil {
+			t.retryOrFail(result.Err)
 			return
 		}
-		key := appendKey(nil, TableOrder, t.orderID)
-		t.service.Coordinator.Read(startTS, [][]byte{key}, func(result txn.ReadResult) {
-			if result.Err != nil {
-				t.retryOrFail(result.Err)
-				return
-			}
-			t.evaluateRecord(startTS, result.Rows[0])
-		})
+		t.evaluateRecord(result.SnapshotTS, result.Rows[0])
 	})
 }
 

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/internal/gateway"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+type gatewayFlags struct {
+	listenAddress, httpAddress string
+	joinAddresses              []string
+	tokenFile                  string
+	abandonRate                float64
+	process                    process.Options
+	security                   security.Options
+}
+
+func newGatewayCommand() *cobra.Command {
+	var flags gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway --join ADDRESS[,...]",
+		Short: "Run a stateless gateway that serves gRPC, HTTP/JSON and the status page",
+		Long: `Run a stateless gateway that serves gRPC, HTTP/JSON and the status page.
+
+On SIGTERM or SIGINT it refuses new calls, answers the accepted ones, and exits.`,
+		Example: `  jorvik gateway --join 127.0.0.1:7402
+  jorvik gateway --listen :7400 --http-listen :7401 --join db1:7402,db2:7402,db3:7402 \
+      --cert-dir /etc/jorvik/certs --token-file /etc/jorvik/tokens`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := flags.loadConfig()
+			if err != nil {
+				return err
+			}
+			config.Logger = flags.process.Start("gateway")
+			if config.Listener, err = net.Listen("tcp", flags.listenAddress); err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			if config.HTTPListener, err = net.Listen("tcp", flags.httpAddress); err != nil {
+				return errors.Join(fmt.Errorf("--http-listen: %w", err), config.Listener.Close())
+			}
+			running := gateway.Start(config)
+			config.Logger.Info("serving", "grpc", config.Listener.Addr().String(), "http", config.HTTPListener.Addr().String())
+			<-cmd.Context().Done()
+			config.Logger.Info("draining")
+			return running.Close()
+		},
+	}
+	set := command.Flags()
+	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7400", "`address` for gRPC")
+	set.StringVar(&flags.httpAddress, "http-listen", "127.0.0.1:7401", "`address` for HTTP/JSON, the status page, health and metrics")
+	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers (required)")
+	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; callers then need a token")
+	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
+	flags.process.AddFlags(set)
+	flags.security.AddFlags(set)
+	return command
+}
+
+func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
+	if len(f.joinAddresses) == 0 {
+		return config, newUsageError("--join is required")
+	}
+	for _, address := range f.joinAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return config, newUsageError("--join: %v", err)
+		}
+		config.Seeds = append(config.Seeds, keyspace.Address(address))
+	}
+	if config.AbandonRate = f.abandonRate; !(0 <= f.abandonRate && f.abandonRate <= 1) {
+		return config, newUsageError("--fault-abandon-rate is %v; it must be between 0 and 1", f.abandonRate)
+	}
+	if config.Credentials, err = f.security.Load(f.listenAddress, f.httpAddress); err != nil {
+		return config, err
+	}
+	config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile, f.listenAddress, f.httpAddress)
+	return config, err
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/tso"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+const (
+	// drainTimeout exceeds the time within which the coordinator finishes an order.
+	drainTimeout = 20 * time.Second
+	// flushTimeout is for responses that are queued when the last call returns.
+	flushTimeout = 2 * time.Second
+	// pollInterval is how often readiness, and the end of a drain, are checked.
+	pollInterval = 50 * time.Millisecond
+	// Each coordinator loop batches on its own, so more loops mean smaller messages.
+	coresPerCoordinatorLoop = 8
+)
+
+// Config configures a gateway, which takes ownership of the listeners.
+type Config struct {
+	Listener, HTTPListener net.Listener
+	// Seeds are the addresses of some of the cluster's servers.
+	Seeds         []keyspace.Address
+	Credentials   security.Credentials
+	Authenticator *security.Authenticator
+	// AbandonRate is the share of placement attempts that stop as in a crash. It
+	// lets tests measure the settlement of orphaned locks (journal/gateway.md), and
+	// is 0 otherwise because each such caller gets UNAVAILABLE.
+	AbandonRate float64
+	Logger      *slog.Logger
+}
+
+// Gateway is a running gateway.
+type Gateway struct {
+	config      Config
+	network     *transport.TCP
+	metadata    *meta.Client
+	oracle      *tso.Client
+	coordinator *txn.Coordinator
+	orders      *order.Service
+
+	grpcServer *grpc.Server
+	httpServer *http.Server
+	health     *health.Server
+	traffic    *trafficRecorder
+
+	callCount, streamCount atomic.Int64
+	pageRows, writtenRows  *semaphore.Weighted
+	// draining is done once Close has been called.
+	draining   context.Context
+	startDrain context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Start starts a gateway. It serves at once, and is ready when it has fetched
+// the shard directory.
+func Start(config Config) *Gateway {
+	system := loop.NewSystem()
+	g := &Gateway{
+		config: config, health: health.NewServer(), traffic: newTrafficRecorder(),
+		pageRows: semaphore.NewWeighted(maxPageRowCount), writtenRows: semaphore.NewWeighted(maxWrittenRowCount),
+	}
+	g.draining, g.startDrain = context.WithCancel(context.Background())
+	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
+	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.network, Seeds: config.Seeds, Logger: config.Logger})
+	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.network, Locator: g.metadata.Locator()})
+	g.coordinator = txn.NewCoordinator(txn.Config{
+		Runtime: system, Network: g.network, Directory: g.metadata, Oracle: g.oracle,
+		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, AbandonRate: config.AbandonRate,
+	})
+	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
+
+	g.grpcServer = g.newGRPCServer()
+	g.updateHealth()
+	g.goroutines.Go(func() {
+		if err := g.grpcServer.Serve(limitConnections(config.Listener, maxConnectionCount)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			config.Logger.Error("the gRPC listener failed", "error", err)
+			g.startDrain()
+		}
+	})
+	g.httpServer = process.ServeHTTP(limitConnections(config.HTTPListener, maxConnectionCount), config.Credentials.Public, g.newHTTPHandler(), config.Logger)
+	g.goroutines.Go(g.runPeriodicTasks)
+	return g
+}
+
+// CheckReady returns nil if the gateway can route calls and is not draining.
+func (g *Gateway) CheckReady() error {
+	if g.draining.Err() != nil {
+		return errDraining
+	}
+	return g.metadata.CheckReady()
+}
+
+func (g *Gateway) runPeriodicTasks() {
+	healthTicks, sampleTicks := time.Tick(pollInterval), time.Tick(sampleInterval)
+	for {
+		select {
+		case <-healthTicks:
+			g.updateHealth()
+		case now := <-sampleTicks:
+			g.traffic.closeSample(now)
+		case <-g.draining.Done():
+			g.health.Shutdown()
+			return
+		}
+	}
+}
+
+// Close refuses new calls, answers the accepted ones, and stops the gateway.
+func (g *Gateway) Close() error {
+	g.startDrain()
+	g.goroutines.Go(g.grpcServer.GracefulStop)
+	g.httpServer.SetKeepAlivesEnabled(false)
+	deadline := time.Now().Add(drainTimeout)
+	for g.callCount.Load()+g.streamCount.Load() > 0 && time.Now().Before(deadline) {
+		time.Sleep(pollInterval)
+	}
+
+	// A health watch, or a client that does not read, never lets GracefulStop return.
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, g.grpcServer.Stop)
+	if g.httpServer.Shutdown(ctx) != nil {
+		_ = g.httpServer.Close() // Shutdown has closed the listener, whose error this returns.
+	}
+	g.goroutines.Wait()
+
+	g.orders.Close()
+	g.coordinator.Close()
+	g.oracle.Close()
+	g.metadata.Close()
+	return g.network.Close()
+}

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+const (
+	// A stream carries about 50 MB/s at full rate. Fixed windows spare it the
+	// ramp-up of gRPC's estimate in the first second of a sale.
+	streamWindowSize     = 2 << 20
+	connectionWindowSize = 16 << 20
+	socketBufferSize     = 128 << 10
+	maxHeaderSize        = 16 << 10
+	// A unary call occupies a worker until its transaction ends. Workers keep their
+	// grown stacks; a call that finds none idle gets a new goroutine.
+	streamWorkersPerCore = 64
+)
+
+var serviceNames = []string{
+	"", // The whole gateway.
+	jorvikv1.OrderService_ServiceDesc.ServiceName,
+	jorvikv1.CatalogService_ServiceDesc.ServiceName,
+	jorvikv1.AdminService_ServiceDesc.ServiceName,
+}
+
+func (g *Gateway) newGRPCServer() *grpc.Server {
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(jorvikv1.Codec{}),
+		grpc.MaxRecvMsgSize(jorvikv1.MaxMessageSize),
+		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.MaxConcurrentStreams(maxCallCount),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.WriteBufferSize(socketBufferSize),
+		grpc.NumStreamWorkers(uint32(streamWorkersPerCore * runtime.GOMAXPROCS(0))),
+		grpc.ConnectionTimeout(10 * time.Second),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+	}
+	if g.config.Authenticator.IsEnabled() {
+		options = append(options, grpc.InTapHandle(g.authenticateStream))
+	}
+	if tlsConfig := g.config.Credentials.Public; tlsConfig != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
+	}
+	server := grpc.NewServer(options...)
+	jorvikv1.RegisterOrderServiceServer(server, orderServer{Gateway: g})
+	jorvikv1.RegisterCatalogServiceServer(server, catalogServer{Gateway: g})
+	jorvikv1.RegisterAdminServiceServer(server, adminServer{Gateway: g})
+	healthpb.RegisterHealthServer(server, g.health)
+	reflection.Register(server)
+	return server
+}
+
+// authenticateStream refuses a caller without a valid token before its message
+// is read. Health checks need none.
+func (g *Gateway) authenticateStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if strings.HasPrefix(info.FullMethodName, "/"+healthpb.Health_ServiceDesc.ServiceName+"/") {
+		return ctx, nil
+	}
+	return ctx, g.authorize(info.Header[authorizationKey], security.RoleRead)
+}
+
+func (g *Gateway) updateHealth() {
+	state := healthpb.HealthCheckResponse_SERVING
+	if g.CheckReady() != nil {
+		state = healthpb.HealthCheckResponse_NOT_SERVING
+	}
+	for _, name := range serviceNames {
+		g.health.SetServingStatus(name, state)
+	}
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"embed"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+//go:embed page
+var pageFiles embed.FS
+
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
+
+func (g *Gateway) newHTTPHandler() http.Handler {
+	mux := process.NewMux(process.Check{Name: "gateway", Run: g.CheckReady})
+	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, jorvikv1.OpenAPI)
+	})
+	for route, file := range map[string]string{"/{$}": "index.html", "/status.css": "status.css", "/status.js": "status.js"} {
+		mux.Handle("GET "+route, g.requireToken(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+			http.ServeFileFS(w, r, pageFiles, "page/"+file)
+		})))
+	}
+	mux.Handle("GET /traffic.json", g.requireToken(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(g.traffic.getReport())
+	})))
+
+	api := g.requireToken(g.newTranscoder())
+	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// ServeMux would redirect the paths of identifiers such as "..".
+		if strings.HasPrefix(r.URL.Path, "/v1/") {
+			api.ServeHTTP(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
+}
+
+// requireToken refuses a caller without a valid token before its body is read.
+// Each API call then checks its own role.
+func (g *Gateway) requireToken(next http.Handler) http.Handler {
+	if !g.config.Authenticator.IsEnabled() {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := g.authorize(r.Header["Authorization"], security.RoleRead); err != nil {
+			writeError(w, http.StatusUnauthorized, status.Convert(err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// refuseOtherOrigins keeps web pages from using a visitor's access to the
+// gateway. A page whose own name resolves to loopback (DNS rebinding) is of the
+// same origin, so a loopback gateway without tokens also checks the Host header.
+func (g *Gateway) refuseOtherOrigins(next http.Handler) http.Handler {
+	crossOrigin := http.NewCrossOriginProtection()
+	checksHost := security.IsLoopback(g.config.HTTPListener.Addr().String()) && !g.config.Authenticator.IsEnabled()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if checksHost && !security.IsLoopback(r.Host) {
+			writeError(w, http.StatusForbidden, status.Newf(codes.PermissionDenied, "Host %q is not a loopback address; other names need --token-file", r.Host))
+			return
+		}
+		if err := crossOrigin.Check(r); err != nil {
+			writeError(w, http.StatusForbidden, status.New(codes.PermissionDenied, err.Error()))
+			return
+		}
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/order"
+)
+
+// statisticsTimeout keeps a shard without a leader from delaying the status.
+const statisticsTimeout = time.Second
+
+func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvikv1.GetStatusResponse, error)) {
+	if request.ItemId != "" {
+		if err := order.ValidateIdentifier("item_id", request.ItemId); err != nil {
+			done(nil, err)
+			return
+		}
+	}
+	g.metadata.GetStatus(func(cluster meta.Status, err error) {
+		if err != nil {
+			done(nil, order.ConvertError(err))
+			return
+		}
+		if request.ItemId != "" {
+			position := order.GetStockPosition(request.ItemId)
+			cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
+		}
+		go func() {
+			response := buildStatus(cluster)
+			g.collectLockStatistics(cluster.Shards, response)
+			response.Warnings = listWarnings(response)
+			done(response, nil)
+		}()
+	})
+}
+
+func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {
+	response := &jorvikv1.GetStatusResponse{ClusterId: fmt.Sprint(cluster.ClusterID), MetaLeader: string(cluster.Meta.Leader)}
+	response.MetaVoters, _ = listMembers(cluster.Meta.Descriptor)
+	for _, node := range cluster.Nodes {
+		message := &jorvikv1.NodeStatus{
+			Id: uint64(node.ID), Address: string(node.Address), Zone: node.Zone, Live: node.IsLive, State: "active",
+			ReplicaCount: int32(node.ReplicaCount), LeaderCount: int32(node.LeaderCount),
+		}
+		if node.IsDecommissioning {
+			message.State = "decommissioning"
+		}
+		for _, address := range node.Awaited {
+			message.AwaitedAddresses = append(message.AwaitedAddresses, string(address))
+		}
+		response.Nodes = append(response.Nodes, message)
+	}
+	for _, shard := range cluster.Shards {
+		message := &jorvikv1.ShardStatus{Id: uint64(shard.ID), Leader: string(shard.Leader), Range: shard.Range.String(), SizeBytes: shard.SizeBytes}
+		message.Voters, message.Learners = listMembers(shard.Descriptor)
+		for _, table := range order.Tables {
+			if table.ID == shard.Range.Start.Table() {
+				message.Table = table.Name
+			}
+		}
+		response.Shards = append(response.Shards, message)
+	}
+	return response
+}
+
+func listMembers(descriptor keyspace.Descriptor) (voters, learners []string) {
+	for _, replica := range descriptor.Replicas {
+		if replica.IsLearner {
+			learners = append(learners, string(replica.Address))
+		} else {
+			voters = append(voters, string(replica.Address))
+		}
+	}
+	return voters, learners
+}
+
+// collectLockStatistics asks the shards' leaders in parallel. The shards are
+// those of response.Shards, in the same order.
+func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jorvikv1.GetStatusResponse) {
+	type reply struct {
+		shard      *jorvikv1.ShardStatus
+		statistics kv.ShardStatistics
+		err        error
+	}
+	replies := make(chan reply, len(shards))
+	for index, shard := range response.Shards {
+		shard.Error = fmt.Sprintf("no leader answered within %s", statisticsTimeout)
+		g.coordinator.GetShardStatistics(shards[index].Range.Start, func(statistics kv.ShardStatistics, err error) {
+			replies <- reply{shard, statistics, err}
+		})
+	}
+	timeout := time.After(statisticsTimeout)
+	for range shards {
+		select {
+		case <-timeout:
+			return
+		case r := <-replies:
+			if r.err != nil {
+				r.shard.Error = r.err.Error()
+				continue
+			}
+			r.shard.Error, r.shard.LockCount, r.shard.OldestLockAgeMs = "", int64(r.statistics.LockCount), r.statistics.OldestLockAge.Milliseconds()
+			response.LockCount += r.shard.LockCount
+			response.OldestLockAgeMs = max(response.OldestLockAgeMs, r.shard.OldestLockAgeMs)
+		}
+	}
+}
+
+func listWarnings(response *jorvikv1.GetStatusResponse) []string {
+	var warnings []string
+	for _, node := range response.Nodes {
+		if !node.Live && node.ReplicaCount > 0 {
+			warnings = append(warnings, fmt.Sprintf("node %s is down and holds %d replicas", node.Address, node.ReplicaCount))
+		}
+		for _, address := range node.AwaitedAddresses {
+			warnings = append(warnings, fmt.Sprintf("node %s waits for %s: start that node or, if it cannot return, run `jorvik node declare-lost`", node.Address, address))
+		}
+	}
+	failedCount := 0
+	for _, shard := range response.Shards {
+		if shard.Error != "" {
+			failedCount++
+		}
+	}
+	if failedCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of %d shards did not answer; lock_count omits them", failedCount, len(response.Shards)))
+	}
+	return warnings
+}

@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+const (
+	// A stream stops reading while its unsent results cost more than its share of
+	// totalBacklogBytes. Orders in progress do not count: those that wait for one
+	// unavailable shard must not delay the others.
+	totalBacklogBytes     = 512 << 20
+	maxStreamBacklogBytes = 32 << 20
+
+	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
+	maxResultCount = 2048
+	// maxEchoedIDSize admits order IDs that are invalid only for their length.
+	maxEchoedIDSize = 4 * jorvikv1.MaxIdentifierSize
+)
+
+// placementResult is the result of batch.orders[index].
+type placementResult struct {
+	batch   *orderBatch
+	index   int
+	outcome order.Outcome
+	err     error
+}
+
+// orderStream serves one PlaceOrders call. One goroutine receives orders; the
+// call's own goroutine sends, in each message, the results queued since the last.
+type orderStream struct {
+	gateway *Gateway
+	stream  grpc.ServerStream
+
+	// mutex guards the fields below it.
+	mutex               sync.Mutex
+	canSend, canReceive sync.Cond
+	queue               []placementResult
+	backlogBytes        int
+	// acceptedCount is also the sequence of the next order.
+	acceptedCount, sentCount uint64
+	// Once isEnding is set no order is accepted, and the call returns endError
+	// after the last result.
+	isEnding bool
+	endError error
+}
+
+func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
+	if err := s.authorizeContext(stream.Context(), security.RoleOrder); err != nil {
+		return err
+	}
+	if err := s.admit(&s.streamCount, maxStreamCount, errTooManyStreams); err != nil {
+		return err
+	}
+	defer s.streamCount.Add(-1)
+	orders := &orderStream{gateway: s.Gateway, stream: stream}
+	orders.canSend.L, orders.canReceive.L = &orders.mutex, &orders.mutex
+	defer context.AfterFunc(s.draining, func() { orders.stopAccepting(errDraining) })()
+	go func() { orders.stopAccepting(orders.receiveOrders()) }()
+	return orders.sendResults()
+}
+
+func (s *orderStream) receiveOrders() error {
+	for {
+		batch := &orderBatch{stream: s}
+		if err := s.stream.RecvMsg(batch); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if batch.orderCount > jorvikv1.MaxBatchSize {
+			return status.Errorf(codes.InvalidArgument, "a message has %d orders, none of which was placed; the maximum is %d", batch.orderCount, jorvikv1.MaxBatchSize)
+		}
+		batch.receivedAt = time.Now()
+		if !s.acceptBatch(batch) {
+			return nil
+		}
+		s.gateway.orders.PlaceOrders(batch.orders, batch)
+	}
+}
+
+// acceptBatch waits while the client is behind in reading, and numbers the orders.
+func (s *orderStream) acceptBatch(batch *orderBatch) bool {
+	backlogLimit := min(totalBacklogBytes/int(max(s.gateway.streamCount.Load(), 1)), maxStreamBacklogBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.backlogBytes > backlogLimit && !s.isEnding {
+		s.canReceive.Wait()
+	}
+	if s.isEnding {
+		return false
+	}
+	batch.firstSequence = s.acceptedCount
+	s.acceptedCount += uint64(len(batch.orders))
+	return true
+}
+
+func (s *orderStream) stopAccepting(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isEnding {
+		s.isEnding, s.endError = true, err
+	}
+	s.canSend.Signal()
+	s.canReceive.Signal()
+}
+
+func (s *orderStream) queueResult(result placementResult) {
+	s.mutex.Lock()
+	s.queue = append(s.queue, result)
+	s.backlogBytes += result.batch.resultCost
+	isFirst := len(s.queue) == 1
+	s.mutex.Unlock()
+	if isFirst {
+		s.canSend.Signal()
+	}
+}
+
+// sendResults continues after a failed send, so that the metrics, and a drain,
+// cover the orders of a client that has disconnected.
+func (s *orderStream) sendResults() error {
+	var results []placementResult
+	var encoder resultEncoder
+	var sendError error
+	for {
+		if results = s.exchangeResults(results); len(results) == 0 {
+			return s.endError
+		}
+		s.gateway.traffic.recordResults(results)
+		for chunk := range slices.Chunk(results, maxResultCount) {
+			if sendError != nil {
+				break
+			}
+			if sendError = s.stream.SendMsg(encoder.buildResponse(chunk)); sendError != nil {
+				s.stopAccepting(sendError)
+			}
+		}
+	}
+}
+
+// exchangeResults releases sent, whose memory becomes the queue, and waits for
+// more results. It returns none at the end of the stream.
+func (s *orderStream) exchangeResults(sent []placementResult) []placementResult {
+	sentBytes := 0
+	for index := range sent {
+		sentBytes += sent[index].batch.resultCost
+	}
+	clear(sent)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sentCount += uint64(len(sent))
+	s.backlogBytes -= sentBytes
+	s.canReceive.Signal()
+	for len(s.queue) == 0 && (!s.isEnding || s.sentCount < s.acceptedCount) {
+		s.canSend.Wait()
+	}
+	results := s.queue
+	s.queue = sent[:0]
+	return results
+}
+
+// resultEncoder reuses its messages. SendMsg has serialized a response when it
+// returns, since the server has no stats handler or tracing that would keep it.
+type resultEncoder struct {
+	response jorvikv1.PlaceOrdersResponse
+	messages []*resultMessages
+}
+
+type resultMessages struct {
+	result  jorvikv1.PlaceOrderResult
+	outcome jorvikv1.Outcome
+}
+
+func (e *resultEncoder) buildResponse(results []placementResult) *jorvikv1.PlaceOrdersResponse {
+	for len(e.messages) < len(results) {
+		e.messages = append(e.messages, new(resultMessages))
+	}
+	// Unused messages must not keep the memory of old batches alive.
+	for index := len(results); index < len(e.response.Results); index++ {
+		e.messages[index].result.OrderId = ""
+	}
+	e.response.Results = e.response.Results[:0]
+	for index := range results {
+		e.response.Results = append(e.response.Results, e.messages[index].fill(&results[index]))
+	}
+	return &e.response
+}
+
+func (m *resultMessages) fill(result *placementResult) *jorvikv1.PlaceOrderResult {
+	m.result = jorvikv1.PlaceOrderResult{OrderId: result.getRequest().OrderId, Sequence: result.batch.firstSequence + uint64(result.index)}
+	if result.err == nil {
+		m.result.Outcome = result.outcome.CopyTo(&m.outcome)
+		return &m.result
+	}
+	failure := status.Convert(result.err)
+	m.result.ErrorCode, m.result.ErrorMessage = int32(failure.Code()), failure.Message()
+	// Invalid UTF-8 would make the client's decoder reject the other results too.
+	if len(m.result.OrderId) > maxEchoedIDSize || !utf8.ValidString(m.result.OrderId) {
+		m.result.OrderId = ""
+	}
+	return &m.result
+}
+
+func (r *placementResult) getRequest() *jorvikv1.PlaceOrderRequest { return r.batch.orders[r.index] }

@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	sampleInterval = time.Second
+	sampleCount    = 180
+	// About sampledOrderCount orders of each interval estimate the items' rates.
+	sampledOrderCount   = 4096
+	maxTrackedItemCount = 8192
+	hotItemCount        = 10
+)
+
+type resultKind int
+
+const (
+	resultCommitted resultKind = iota
+	resultRejected
+	resultAborted
+	resultUnknown
+	resultRefused
+	resultInvalid
+	resultKindCount
+)
+
+var resultKindNames = [resultKindCount]string{"committed", "rejected", "aborted", "unknown", "refused", "invalid"}
+
+// latencyBounds are the upper bounds of the latency buckets, in seconds.
+var latencyBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .075, .1, .15, .25, .5, 1, 2.5, 5, 10, 20}
+
+type trafficCounts struct {
+	results        [resultKindCount]uint64
+	latencies      [len(latencyBounds) + 1]uint64
+	latencySeconds float64
+}
+
+func (c *trafficCounts) countLatencies() (total uint64) {
+	for _, count := range c.latencies {
+		total += count
+	}
+	return total
+}
+
+// estimateQuantile interpolates within a bucket. It returns milliseconds, or 0
+// without any latency.
+func (c *trafficCounts) estimateQuantile(quantile float64) float64 {
+	rank, lowerBound := quantile*float64(c.countLatencies()), 0.0
+	if rank == 0 {
+		return 0
+	}
+	for bucket, upperBound := range latencyBounds {
+		count := float64(c.latencies[bucket])
+		if rank <= count {
+			return 1000 * (lowerBound + (upperBound-lowerBound)*rank/count)
+		}
+		rank, lowerBound = rank-count, upperBound
+	}
+	return 1000 * lowerBound
+}
+
+// trafficSample summarizes one interval for the status page.
+type trafficSample struct {
+	UnixMilliseconds int64              `json:"unix_ms"`
+	Rates            map[string]float64 `json:"orders_per_second"`
+	MedianLatency    float64            `json:"p50_ms"`
+	TailLatency      float64            `json:"p99_ms"`
+}
+
+type itemRate struct {
+	ItemID string  `json:"item_id"`
+	Rate   float64 `json:"orders_per_second"`
+}
+
+// trafficReport is immutable once published.
+type trafficReport struct {
+	Samples  []trafficSample `json:"samples"`
+	HotItems []itemRate      `json:"hot_items"`
+}
+
+// trafficRecorder counts the answers of one gateway.
+type trafficRecorder struct {
+	// Only closeSample uses these.
+	sampleStart time.Time
+	itemRates   map[string]float64
+
+	// mutex guards the fields below it.
+	mutex      sync.Mutex
+	counts     trafficCounts
+	itemCounts map[string]*int
+	// One order in samplingPeriod, on average, is counted in itemCounts.
+	samplingPeriod, skipCount int
+	report                    trafficReport
+}
+
+func newTrafficRecorder() *trafficRecorder {
+	return &trafficRecorder{
+		sampleStart: time.Now(), samplingPeriod: 1,
+		itemRates: map[string]float64{}, itemCounts: map[string]*int{},
+		report: trafficReport{Samples: []trafficSample{}, HotItems: []itemRate{}},
+	}
+}
+
+func (r *trafficRecorder) recordResults(results []placementResult) {
+	now := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range results {
+		result := &results[index]
+		kind := classifyResult(result)
+		r.counts.results[kind]++
+		if kind == resultInvalid {
+			continue
+		}
+		if r.skipCount--; r.skipCount <= 0 {
+			r.sampleItems(result.getRequest())
+		}
+		if kind != resultRefused {
+			latency := now.Sub(result.batch.receivedAt).Seconds()
+			bucket, _ := slices.BinarySearch(latencyBounds[:], latency)
+			r.counts.latencies[bucket]++
+			r.counts.latencySeconds += latency
+		}
+	}
+}
+
+func classifyResult(result *placementResult) resultKind {
+	switch result.outcome.Status {
+	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
+		return resultCommitted
+	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED:
+		return resultRejected
+	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED:
+		return resultAborted
+	}
+	switch status.Code(result.err) {
+	case codes.ResourceExhausted:
+		return resultRefused
+	case codes.InvalidArgument, codes.AlreadyExists:
+		return resultInvalid
+	default:
+		return resultUnknown
+	}
+}
+
+func (r *trafficRecorder) sampleItems(request *jorvikv1.PlaceOrderRequest) {
+	// A fixed period would miss the items of a periodic workload.
+	r.skipCount = 1 + rand.N(2*r.samplingPeriod-1)
+	for _, line := range request.Lines {
+		if count, isTracked := r.itemCounts[line.ItemId]; isTracked {
+			*count++
+		} else if len(r.itemCounts) < maxTrackedItemCount {
+			r.itemCounts[strings.Clone(line.ItemId)] = new(1)
+		}
+	}
+}
+
+// closeSample ends the current interval, and publishes the report and the metrics.
+func (r *trafficRecorder) closeSample(now time.Time) {
+	r.mutex.Lock()
+	counts, itemCounts, samplingPeriod, samples := r.counts, r.itemCounts, r.samplingPeriod, r.report.Samples
+	r.counts, r.itemCounts = trafficCounts{}, make(map[string]*int, len(itemCounts))
+	r.samplingPeriod = 1 + int(counts.countLatencies()+counts.results[resultRefused])/sampledOrderCount
+	r.mutex.Unlock()
+	orderMetrics.addCounts(&counts)
+
+	seconds := max(now.Sub(r.sampleStart), sampleInterval/2).Seconds()
+	r.sampleStart = now
+	sample := trafficSample{
+		UnixMilliseconds: now.UnixMilli(), Rates: map[string]float64{},
+		MedianLatency: counts.estimateQuantile(0.5), TailLatency: counts.estimateQuantile(0.99),
+	}
+	for kind, count := range counts.results {
+		sample.Rates[resultKindNames[kind]] = float64(count) / seconds
+	}
+	report := trafficReport{
+		Samples:  append(slices.Clone(samples[max(len(samples)+1-sampleCount, 0):]), sample),
+		HotItems: r.updateItemRates(itemCounts, float64(samplingPeriod)/seconds),
+	}
+	r.mutex.Lock()
+	r.report = report
+	r.mutex.Unlock()
+}
+
+// updateItemRates updates the items' moving averages, and returns the highest.
+func (r *trafficRecorder) updateItemRates(itemCounts map[string]*int, ratePerCount float64) []itemRate {
+	const smoothing, minimumRate = 0.5, 0.01
+	for itemID := range r.itemRates {
+		r.itemRates[itemID] *= 1 - smoothing
+	}
+	maps.DeleteFunc(r.itemRates, func(_ string, rate float64) bool { return rate < minimumRate })
+	for itemID, count := range itemCounts {
+		r.itemRates[itemID] += smoothing * ratePerCount * float64(*count)
+	}
+	rates := make([]itemRate, 0, len(r.itemRates))
+	for itemID, rate := range r.itemRates {
+		rates = append(rates, itemRate{itemID, rate})
+	}
+	slices.SortFunc(rates, func(a, b itemRate) int { return cmp.Or(cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.ItemID, b.ItemID)) })
+	return rates[:min(len(rates), hotItemCount)]
+}
+
+func (r *trafficRecorder) getReport() trafficReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.report
+}

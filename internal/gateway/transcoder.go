@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// The library keeps the query parser in a global, which each mux with this
+// option writes, so it is set once.
+var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{}))
+
+// newTranscoder returns the HTTP/JSON API, which calls the services in process.
+func (g *Gateway) newTranscoder() http.Handler {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{
+			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true},
+		}}),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithErrorHandler(handleCallError),
+		runtime.WithRoutingErrorHandler(handleRoutingError),
+	)
+	// Registration returns no error but nil.
+	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, orderServer{Gateway: g})
+	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
+	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.ContentLength > jorvikv1.MaxMessageSize:
+			writeError(w, http.StatusRequestEntityTooLarge,
+				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
+		case r.Method == http.MethodPost && r.URL.RawQuery != "":
+			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
+		default:
+			r.Body = http.MaxBytesReader(w, r.Body, jorvikv1.MaxMessageSize)
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+// strictJSON parses a body once, where JSONPb parses it twice. Unknown fields
+// and trailing data are errors.
+type strictJSON struct {
+	runtime.JSONPb
+}
+
+func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(message any) error {
+		data, err := io.ReadAll(body)
+		if err != nil {
+			return err
+		}
+		return protojson.Unmarshal(data, message.(proto.Message))
+	})
+}
+
+// strictQueryParser refuses unknown parameters, so that a misspelt filter does
+// not list everything.
+type strictQueryParser struct{}
+
+func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFields *utilities.DoubleArray) error {
+	fields := message.ProtoReflect().Descriptor().Fields()
+	for name := range values {
+		if fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+			return fmt.Errorf("unknown query parameter %q", name)
+		}
+	}
+	return new(runtime.DefaultQueryParser).Parse(message, values, pathFields)
+}
+
+func handleCallError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+	if pathError, ok := errors.AsType[*runtime.HTTPStatusError](err); ok {
+		writeError(w, pathError.HTTPStatus, status.New(codes.InvalidArgument, err.Error()))
+		return
+	}
+	failure := status.Convert(err)
+	writeError(w, runtime.HTTPStatusFromCode(failure.Code()), failure)
+}
+
+// handleRoutingError uses UNIMPLEMENTED, since NOT_FOUND is an answer about data.
+func handleRoutingError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, httpStatus int) {
+	writeError(w, httpStatus, status.Newf(codes.Unimplemented, "no route for %s %q; /openapi.json lists the routes", r.Method, r.URL.Path))
+}
+
+func writeError(w http.ResponseWriter, httpStatus int, failure *status.Status) {
+	w.Header().Set("Content-Type", "application/json")
+	switch httpStatus {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		w.Header()["Www-Authenticate"] = []string{`Bearer realm="jorvik"`, `Basic realm="jorvik"`}
+	}
+	w.WriteHeader(httpStatus)
+	// A failed write means that the client has gone.
+	_ = json.NewEncoder(w).Encode(struct {
+		Code    int32  `json:"code"`
+		Message string `json:"message"`
+	}{int32(failure.Code()), failure.Message()})
+}
