@@ -51,9 +51,9 @@ func (t *lockTimeout) advanceWindow(now time.Duration) {
 }
 
 func (t *lockTimeout) computeCurrent() time.Duration {
-	var bucketCount time.Duration
+	bucketCount := 0
 	for covered := uint32(0); covered < t.total-t.total/100; bucketCount++ {
 		covered += t.counts[bucketCount]
 	}
-	return lifetimeFactor * bucketCount * lifetimeResolution
+	return time.Duration(lifetimeFactor*bucketCount) * lifetimeResolution
 }
