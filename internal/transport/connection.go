@@ -81,14 +81,14 @@ func (c *connection) runHandshake(isDialer, isBulk bool) (Hello, error) {
 			return Hello{}, err
 		}
 	}
-	if _, err := c.stream.Write(Hello{Address: t.address, ClusterID: t.clusterID.Load(), IsBulk: isBulk}.encode()); err != nil {
+	if _, err := c.stream.Write(Hello{Address: t.address, IsBulk: isBulk}.encode()); err != nil {
 		return Hello{}, err
 	}
 	hello, err := ReadHello(c.stream)
 	if err != nil {
 		return Hello{}, err
 	}
-	return hello, errors.Join(t.checkClusterID(hello.ClusterID), c.stream.SetDeadline(time.Time{}))
+	return hello, c.stream.SetDeadline(time.Time{})
 }
 
 func (c *connection) startTLS(isDialer bool) error {
@@ -110,9 +110,6 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 	reader := bufio.NewReaderSize(c.stream, smallReadBufferSize)
 	for {
 		f, clusterID, err := readFrame(reader)
-		if err == nil {
-			err = c.network.checkClusterID(clusterID)
-		}
 		if err == nil && f.channel == channelIdleClose {
 			err = errIdle
 		}
@@ -125,7 +122,11 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 			reader = bufio.NewReaderSize(reader, largeReadBufferSize)
 		}
 		c.wasActive.Store(true)
-		c.network.deliver(peer, f)
+		if err := c.network.checkClusterID(clusterID, f.channel); err != nil {
+			c.network.logFailure(peer, err)
+		} else {
+			c.network.deliver(peer, f)
+		}
 	}
 }
 

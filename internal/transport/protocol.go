@@ -14,7 +14,7 @@ import (
 
 // Both ends of a connection send a hello and then frames. Integers are little-endian.
 //
-//	hello: magic, version (2), cluster ID (8), is bulk (1), address size (2), address
+//	hello: magic, version (2), is bulk (1), address size (2), address
 //	frame: checksum (4), message size (4), cluster ID (8), channel (1), message
 //
 // The checksum covers the rest of the frame. Every frame has the cluster ID
@@ -22,7 +22,7 @@ import (
 const (
 	helloMagic      = "JORVIK"
 	protocolVersion = 1
-	helloHeaderSize = len(helloMagic) + 13
+	helloHeaderSize = len(helloMagic) + 5
 	maxAddressSize  = 512
 	frameHeaderSize = 17
 
@@ -42,14 +42,13 @@ var (
 
 // Hello is the first message of each end of a connection.
 type Hello struct {
-	Address   keyspace.Address
-	ClusterID uint64
-	IsBulk    bool
+	Address keyspace.Address
+	IsBulk  bool
 }
 
 func (h Hello) encode() []byte {
 	buffer := binary.LittleEndian.AppendUint16([]byte(helloMagic), protocolVersion)
-	buffer = append(binary.LittleEndian.AppendUint64(buffer, h.ClusterID), 0)
+	buffer = append(buffer, 0)
 	if h.IsBulk {
 		buffer[len(buffer)-1] = 1
 	}
@@ -70,15 +69,15 @@ func ReadHello(reader io.Reader) (Hello, error) {
 	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
 		return Hello{}, fmt.Errorf("%w: it has protocol version %d, expected %d", errProtocol, version, protocolVersion)
 	}
-	addressSize := binary.LittleEndian.Uint16(fields[11:])
-	if addressSize == 0 || addressSize > maxAddressSize || fields[10] > 1 {
+	addressSize := binary.LittleEndian.Uint16(fields[3:])
+	if addressSize == 0 || addressSize > maxAddressSize || fields[2] > 1 {
 		return Hello{}, fmt.Errorf("%w: its hello is malformed", errProtocol)
 	}
 	address := make([]byte, addressSize)
 	if _, err := io.ReadFull(reader, address); err != nil {
 		return Hello{}, err
 	}
-	return Hello{Address: keyspace.Address(address), ClusterID: binary.LittleEndian.Uint64(fields[2:]), IsBulk: fields[10] == 1}, nil
+	return Hello{Address: keyspace.Address(address), IsBulk: fields[2] == 1}, nil
 }
 
 type frame struct {

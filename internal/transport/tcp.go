@@ -100,11 +100,16 @@ func (t *TCP) Close() error {
 	return err
 }
 
-// SetClusterID makes the network refuse peers that have another ID. Zero, the
-// initial value, means unknown and matches every ID.
+// SetClusterID makes the network drop the messages of peers that have another
+// ID. Zero, the initial value, means unknown and matches every ID. The metadata
+// channels stay open: they check the ID themselves, and tell a foreign node why
+// it is refused.
 func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }
 
-func (t *TCP) checkClusterID(remote uint64) error {
+func (t *TCP) checkClusterID(remote uint64, channel Channel) error {
+	if channel == ChannelMetaRequest || channel == ChannelMetaReply {
+		return nil
+	}
 	if local := t.clusterID.Load(); local != remote && local != 0 && remote != 0 {
 		return fmt.Errorf("%w: it belongs to cluster %016x, this process to cluster %016x", errProtocol, remote, local)
 	}
