@@ -51,6 +51,9 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newStatusCommand(),
 		newClusterCommand(),
+		newServerCommand(),
+		newInitCommand(),
+		newNodeCommand(),
 		newGatewayCommand(),
 		newCertCommand(),
 		newTokenCommand(),

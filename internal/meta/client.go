@@ -70,7 +70,7 @@ func NewClient(config ClientConfig) *Client {
 		// A random first ID keeps replies to an earlier process from matching.
 		lastID: config.Runtime.Uint64() >> 1,
 	}
-	c.locator.OnLeaderChange(func() { c.loop.Post(c.resendToLeader) })
+	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
 	config.Network.Handle(transport.ChannelMetaReply, func(_ keyspace.Address, message []byte) {
 		if decoded, err := decode[reply](message); err == nil {
 			c.loop.Post(func() { c.handleReply(decoded) })
@@ -168,7 +168,9 @@ func (c *Client) newTimeoutError(open *call) error {
 	return fmt.Errorf("%w: none of %v knows a leader; check that the servers run and that `jorvik init` has run", ErrUnavailable, c.config.Seeds)
 }
 
-func (c *Client) resendToLeader() {
+func (c *Client) handleLeaderChange() {
+	hint := c.locator.getHint()
+	c.config.Logger.Info("metadata leader", "address", hint.Leader, "term", hint.Term)
 	for _, open := range c.calls {
 		if open.destination == "" {
 			open.timer.Stop()

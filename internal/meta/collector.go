@@ -64,9 +64,13 @@ func (l *leader) collectGarbage() {
 		return
 	}
 	c.isCollecting = true
+	var tables []keyspace.Table
+	for _, spec := range l.state.Tables {
+		tables = append(tables, spec.Table)
+	}
 	groupLoop := l.group.Loop()
 	l.group.Confirm(func() {
-		l.server.config.CollectGarbage(safePoint, func(err error) {
+		l.server.config.CollectGarbage(tables, safePoint, func(err error) {
 			groupLoop.Post(func() { c.isCollecting = false })
 			if err != nil {
 				failedCollections.Inc()

@@ -5,6 +5,12 @@ import (
 	"time"
 )
 
+// The defaults that the server's flags show.
+const (
+	DefaultDeadNodeDelay  = time.Minute
+	DefaultSplitSizeBytes = 8 << 30
+)
+
 // Config holds the timings and thresholds of the metadata group. A zero value
 // selects the default. The current leader's values apply.
 type Config struct {
@@ -30,10 +36,10 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, time.Second)
-	c.DeadNodeDelay = cmp.Or(c.DeadNodeDelay, time.Minute)
+	c.DeadNodeDelay = cmp.Or(c.DeadNodeDelay, DefaultDeadNodeDelay)
 	c.StableNodeDelay = cmp.Or(c.StableNodeDelay, 3*time.Second)
 	c.BalanceInterval = cmp.Or(c.BalanceInterval, time.Second)
-	c.SplitSizeBytes = cmp.Or(c.SplitSizeBytes, 8<<30)
+	c.SplitSizeBytes = cmp.Or(c.SplitSizeBytes, DefaultSplitSizeBytes)
 	c.GCInterval = cmp.Or(c.GCInterval, time.Minute)
 	c.Retention = cmp.Or(c.Retention, 11*time.Minute)
 }

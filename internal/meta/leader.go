@@ -49,7 +49,6 @@ func startLeader(m *machine) *leader {
 	})
 	m.server.oracle.Store(l.oracle)
 	m.publishHint()
-	l.logger.Info("leading the metadata group")
 	l.repeat(l.config.HeartbeatInterval, func() {
 		m.publishHint()
 		l.tick()

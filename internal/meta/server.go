@@ -36,8 +36,8 @@ type ServerConfig struct {
 	// durably, and may block on the disk.
 	Membership     Membership
 	SaveMembership func(Membership) error
-	// CollectGarbage runs S13 over every shard.
-	CollectGarbage func(safePoint keyspace.Timestamp, done func(error))
+	// CollectGarbage runs S13 over every shard of tables.
+	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
 	// OnFatal reports a condition with which the node must not continue.
 	OnFatal func(error)
 }

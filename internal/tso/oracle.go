@@ -76,7 +76,7 @@ type Oracle struct {
 
 type queuedRequest struct {
 	request
-	from  keyspace.Address
+	from keyspace.Address
 }
 
 // NewOracle starts a leadership's oracle and proposes its first bound.

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+)
+
+func newNodeCommand() *cobra.Command {
+	return newGroupCommand("node", "Take storage nodes out of the cluster", newDecommissionCommand(), newDeclareLostCommand())
+}
+
+func newDecommissionCommand() *cobra.Command {
+	var isCancel bool
+	command := newMetaCommand(&cobra.Command{
+		Use:   "decommission NODE_ADDRESS",
+		Short: "Move every replica off a node",
+		Long: `Move every replica off a node, running or not, and return once it holds none.
+
+The cluster continues if the command is interrupted; repeat it to keep waiting.`,
+		Example: "  jorvik node decommission db4:7402 --join db1:7402,db2:7402",
+		Args:    cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, metadata *meta.Client, args []string) error {
+		address, call := keyspace.Address(args[0]), metadata.Decommission
+		if isCancel {
+			call = metadata.CancelDecommission
+		}
+		_, err := awaitResult(cmd.Context(), func(done func(struct{}, error)) { call(address, func(err error) { done(struct{}{}, err) }) })
+		if err != nil {
+			return err
+		}
+		if isCancel {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s takes replicas again\n", address)
+			return nil
+		}
+		if err := waitUntilDrained(cmd, metadata, address); err != nil {
+			return fmt.Errorf("the decommission continues in the background: %w", err)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s holds no replicas and can be stopped\n", address)
+		return nil
+	})
+	command.Flags().BoolVar(&isCancel, "cancel", false, "undo a decommission")
+	return command
+}
+
+func waitUntilDrained(cmd *cobra.Command, metadata *meta.Client, address keyspace.Address) error {
+	lastCount := 0
+	for {
+		status, err := awaitResult(cmd.Context(), metadata.GetStatus)
+		switch count := status.CountMemberships(address); {
+		case err != nil:
+			return err
+		case count == 0:
+			return nil
+		case count != lastCount:
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d replicas left on %s\n", count, address)
+			lastCount = count
+		}
+		select {
+		case <-cmd.Context().Done():
+			return context.Cause(cmd.Context())
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func newDeclareLostCommand() *cobra.Command {
+	return newMetaCommand(&cobra.Command{
+		Use:   "declare-lost NODE_ADDRESS",
+		Short: "Stop waiting for a node that will not return",
+		Long: `Stop waiting for a node that will not return.
+
+A restarted replica waits for every other voter, in case its own disk is an old copy. This command
+ends the wait for one node. It trusts the remaining disks: if one of them is an old copy, committed
+orders can be lost. It needs neither gateways nor a metadata quorum.`,
+		Example: "  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402",
+		Args:    cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, metadata *meta.Client, args []string) error {
+		acknowledged, err := awaitResult(cmd.Context(), func(done func([]keyspace.Address, error)) {
+			metadata.DeclareLost(keyspace.Address(args[0]), done)
+		})
+		if len(acknowledged) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%d servers no longer wait for %s and trust the remaining disks; repeat this for servers that start later\n",
+				len(acknowledged), args[0])
+		}
+		return err
+	})
+}

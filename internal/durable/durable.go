@@ -1,0 +1,70 @@
+// Package durable holds file operations that survive a power loss.
+package durable
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of a file that ReplaceFile has not finished.
+const TemporarySuffix = ".tmp"
+
+// SyncDirectory makes the names in directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory creates directory if necessary, and syncs it and every readable
+// ancestor. That also covers changes which an earlier process did not sync.
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for path := directory; ; path = fileSystem.PathDir(path) {
+		if err := SyncDirectory(fileSystem, path); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		if fileSystem.PathDir(path) == path {
+			return nil
+		}
+	}
+}
+
+// Rename renames a file or directory within one parent directory.
+func Rename(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// ReplaceFile atomically replaces the contents of the file at path.
+func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
+	file, err := fileSystem.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// vfs.File.Write may modify its argument; WriteAt does not.
+	_, err = file.WriteAt(contents, 0)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		return err
+	}
+	return Rename(fileSystem, path+TemporarySuffix, path)
+}
+
+// ReadFile returns the contents of the file at path.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := io.ReadAll(file)
+	return contents, errors.Join(err, file.Close())
+}

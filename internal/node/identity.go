@@ -1,0 +1,100 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+)
+
+const (
+	// formatVersion covers everything in a data directory.
+	formatVersion = 1
+
+	identityFile  = "identity.json"
+	lockFile      = "LOCK"
+	hostDirectory = "store"
+)
+
+// identity is the content of identityFile.
+type identity struct {
+	FormatVersion int             `json:"format_version"`
+	NodeID        keyspace.NodeID `json:"node_id"`
+	// Address is fixed once the node has joined, since descriptors hold it.
+	Address keyspace.Address `json:"address,omitzero"`
+	meta.Membership
+	// Checksum is the CRC-32 of the encoding in which Checksum is zero.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (i identity) encode() []byte {
+	encoded, err := json.MarshalIndent(i, "", "  ")
+	if err != nil {
+		panic(fmt.Sprintf("node: encode identity: %v", err))
+	}
+	return append(encoded, '\n')
+}
+
+func (i identity) computeChecksum() uint32 {
+	i.Checksum = 0
+	return crc32.ChecksumIEEE(i.encode())
+}
+
+func decodeIdentity(encoded []byte) (identity, error) {
+	var decoded identity
+	// A field of another type still leaves the version decoded.
+	err := json.Unmarshal(encoded, &decoded)
+	switch {
+	case decoded.FormatVersion > formatVersion:
+		return identity{}, fmt.Errorf("it has format version %d, but this binary reads only up to %d; use a newer binary", decoded.FormatVersion, formatVersion)
+	case err != nil || decoded.NodeID == 0 || decoded.Checksum != decoded.computeChecksum():
+		return identity{}, fmt.Errorf("%s is corrupt; empty the directory to rebuild the node from its peers", identityFile)
+	}
+	return decoded, nil
+}
+
+func saveIdentity(fileSystem vfs.FS, directory string, saved identity) error {
+	saved.Checksum = saved.computeChecksum()
+	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, identityFile), saved.encode())
+}
+
+// lockDirectory creates the data directory if necessary and excludes other processes.
+func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFile))
+	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
+		return nil, fmt.Errorf("it is in use by another process: %w", err)
+	}
+	return lock, err
+}
+
+// loadIdentity returns the directory's identity. An empty directory gets a new one (S14).
+func loadIdentity(config *Config) (identity, error) {
+	encoded, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := config.FS.Stat(config.FS.PathJoin(config.Directory, hostDirectory)); err == nil {
+			return identity{}, fmt.Errorf("it holds %s but no %s; empty the directory to rebuild the node from its peers", hostDirectory, identityFile)
+		}
+		created := identity{FormatVersion: formatVersion, NodeID: keyspace.NodeID(config.Runtime.Uint64() | 1)}
+		return created, saveIdentity(config.FS, config.Directory, created)
+	}
+	if err != nil {
+		return identity{}, err
+	}
+	loaded, err := decodeIdentity(encoded)
+	if address := config.Network.LocalAddress(); err == nil && loaded.Address != "" && loaded.Address != address {
+		return identity{}, fmt.Errorf("it belongs to the node at %s of cluster %s, but this process advertises %s; correct --data-dir or --advertise",
+			loaded.Address, loaded.ClusterID, address)
+	}
+	return loaded, err
+}

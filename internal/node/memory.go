@@ -1,0 +1,48 @@
+package node
+
+import "github.com/jorvik-market/jorvik/internal/raftlog"
+
+const (
+	mebibyte = 1 << 20
+
+	// MinMemoryBudget is the smallest budget with which a node works.
+	MinMemoryBudget     = 48 * mebibyte
+	defaultMemoryBudget = 256 * mebibyte
+
+	// rowCacheBytesPerRow allows for 64 bytes in each of four led shards.
+	rowCacheBytesPerRow = 4 * 64
+)
+
+// MemoryPlan divides a node's memory budget. The shares add up to about half of
+// it, which leaves the rest to the garbage collector and to requests in flight.
+type MemoryPlan struct {
+	WriteBufferBytes    int
+	CheckpointBytes     int
+	MaxUncommittedBytes int
+	RowCacheSize        int
+	// StoreCacheBytes and PeerQueueBytes are for the caller's Engine and Network.
+	StoreCacheBytes int64
+	PeerQueueBytes  int
+	// Log grows with the write buffers, whose contents it makes durable.
+	Log raftlog.Config
+}
+
+// PlanMemory divides budget, which is in bytes.
+func PlanMemory(budget int64) MemoryPlan {
+	getShare := func(divisor, minMiB, maxMiB int64) int64 {
+		return min(max(budget/divisor, minMiB*mebibyte), maxMiB*mebibyte)
+	}
+	return MemoryPlan{
+		WriteBufferBytes:    int(budget / 4),
+		CheckpointBytes:     int(getShare(16, 1, 48)),
+		MaxUncommittedBytes: int(getShare(32, 8, 64)),
+		RowCacheSize:        int(budget / 8 / rowCacheBytesPerRow),
+		StoreCacheBytes:     budget / 8,
+		PeerQueueBytes:      int(getShare(16, 8, 32)),
+		Log: raftlog.Config{
+			SegmentSize: getShare(64, 1, 32) / mebibyte * mebibyte,
+			SizeBudget:  getShare(4, 16, 2048),
+			CacheSize:   getShare(64, 1, 64),
+		},
+	}
+}

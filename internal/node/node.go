@@ -1,0 +1,185 @@
+// Package node assembles one storage node from a runtime, a network and a disk.
+// It is deterministic, so the server process and the simulation share it.
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/shard"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/tso"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+// redirectPeriod is how long a drained node keeps naming the new leaders to callers.
+const redirectPeriod = 250 * time.Millisecond
+
+// Config configures a Node.
+type Config struct {
+	Runtime loop.Runtime
+	Network transport.Network
+	FS      vfs.FS
+	// Engine must use FS. The caller closes it after the node.
+	Engine    storage.Engine
+	Directory string
+	// Seeds are any servers of the cluster, and may include this one.
+	Seeds  []keyspace.Address
+	Zone   string
+	Logger *slog.Logger
+	// MemoryBudget is in bytes; see PlanMemory. Default 256 MiB.
+	MemoryBudget int64
+	Meta         meta.Config
+	// TuneHost and TuneLog, if not nil, may change limits and timings.
+	TuneHost func(*replica.Config)
+	TuneLog  func(*raftlog.Config)
+	// OnFatal reports that the node must stop, because its directory belongs to
+	// another cluster or cannot be written. It must not block. The default logs.
+	OnFatal func(error)
+}
+
+// Node is a running storage node. Its methods are safe for concurrent use.
+type Node struct {
+	id          keyspace.NodeID
+	lock        io.Closer
+	loop        loop.Loop
+	metaClient  *meta.Client
+	oracle      *tso.Client
+	coordinator *txn.Coordinator
+	metaServer  *meta.Server
+	host        *replica.Host
+}
+
+// Open starts the node in config.Directory, and blocks while it reads the Raft
+// log. An empty directory joins the seeds' cluster and never creates one.
+func Open(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
+	if config.OnFatal == nil {
+		config.OnFatal = func(err error) { config.Logger.Error("the node cannot continue", "error", err) }
+	}
+	lock, err := lockDirectory(config.FS, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
+	}
+	n := &Node{lock: lock}
+	if err := n.start(&config); err != nil {
+		_ = lock.Close()
+		return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
+	}
+	return n, nil
+}
+
+func (n *Node) start(config *Config) error {
+	loaded, err := loadIdentity(config)
+	if err != nil {
+		return err
+	}
+	n.id = loaded.NodeID
+	n.loop = config.Runtime.NewLoop("node")
+	n.metaClient = meta.NewClient(meta.ClientConfig{
+		Runtime: config.Runtime, Network: config.Network, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true,
+	})
+	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: config.Network, Locator: n.metaClient.Locator()})
+	n.coordinator = txn.NewCoordinator(txn.Config{Runtime: config.Runtime, Network: config.Network, Directory: n.metaClient, Oracle: n.oracle})
+	n.metaServer = meta.NewServer(meta.ServerConfig{
+		Config: config.Meta, Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, Client: n.metaClient,
+		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership,
+		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal,
+		SaveMembership: func(membership meta.Membership) error {
+			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
+			return saveIdentity(config.FS, config.Directory, loaded)
+		},
+	})
+	if n.host, err = replica.Open(n.newHostConfig(config)); err != nil {
+		n.closeClients()
+		return err
+	}
+	n.metaServer.Start(n.host)
+	return nil
+}
+
+func (n *Node) newHostConfig(config *Config) replica.Config {
+	memory := PlanMemory(config.MemoryBudget)
+	if config.TuneLog != nil {
+		config.TuneLog(&memory.Log)
+	}
+	shards := shard.NewService(shard.Config{
+		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, RowCacheSize: memory.RowCacheSize,
+	})
+	hostConfig := replica.Config{
+		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
+		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
+		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
+		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
+			openMachine := shards.OpenMachine
+			if group.Descriptor().ID == keyspace.MetaShardID {
+				openMachine = n.metaServer.OpenMachine
+			}
+			machine, err := openMachine(group, state, view)
+			if err != nil {
+				return nil, err
+			}
+			return reportingMachine{machine, n.metaServer}, nil
+		},
+	}
+	if config.TuneHost != nil {
+		config.TuneHost(&hostConfig)
+	}
+	return hostConfig
+}
+
+// reportingMachine gets a new leadership into the directory before the next heartbeat.
+type reportingMachine struct {
+	replica.StateMachine
+	metaServer *meta.Server
+}
+
+func (m reportingMachine) StartLeading() {
+	m.StateMachine.StartLeading()
+	m.metaServer.NotifyChange()
+}
+
+// ID returns the identity of the data directory.
+func (n *Node) ID() keyspace.NodeID { return n.id }
+
+// Host returns the host of the node's replicas.
+func (n *Node) Host() *replica.Host { return n.host }
+
+// CheckReady returns nil if the node holds its replicas and they take part in
+// Raft, so that another node may be stopped. Otherwise the error says why not.
+func (n *Node) CheckReady() error { return n.metaServer.CheckReady() }
+
+// Drain hands over every leadership, and calls done once the node can stop
+// without failing a request.
+func (n *Node) Drain(done func()) {
+	n.metaServer.StartDraining()
+	n.host.TransferAllLeadership(func() { n.loop.After(redirectPeriod, done) })
+}
+
+// Close stops the node, releases the data directory and then calls done.
+func (n *Node) Close(done func()) {
+	n.closeClients()
+	n.host.Close(func() {
+		_ = n.lock.Close()
+		done()
+	})
+}
+
+func (n *Node) closeClients() {
+	n.coordinator.Close()
+	n.oracle.Close()
+	n.metaClient.Close()
+	n.loop.Close()
+}

@@ -1,0 +1,116 @@
+// Package server runs a storage node as a process: listeners, the real disk and
+// clock, HTTP endpoints and a graceful stop.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/node"
+	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// Stopping without either step loses nothing, so neither may take long.
+const (
+	drainTimeout = 5 * time.Second
+	closeTimeout = 5 * time.Second
+)
+
+// Config configures a server process.
+type Config struct {
+	DataDirectory string
+	// Listener serves the cluster's protocol and HTTPListener the health, metrics
+	// and profile endpoints. Run closes both.
+	Listener, HTTPListener net.Listener
+	// Advertise is the address that peers dial. The default is Listener's.
+	Advertise    keyspace.Address
+	Seeds        []keyspace.Address
+	Zone         string
+	MemoryBudget process.ByteSize
+	Meta         meta.Config
+	Credentials  security.Credentials
+	Logger       *slog.Logger
+}
+
+// Run serves until ctx ends, hands over the node's leaderships and stops. HTTP
+// answers from the start, while the node still recovers.
+func Run(ctx context.Context, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	var opened atomic.Pointer[node.Node]
+	readiness := process.Check{Name: "node", Run: func() error {
+		if running := opened.Load(); running != nil {
+			return running.CheckReady()
+		}
+		return errors.New("reading the Raft log")
+	}}
+	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(readiness), config.Logger)
+	defer httpServer.Close()
+
+	memory := node.PlanMemory(int64(config.MemoryBudget))
+	network := transport.NewTCP(transport.Config{
+		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
+		Logger: config.Logger, QueueSize: memory.PeerQueueBytes,
+	})
+	defer network.Close()
+	engine := storage.NewEngine(storage.Config{FS: vfs.Default, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
+
+	// A fatal error ends the wait below without ending ctx.
+	serving, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	runtime := loop.NewSystem()
+	running, err := node.Open(node.Config{
+		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
+		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
+		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta, OnFatal: fail,
+	})
+	if err != nil {
+		return errors.Join(err, engine.Close())
+	}
+	opened.Store(running)
+	config.Logger.Info("serving", "address", network.LocalAddress(), "http_address", config.HTTPListener.Addr().String(),
+		"data_directory", config.DataDirectory, "node_id", fmt.Sprintf("%016x", uint64(running.ID())))
+
+	<-serving.Done()
+	if ctx.Err() == nil {
+		err = fmt.Errorf("data directory %s: %w", config.DataDirectory, context.Cause(serving))
+	} else {
+		config.Logger.Info("handing over leaderships")
+		if !waitForCallback(running.Drain, drainTimeout) {
+			config.Logger.Warn("stopping with leaderships left", "timeout", drainTimeout)
+		}
+	}
+	// Closed connections start the remaining elections at once.
+	_ = network.Close()
+	if !waitForCallback(running.Close, closeTimeout) {
+		return errors.Join(err, fmt.Errorf("the replicas did not close within %v; the next start recovers them", closeTimeout))
+	}
+	runtime.Wait()
+	config.Logger.Info("stopped")
+	return errors.Join(err, engine.Close())
+}
+
+// waitForCallback calls start and reports whether it called back within timeout.
+func waitForCallback(start func(done func()), timeout time.Duration) bool {
+	finished := make(chan struct{})
+	start(func() { close(finished) })
+	select {
+	case <-finished:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
