@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 // ErrCorrupt marks every error that reports damaged or missing stored data.
@@ -20,14 +21,27 @@ func compareCells(a, b Cell) int {
 	return cmp.Compare(b.Version, a.Version)
 }
 
+// appendCell appends the encoding that blocks and export streams share.
+func appendCell(buffer []byte, cell Cell) []byte {
+	return wire.AppendBytes(wire.AppendUint64(wire.AppendBytes(buffer, cell.Key), cell.Version), cell.Value)
+}
+
+// readCell decodes what appendCell wrote. The cell aliases the reader's input.
+func readCell(reader *wire.Reader, cell *Cell) {
+	cell.Key, cell.Version, cell.Value = reader.Bytes(), reader.Uint64(), reader.Bytes()
+	if len(cell.Key) < keyspace.PrefixSize {
+		reader.Fail()
+	}
+}
+
 // orderChecker rejects a sequence of cells that is not strictly increasing.
 type orderChecker struct {
 	previous Cell
 }
 
 func (c *orderChecker) checkCell(cell Cell) error {
-	if len(cell.Key) < keyspace.PrefixSize {
-		return fmt.Errorf("cell key %x is shorter than %d bytes", cell.Key, keyspace.PrefixSize)
+	if len(cell.Key) < keyspace.PrefixSize || !allPositions.Contains(keyspace.GetPosition(cell.Key)) {
+		return fmt.Errorf("cell key %x needs at least %d bytes and a table below 255", cell.Key, keyspace.PrefixSize)
 	}
 	if compareCells(c.previous, cell) >= 0 {
 		return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",

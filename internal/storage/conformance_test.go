@@ -19,9 +19,22 @@ type engineFactory func(vfs.FS) Engine
 
 var engineFactories = map[string]engineFactory{
 	"memory": NewMemoryEngine,
-	"pebble": func(fileSystem vfs.FS) Engine {
-		return NewEngine(Config{FS: fileSystem, CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	"default": func(fileSystem vfs.FS) Engine {
+		return NewEngine(Config{FS: fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	},
+	"small":             func(fileSystem vfs.FS) Engine { return NewEngine(newSmallConfig(fileSystem, false)) },
+	"small_synchronous": func(fileSystem vfs.FS) Engine { return NewEngine(newSmallConfig(fileSystem, true)) },
+}
+
+// newSmallConfig makes a few cells fill blocks, partitions, segments, tiers and the cache.
+func newSmallConfig(fileSystem vfs.FS, isSynchronous bool) Config {
+	return Config{
+		FS: fileSystem, CacheBytes: 8 * indexPageSize, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
+		tuning: tuning{
+			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, writeSize: 8000,
+			mergeFanIn: 3, minTierSize: 1, majorRunSize: 30_000, mergeRates: [laneCount]float64{1e9, 1e9},
+		},
+	}
 }
 
 func runOnEngines(t *testing.T, test func(*testing.T, engineFactory)) {

@@ -51,6 +51,19 @@ func (m *directoryManager) recoverDirectory(directory string) (bool, error) {
 	return checkExists(m.fs, directory)
 }
 
+// ensureDirectory calls build to create directory if it does not exist, and
+// makes what the directory lists durable: an earlier process may not have.
+func (m *directoryManager) ensureDirectory(directory string, build func(temporary string) error) error {
+	exists, err := m.recoverDirectory(directory)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		return m.buildDirectory(directory, build)
+	}
+	return syncDirectory(m.fs, directory)
+}
+
 // prepareParent creates parent and, on its first use, deletes the temporary
 // directories that an earlier process left in it.
 func (m *directoryManager) prepareParent(parent string) error {

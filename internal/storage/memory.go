@@ -28,10 +28,9 @@ type memoryEngine struct {
 }
 
 func (e *memoryEngine) Open(directory string) (Store, error) {
-	exists, err := e.directories.recoverDirectory(directory)
-	if err == nil && !exists {
-		err = e.createStore(directory, encodeMemoryStore(nil, nil))
-	}
+	err := e.directories.ensureDirectory(directory, func(temporary string) error {
+		return replaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), encodeMemoryStore(nil, nil))
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -21,15 +21,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// Config configures NewEngine. Zero values get defaults.
-type Config struct {
-	// FS holds the stores. The default is the operating system's file system.
-	FS vfs.FS
-	// CacheBytes bounds the memory that all stores use to speed up reads.
-	CacheBytes int64
-	Logger     *slog.Logger
-}
-
 // tunePebble lets benchmarks change the options.
 var tunePebble = func(*pebble.Options) {}
 
@@ -85,8 +76,7 @@ type pebbleEngine struct {
 	openStores sync.Map
 }
 
-// NewEngine returns the production engine.
-func NewEngine(config Config) Engine {
+func newPebbleEngine(config Config) Engine {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}

@@ -52,7 +52,7 @@ func generateFrames(state []byte, view View) iter.Seq2[[]byte, error] {
 			return
 		}
 		err := view.Scan(allPositions.Start.Key(), allPositions.End.Key(), func(cell Cell) bool {
-			frame = wire.AppendBytes(wire.AppendUint64(wire.AppendBytes(frame, cell.Key), cell.Version), cell.Value)
+			frame = appendCell(frame, cell)
 			isOpen = len(frame) < targetFrameSize || finishFrame(frameCells)
 			return isOpen
 		})
@@ -160,7 +160,8 @@ func (d *streamDecoder) decodeFrame(expectedChecksum uint32, payload []byte) err
 		d.state = append([]byte(nil), reader.Rest()...)
 	}
 	for reader.Len() > 0 {
-		cell := Cell{Key: reader.Bytes(), Version: reader.Uint64(), Value: reader.Bytes()}
+		var cell Cell
+		readCell(&reader, &cell)
 		if err := errors.Join(reader.Err(), d.checker.checkCell(cell)); err != nil {
 			return fmt.Errorf("%w: export stream: %w", ErrCorrupt, err)
 		}

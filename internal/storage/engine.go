@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Config configures NewEngine. Zero values get defaults.
+type Config struct {
+	// FS holds the stores. The default is the operating system's file system.
+	FS vfs.FS
+	// CacheBytes bounds the index pages that all stores keep in memory. Memory is
+	// taken on demand. Lookups are fastest with 4% of the bytes that they search.
+	// Data blocks are cached by the operating system. The default is 256 MiB.
+	CacheBytes int64
+	Logger     *slog.Logger
+	// IsSynchronous merges inside Commit and starts no goroutine, so that a seeded
+	// simulation can replay the engine. It is off because it makes a checkpoint
+	// wait for unpaced merges; turn it on only in tests (journal/storage.md).
+	IsSynchronous bool
+
+	tuning tuning
+}
+
+// tuning holds the sizes that tests shrink. Readers depend on none of them.
+type tuning struct {
+	// A block, a partition or a segment ends with the first cell that takes it to its size.
+	blockSize, partitionSize int
+	segmentSize              int64
+	// writeSize is the unit in which a writer uses the disk.
+	writeSize int
+	// mergeFanIn is the number of runs in one tier at which a merge is due.
+	mergeFanIn int
+	// minTierSize is the size that smaller runs count as.
+	minTierSize int64
+	// majorRunSize is the input run size from which a merge uses laneMajor.
+	majorRunSize int64
+	// mergeRates is each lane's bytes per second while it has no backlog.
+	mergeRates [laneCount]float64
+}
+
+// defaultTuning comes from the measurements in journal/storage.md.
+var defaultTuning = tuning{
+	blockSize:     1 << 10,
+	partitionSize: 256 << 10,
+	segmentSize:   32 << 20,
+	writeSize:     512 << 10,
+	mergeFanIn:    12,
+	minTierSize:   64 << 10,
+	majorRunSize:  128 << 20,
+	mergeRates:    [laneCount]float64{laneMinor: 32 << 20, laneMajor: 16 << 20},
+}
+
+// runEngine keeps each store as a list of immutable sorted runs.
+type runEngine struct {
+	Config
+	directories *directoryManager
+	cache       *pageCache
+	scheduler   *mergeScheduler
+	reclaimer   *reclaimer
+	// writebackMutex keeps one write of the process in the disk's queue, which
+	// bounds what an fsync of the Raft log waits for.
+	writebackMutex sync.Mutex
+}
+
+// NewEngine returns the production engine.
+func NewEngine(config Config) Engine {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.tuning = cmp.Or(config.tuning, defaultTuning)
+	engine := &runEngine{
+		Config:    config,
+		cache:     newPageCache(config.CacheBytes),
+		scheduler: newMergeScheduler(config.tuning),
+		reclaimer: &reclaimer{fs: config.FS, logger: config.Logger, isSynchronous: config.IsSynchronous},
+	}
+	engine.directories = newDirectoryManager(config.FS, engine.reclaimer.removeDirectory)
+	return engine
+}
+
+func (e *runEngine) Open(directory string) (Store, error) {
+	err := e.directories.ensureDirectory(directory, func(temporary string) error {
+		return writeManifest(e.FS, temporary, nil, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return openStore(e, directory)
+}
+
+func (e *runEngine) Import(directory string) (Importer, error) {
+	temporary, err := e.directories.createTemporary(directory)
+	if err != nil {
+		return nil, err
+	}
+	importer := &runImporter{directory: directory, writer: newRunWriter(&segmentDirectory{engine: e, path: temporary}, importBytes.Add)}
+	importer.addCell = importer.writer.addCell
+	return importer, nil
+}
+
+func (e *runEngine) Destroy(directory string) error { return e.directories.destroyDirectory(directory) }
+
+// Close waits for the engine's goroutines. Every store must be closed.
+func (e *runEngine) Close() error {
+	e.scheduler.workers.Wait()
+	e.reclaimer.drainQueue()
+	return nil
+}
+
+// runImporter writes an export stream as one run in a temporary directory.
+type runImporter struct {
+	streamDecoder
+	directory string
+	// writer is nil once the import has been committed or aborted.
+	writer *runWriter
+}
+
+var errImportFinished = errors.New("import is already committed or aborted")
+
+func (i *runImporter) Commit() error {
+	if i.writer == nil {
+		return errImportFinished
+	}
+	temporary := i.writer.directory
+	if err := i.writeStore(); err != nil {
+		i.Abort()
+		return err
+	}
+	i.writer, i.err = nil, errImportFinished
+	return temporary.engine.directories.replaceDirectory(i.directory, temporary.path)
+}
+
+func (i *runImporter) writeStore() error {
+	state, err := i.finishStream()
+	if err != nil {
+		return err
+	}
+	record, err := i.writer.finishRun()
+	if err != nil {
+		return err
+	}
+	return writeManifest(i.writer.directory.engine.FS, i.writer.directory.path, state, []runRecord{record})
+}
+
+func (i *runImporter) Abort() {
+	if i.writer != nil {
+		i.writer.abortRun()
+		i.writer.directory.engine.reclaimer.removeDirectory(i.writer.directory.path)
+		i.writer, i.err = nil, errImportFinished
+	}
+}

@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const (
+	indexPageSize   = 4096
+	filterLineSize  = 64
+	filterLineCount = 48
+	filterSize      = filterLineCount * filterLineSize
+	// maxPartitionKeys gives each key 16 filter bits: about 0.1% false positives.
+	maxPartitionKeys = filterSize * 8 / 16
+
+	blockEntrySize     = 8
+	blockOffsetBits    = 24
+	maxPartitionBlocks = (indexPageSize - filterSize - checksumSize) / blockEntrySize
+)
+
+// indexPage describes one partition: a Bloom filter of its keys, then each
+// block's last position and offset, then a checksum.
+type indexPage [indexPageSize]byte
+
+// A store mixes versions of two magnitudes, log indexes and timestamps. The
+// filter records the class of a key's newest version, so that the timestamps in
+// a partition do not loosen the version bound of its other keys.
+const (
+	versionClassCount = 2
+	firstLargeVersion = 1 << 48
+)
+
+func getVersionClass(version uint64) int {
+	if version < firstLargeVersion {
+		return 0
+	}
+	return 1
+}
+
+// filterKey is the bits of a key in a filter: one in each word of one cache line.
+type filterKey struct {
+	lineOffset int
+	masks      [filterLineSize / 8]uint64
+}
+
+func (k *filterKey) setKey(key []byte) {
+	hash := xxhash.Sum64(key)
+	// The high half of the hash selects the line, and a remix of it the bits.
+	k.lineOffset = int(hash>>32*filterLineCount>>32) * filterLineSize
+	hash *= 0x9e3779b97f4a7c15
+	for word := range k.masks {
+		hash = bits.RotateLeft64(hash, 6)
+		k.masks[word] = 1 << (hash % 64)
+	}
+}
+
+// getMask returns the key's bit in a word. Each class has its own bits.
+func (k *filterKey) getMask(word, class int) uint64 {
+	return bits.RotateLeft64(k.masks[word], class*29)
+}
+
+func (p *indexPage) addKey(key *filterKey, class int) {
+	line := (*[filterLineSize]byte)(p[key.lineOffset:])
+	for word := range key.masks {
+		binary.LittleEndian.PutUint64(line[word*8:], binary.LittleEndian.Uint64(line[word*8:])|key.getMask(word, class))
+	}
+}
+
+// testKey reports, for each class, whether the key may have been added with it.
+func (p *indexPage) testKey(key *filterKey) (maybeSmall, maybeLarge bool) {
+	line := (*[filterLineSize]byte)(p[key.lineOffset:])
+	var missingSmall, missingLarge uint64
+	for word := range key.masks {
+		actual := binary.LittleEndian.Uint64(line[word*8:])
+		missingSmall |= key.getMask(word, 0) &^ actual
+		missingLarge |= key.getMask(word, 1) &^ actual
+	}
+	return missingSmall == 0, missingLarge == 0
+}
+
+func (p *indexPage) setBlock(index int, lastPosition keyspace.Position, offset int) {
+	binary.LittleEndian.PutUint64(p[filterSize+index*blockEntrySize:], uint64(lastPosition)<<blockOffsetBits|uint64(offset))
+}
+
+// getBlock returns a block's last position, and its offset in the partition.
+func (p *indexPage) getBlock(index int) (lastPosition keyspace.Position, offset int) {
+	entry := binary.LittleEndian.Uint64(p[filterSize+index*blockEntrySize:])
+	return keyspace.Position(entry >> blockOffsetBits), int(entry % (1 << blockOffsetBits))
+}

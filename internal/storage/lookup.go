@@ -1,0 +1,256 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const (
+	// lookupBatchSize keeps the filter lines of a batch in the processor's cache.
+	lookupBatchSize = 64
+	// slowReadTime separates a read from the disk from one from the operating system's cache.
+	slowReadTime = 50 * time.Microsecond
+	// maxPooledBufferSize keeps a huge cell's buffer out of the pool.
+	maxPooledBufferSize = 64 << 10
+)
+
+// lookup is the reusable state of View.Lookup. It handles a batch of keys in
+// passes, so that the cache misses of one pass overlap.
+type lookup struct {
+	keys   []lookupKey
+	probes []probe
+	// cursors[:activeCount] are at a cell of the key being visited.
+	cursors     []*cursor
+	activeCount int
+	page        indexPage
+	// loadSum keeps the compiler from removing the loads that prefetch memory.
+	loadSum uint64
+
+	indexReadCount int
+}
+
+type lookupKey struct {
+	key        []byte
+	position   keyspace.Position
+	filterKey  filterKey
+	candidates []candidate
+}
+
+// probe is the partition of one run whose filter decides about one key.
+type probe struct {
+	key            *lookupKey
+	run            *run
+	partitionIndex int
+	page           *indexPage
+}
+
+// candidate is a partition that probably holds a key, at versions up to versionBound.
+type candidate struct {
+	run            *run
+	partitionIndex int
+	versionBound   uint64
+}
+
+var lookupPool = sync.Pool{New: func() any { return &lookup{keys: make([]lookupKey, lookupBatchSize)} }}
+
+func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool) error {
+	state := lookupPool.Get().(*lookup)
+	defer state.returnToPool()
+	for start := 0; start < len(keys); start += lookupBatchSize {
+		state.setKeys(keys[start:min(start+lookupBatchSize, len(keys))])
+		state.findPartitions(v.runs)
+		if err := state.probeFilters(v.cache); err != nil {
+			return err
+		}
+		if err := state.visitKeys(start, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lookup) returnToPool() {
+	blockReadCount := 0
+	for _, cursor := range l.cursors {
+		blockReadCount, cursor.readCount = blockReadCount+cursor.readCount, 0
+	}
+	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer) > maxPooledBufferSize })
+	blockReads.Add(float64(blockReadCount))
+	indexReads.Add(float64(l.indexReadCount))
+	l.indexReadCount = 0
+	lookupPool.Put(l)
+}
+
+func (l *lookup) setKeys(keys [][]byte) {
+	l.keys = l.keys[:len(keys)]
+	for index, key := range keys {
+		entry := &l.keys[index]
+		entry.key, entry.position, entry.candidates = key, keyspace.GetPosition(key), entry.candidates[:0]
+		entry.filterKey.setKey(key)
+	}
+}
+
+func (l *lookup) findPartitions(runs []*run) {
+	var sum keyspace.Position
+	for _, run := range runs {
+		for index := range l.keys {
+			sum += run.slots[run.density.predictIndex(l.keys[index].position)].lastPosition
+		}
+	}
+	l.loadSum, l.probes = uint64(sum), l.probes[:0]
+	for _, run := range runs {
+		for index := range l.keys {
+			key := &l.keys[index]
+			if partitionIndex := run.findPartition(key.key, key.position); partitionIndex < len(run.slots) && run.keys.Contains(key.position) {
+				l.probes = append(l.probes, probe{key, run, partitionIndex, run.slots[partitionIndex].page.Load()})
+			}
+		}
+	}
+}
+
+func (l *lookup) probeFilters(cache *pageCache) error {
+	var sum byte
+	for _, probe := range l.probes {
+		if probe.page != nil {
+			sum += probe.page[probe.key.filterKey.lineOffset]
+		}
+	}
+	l.loadSum = uint64(sum)
+	for _, probe := range l.probes {
+		if probe.page == nil {
+			var err error
+			if probe.page, err = l.loadIndexPage(probe, cache); err != nil {
+				return err
+			}
+		}
+		maybeSmall, maybeLarge := probe.page.testKey(&probe.key.filterKey)
+		if !maybeSmall && !maybeLarge {
+			continue
+		}
+		bounds, bound := &probe.run.partitions[probe.partitionIndex].versionBounds, uint64(0)
+		if maybeSmall {
+			bound = bounds[0]
+		}
+		if maybeLarge {
+			bound = max(bound, bounds[1])
+		}
+		if bound > 0 {
+			probe.key.candidates = append(probe.key.candidates, candidate{probe.run, probe.partitionIndex, bound})
+		}
+	}
+	return nil
+}
+
+func (l *lookup) loadIndexPage(probe probe, cache *pageCache) (*indexPage, error) {
+	slot := &probe.run.slots[probe.partitionIndex]
+	if page := slot.page.Load(); page != nil {
+		return page, nil
+	}
+	l.indexReadCount++
+	if err := probe.run.partitions[probe.partitionIndex].readIndexPage(&l.page); err != nil {
+		return nil, err
+	}
+	cache.offerPage(slot, &l.page)
+	return &l.page, nil
+}
+
+// visitKeys reads one key after the other while their blocks are in the
+// operating system's cache, and requests the rest together once one is not.
+func (l *lookup) visitKeys(firstKeyIndex int, visit func(int, Cell) bool) error {
+	for index := range l.keys {
+		slices.SortFunc(l.keys[index].candidates, func(a, b candidate) int { return cmp.Compare(b.versionBound, a.versionBound) })
+	}
+	startTime, previous, isPrefetched := time.Now(), time.Duration(0), false
+	for index := range l.keys {
+		key := &l.keys[index]
+		if len(key.candidates) == 0 {
+			continue
+		}
+		if err := l.visitKey(key, func(cell Cell) bool { return visit(firstKeyIndex+index, cell) }); err != nil {
+			return err
+		}
+		if !isPrefetched {
+			elapsed := time.Since(startTime)
+			if isPrefetched = elapsed-previous > slowReadTime; isPrefetched {
+				prefetchBlocks(l.keys[index+1:])
+			}
+			previous = elapsed
+		}
+	}
+	return nil
+}
+
+// prefetchBlocks starts reading the first block that each key needs.
+func prefetchBlocks(keys []lookupKey) {
+	for index := range keys {
+		if len(keys[index].candidates) == 0 {
+			continue
+		}
+		first := keys[index].candidates[0]
+		if page := first.run.slots[first.partitionIndex].page.Load(); page != nil {
+			partition, blockIndex := &first.run.partitions[first.partitionIndex], first.run.findBlock(first.partitionIndex, page, keys[index].position)
+			start, end := partition.getBlockOffset(page, blockIndex), partition.getBlockOffset(page, blockIndex+1)
+			// The read that follows reports any error.
+			_ = partition.segment.file.Prefetch(partition.offset+int64(start), int64(end-start))
+		}
+	}
+}
+
+// visitKey merges the key's cells from its candidates. It reads a candidate only
+// once that may hold the next version, so the newest cell usually costs one read.
+func (l *lookup) visitKey(key *lookupKey, visit func(Cell) bool) error {
+	l.activeCount = 0
+	var lastVersion uint64
+	for candidates, isFirst := key.candidates, true; ; {
+		newest := l.findNewestCursor()
+		if len(candidates) > 0 && (newest < 0 || candidates[0].versionBound > l.cursors[newest].cell.Version) {
+			if err := l.openCursor(key, candidates[0]); err != nil {
+				return err
+			}
+			candidates = candidates[1:]
+			continue
+		}
+		if newest < 0 {
+			return nil
+		}
+		cursor := l.cursors[newest]
+		if (isFirst || cursor.cell.Version != lastVersion) && !visit(cursor.cell) {
+			return nil
+		}
+		lastVersion, isFirst = cursor.cell.Version, false
+		if !cursor.advance() || !bytes.Equal(cursor.cell.Key, key.key) {
+			if cursor.err != nil {
+				return cursor.err
+			}
+			l.activeCount--
+			l.cursors[newest], l.cursors[l.activeCount] = l.cursors[l.activeCount], cursor
+		}
+	}
+}
+
+// findNewestCursor returns the index of the active cursor with the highest version, or -1.
+func (l *lookup) findNewestCursor() int {
+	newest := -1
+	for index, cursor := range l.cursors[:l.activeCount] {
+		if newest < 0 || cursor.cell.Version > l.cursors[newest].cell.Version {
+			newest = index
+		}
+	}
+	return newest
+}
+
+func (l *lookup) openCursor(key *lookupKey, source candidate) error {
+	if l.activeCount == len(l.cursors) {
+		l.cursors = append(l.cursors, new(cursor))
+	}
+	cursor := l.cursors[l.activeCount]
+	if cursor.seekKey(source.run, source.partitionIndex, key.key, key.position) && bytes.Equal(cursor.cell.Key, key.key) {
+		l.activeCount++
+	}
+	return cursor.err
+}

@@ -1,0 +1,200 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// runWriter writes sorted cells as the segments of one run, in bounded memory.
+type runWriter struct {
+	directory *segmentDirectory
+	tuning    tuning
+	// afterWrite is called with the size of each write.
+	afterWrite func(byteCount float64)
+
+	// segments ends with the record of file, unless that is nil.
+	segments []segmentRecord
+	file     vfs.File
+	footer   []byte
+	// buffer holds the bytes of the segment that follow its current size.
+	buffer []byte
+
+	// The open partition and the open block start at these offsets in buffer.
+	partitionStart, blockStart int
+	partition                  partition
+	page                       indexPage
+	keyCount                   int
+}
+
+func newRunWriter(directory *segmentDirectory, afterWrite func(byteCount float64)) *runWriter {
+	return &runWriter{directory: directory, tuning: directory.engine.tuning, afterWrite: afterWrite}
+}
+
+// writeRun durably writes and opens a run of the cells that produce passes to
+// add. It returns nil if there are none. After an error no file remains.
+func writeRun(directory *segmentDirectory, afterWrite func(float64), produce func(add func(Cell) error) error) (written *run, err error) {
+	writer := newRunWriter(directory, afterWrite)
+	defer func() {
+		if err != nil {
+			writer.abortRun()
+		}
+	}()
+	if err := produce(writer.addCell); err != nil {
+		return nil, err
+	}
+	record, err := writer.finishRun()
+	if err != nil {
+		return nil, err
+	}
+	return openRun(directory, record)
+}
+
+func (w *runWriter) getSegment() *segmentRecord { return &w.segments[len(w.segments)-1] }
+
+func (w *runWriter) addCell(cell Cell) error {
+	if w.file == nil {
+		if err := w.createSegment(); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(cell.Key, w.partition.lastKey) {
+		w.addKey(cell)
+	}
+	w.buffer = appendCell(w.buffer, cell)
+	if len(w.buffer)-w.blockStart < w.tuning.blockSize && w.keyCount < maxPartitionKeys {
+		return nil
+	}
+	w.finishBlock()
+	if w.keyCount < maxPartitionKeys && w.partition.blockCount < maxPartitionBlocks && len(w.buffer)-w.partitionStart < w.tuning.partitionSize {
+		return nil
+	}
+	w.finishPartition()
+	if w.getSegment().size+int64(len(w.buffer)) >= w.tuning.segmentSize {
+		return w.finishSegment()
+	}
+	if len(w.buffer) >= w.tuning.writeSize {
+		return w.flushBuffer()
+	}
+	return nil
+}
+
+// addKey indexes a key by its newest cell in the open partition.
+func (w *runWriter) addKey(cell Cell) {
+	if w.keyCount == 0 {
+		w.partition.firstPosition = keyspace.GetPosition(cell.Key)
+	}
+	w.keyCount++
+	w.partition.lastKey = append(w.partition.lastKey[:0], cell.Key...)
+	class := getVersionClass(cell.Version)
+	w.partition.versionBounds[class] = max(w.partition.versionBounds[class], cell.Version, 1)
+	var key filterKey
+	key.setKey(cell.Key)
+	w.page.addKey(&key, class)
+}
+
+// sealUnit appends the checksum of the buffer from start on.
+func (w *runWriter) sealUnit(start int) {
+	segment := w.getSegment()
+	w.buffer = appendChecksum(w.buffer, start, segment.getChecksumSeed(segment.size+int64(start)))
+}
+
+func (w *runWriter) finishBlock() {
+	w.sealUnit(w.blockStart)
+	w.page.setBlock(int(w.partition.blockCount), keyspace.GetPosition(w.partition.lastKey), w.blockStart-w.partitionStart)
+	w.partition.blockCount++
+	w.blockStart = len(w.buffer)
+}
+
+func (w *runWriter) finishPartition() {
+	pageStart := len(w.buffer)
+	w.buffer = append(w.buffer, w.page[:indexPageSize-checksumSize]...)
+	w.sealUnit(pageStart)
+	w.partition.dataSize = uint32(pageStart - w.partitionStart)
+	w.footer = w.partition.appendRecord(w.footer)
+	w.partition, w.page, w.keyCount = partition{lastKey: w.partition.lastKey[:0]}, indexPage{}, 0
+	w.partitionStart, w.blockStart = len(w.buffer), len(w.buffer)
+}
+
+func (w *runWriter) createSegment() error {
+	number := w.directory.lastNumber.Add(1)
+	file, err := w.directory.engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.file, w.segments = file, append(w.segments, segmentRecord{number: number})
+	return nil
+}
+
+// flushBuffer writes the buffer through to the disk, so that no sync has much to do.
+func (w *runWriter) flushBuffer() error {
+	segment, byteCount := w.getSegment(), len(w.buffer)
+	if _, err := w.file.Write(w.buffer); err != nil {
+		return err
+	}
+	segment.size += int64(byteCount)
+	w.buffer, w.partitionStart, w.blockStart = w.buffer[:0], 0, 0
+	if err := w.writeBack(segment.size); err != nil {
+		return err
+	}
+	w.afterWrite(float64(byteCount))
+	return nil
+}
+
+func (w *runWriter) writeBack(size int64) error {
+	mutex := &w.directory.engine.writebackMutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	// SyncTo waits for earlier writeback and starts the rest, so the second call waits for the first.
+	if isSynced, err := w.file.SyncTo(size); isSynced || err != nil {
+		return err
+	}
+	_, err := w.file.SyncTo(size)
+	return err
+}
+
+func (w *runWriter) finishSegment() error {
+	segment, footerStart := w.getSegment(), len(w.buffer)
+	segment.footerOffset = segment.size + int64(footerStart)
+	w.buffer, w.footer = append(w.buffer, w.footer...), w.footer[:0]
+	w.sealUnit(footerStart)
+	if err := w.flushBuffer(); err != nil {
+		return err
+	}
+	file := w.file
+	w.file = nil
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// finishRun makes the segments and their directory entries durable.
+func (w *runWriter) finishRun() (runRecord, error) {
+	if w.keyCount > 0 {
+		if len(w.buffer) > w.blockStart {
+			w.finishBlock()
+		}
+		w.finishPartition()
+	}
+	if w.file != nil {
+		if err := w.finishSegment(); err != nil {
+			return runRecord{}, err
+		}
+	}
+	if len(w.segments) == 0 {
+		return runRecord{}, nil
+	}
+	return runRecord{keys: allPositions, segments: w.segments}, syncDirectory(w.directory.engine.FS, w.directory.path)
+}
+
+// abortRun deletes the segments.
+func (w *runWriter) abortRun() {
+	if w.file != nil {
+		_ = w.file.Close() // The contents are discarded.
+	}
+	for _, segment := range w.segments {
+		w.directory.engine.reclaimer.removeFile(w.directory.getSegmentPath(segment.number))
+	}
+	w.file, w.segments = nil, nil
+}
