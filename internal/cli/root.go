@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newAuditCommand(),
 		newBenchCommand(),
+		newVerifyCommand(),
 	)
 	assignExitStatuses(root)
 	return root

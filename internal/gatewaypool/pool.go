@@ -29,6 +29,7 @@ const (
 type Gateway struct {
 	jorvikv1.OrderServiceClient
 	jorvikv1.CatalogServiceClient
+	Index      int // In the pool.
 	connection *grpc.ClientConn
 }
 
@@ -46,7 +47,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	pool := &Pool{}
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
-			connection, err := grpc.NewClient("passthrough:///"+address, getDialOptions(config)...)
+			connection, err := grpc.NewClient("passthrough:///"+address, config.GetDialOptions()...)
 			if err != nil {
 				pool.Close()
 				return nil, fmt.Errorf("gateway %s: %w", address, err)
@@ -55,6 +56,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 			pool.all = append(pool.all, &Gateway{
 				OrderServiceClient:   jorvikv1.NewOrderServiceClient(connection),
 				CatalogServiceClient: jorvikv1.NewCatalogServiceClient(connection),
+				Index:                len(pool.all),
 				connection:           connection,
 			})
 		}
