@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/gateway"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -40,11 +39,8 @@ On SIGTERM or SIGINT it refuses new calls, answers the accepted ones, and exits.
 				return err
 			}
 			config.Logger = flags.process.Start("gateway")
-			if config.Listener, err = net.Listen("tcp", flags.listenAddress); err != nil {
-				return fmt.Errorf("--listen: %w", err)
-			}
-			if config.HTTPListener, err = net.Listen("tcp", flags.httpAddress); err != nil {
-				return errors.Join(fmt.Errorf("--http-listen: %w", err), config.Listener.Close())
+			if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
+				return err
 			}
 			running := gateway.Start(config)
 			config.Logger.Info("serving", "grpc", config.Listener.Addr().String(), "http", config.HTTPListener.Addr().String())
@@ -56,23 +52,18 @@ On SIGTERM or SIGINT it refuses new calls, answers the accepted ones, and exits.
 	set := command.Flags()
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7400", "`address` for gRPC")
 	set.StringVar(&flags.httpAddress, "http-listen", "127.0.0.1:7401", "`address` for HTTP/JSON, the status page, health and metrics")
-	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers (required)")
+	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; callers then need a token")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
+	requireFlags(command, "join")
 	return command
 }
 
 func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
-	if len(f.joinAddresses) == 0 {
-		return config, newUsageError("--join is required")
-	}
-	for _, address := range f.joinAddresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return config, newUsageError("--join: %v", err)
-		}
-		config.Seeds = append(config.Seeds, keyspace.Address(address))
+	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
+		return config, err
 	}
 	if config.AbandonRate = f.abandonRate; !(0 <= f.abandonRate && f.abandonRate <= 1) {
 		return config, newUsageError("--fault-abandon-rate is %v; it must be between 0 and 1", f.abandonRate)
@@ -82,4 +73,14 @@ func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 	}
 	config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile, f.listenAddress, f.httpAddress)
 	return config, err
+}
+
+func openListeners(address, httpAddress string) (listener, httpListener net.Listener, err error) {
+	if listener, err = net.Listen("tcp", address); err != nil {
+		return nil, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if httpListener, err = net.Listen("tcp", httpAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("--http-listen: %w", err), listener.Close())
+	}
+	return listener, httpListener, nil
 }

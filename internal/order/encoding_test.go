@@ -1,0 +1,216 @@
+package order
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+var identifiers = rapid.StringOfN(rapid.RuneFrom([]rune("ab /é語")), 1, -1, jorvikv1.MaxIdentifierSize)
+
+func drawRequest(t *rapid.T) *jorvikv1.PlaceOrderRequest {
+	optional := rapid.OneOf(rapid.Just(""), identifiers)
+	request := &jorvikv1.PlaceOrderRequest{
+		OrderId: identifiers.Draw(t, "order"), ShopperId: identifiers.Draw(t, "shopper"),
+		CouponCode: optional.Draw(t, "coupon"), SaleId: optional.Draw(t, "sale"), Amount: rapid.Int64Min(0).Draw(t, "amount"),
+	}
+	for _, itemID := range rapid.SliceOfNDistinct(identifiers, 1, 6, rapid.ID).Draw(t, "items") {
+		request.Lines = append(request.Lines, &jorvikv1.OrderLine{
+			ItemId: itemID, Quantity: rapid.Int64Min(1).Draw(t, "quantity"), PerShopperLimit: rapid.Int64Min(0).Draw(t, "limit"),
+		})
+	}
+	return request
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		request := drawRequest(t)
+		require.NoError(t, validatePlacement(request))
+		expected := &jorvikv1.Order{
+			OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
+			SaleId: request.SaleId, Amount: request.Amount, State: stateHeld, CommitTs: 5,
+		}
+		row := kv.Row{Key: appendKey(nil, TableOrder, request.OrderId), Value: appendHeldRecord(nil, request), CommitTS: 5}
+		actual, err := decodeOrderRow(row)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
+
+		row.Value, row.CommitTS = appendFinalRecord(nil, row, stateCancelled), 9
+		expected.State, expected.StateCommitTs = stateCancelled, 9
+		actual, err = decodeOrderRow(row)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
+	})
+}
+
+func TestRecordsAndFencesIdentifyContents(t *testing.T) {
+	changes := []func(*jorvikv1.PlaceOrderRequest){
+		func(r *jorvikv1.PlaceOrderRequest) { r.ShopperId += "x" },
+		func(r *jorvikv1.PlaceOrderRequest) { r.CouponCode += "x" },
+		func(r *jorvikv1.PlaceOrderRequest) { r.SaleId += "x" },
+		func(r *jorvikv1.PlaceOrderRequest) { r.Amount ^= 1 },
+		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].ItemId += "x" },
+		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].Quantity ^= 1 },
+		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].PerShopperLimit ^= 1 },
+		func(r *jorvikv1.PlaceOrderRequest) { r.Lines = r.Lines[1:] },
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		request := drawRequest(t)
+		for _, stored := range []txn.Result{
+			{Status: kv.StatusExists, Value: appendHeldRecord(nil, request), CommitTS: 5},
+			{Status: kv.StatusFenced, Value: (&placement{request: request}).BuildFence(1, kv.StatusOutOfBounds)},
+		} {
+			expected, err := decodeOutcome(request.OrderId, stored)
+			require.NoError(t, err)
+			reordered := proto.CloneOf(request)
+			slices.Reverse(reordered.Lines)
+			actual, err := decodePlacementResult(reordered, stored)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+			for index, change := range changes {
+				changed := proto.CloneOf(request)
+				change(changed)
+				_, err := decodePlacementResult(changed, stored)
+				require.Equal(t, codes.AlreadyExists, status.Code(err), "change %d", index)
+			}
+		}
+	})
+}
+
+func TestRejectionsMatchTheirMutations(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		request := drawRequest(t)
+		var a arena
+		mutations := appendPlacementMutations(nil, &a, request)
+		mutationCount, byteCount := measurePlacement(request)
+		require.Len(t, mutations, mutationCount)
+		require.LessOrEqual(t, len(a.buffer), byteCount)
+
+		var keys arena
+		for index, mutation := range mutations {
+			var expectedKey []byte
+			switch reason, itemID := classifyRejection(request, index, false); reason {
+			case jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
+				expectedKey = keys.buildKey(TableStock, itemID)
+			case jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:
+				expectedKey = keys.buildKey(TableCoupon, request.CouponCode)
+			case jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS:
+				expectedKey = keys.buildKey(TableShopper, request.ShopperId)
+			case jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED:
+				expectedKey = keys.buildPurchasedKey(request.ShopperId, request.SaleId, itemID)
+			default:
+				require.Contains(t, []kv.MutationKind{kv.Insert, kv.InsertDependent}, mutation.Kind)
+				continue
+			}
+			require.Equal(t, expectedKey, mutation.Key)
+		}
+	})
+}
+
+func TestValidationNamesTheField(t *testing.T) {
+	type request = jorvikv1.PlaceOrderRequest
+	for expected, change := range map[string]func(*request){
+		"order_id is required":               func(r *request) { r.OrderId = "" },
+		"order_id has 129 bytes":             func(r *request) { r.OrderId = strings.Repeat("語", 43) },
+		`shopper_id "a\x03b" contains a`:     func(r *request) { r.ShopperId = "a\x03b" },
+		`coupon_code "\u0085" contains a`:    func(r *request) { r.CouponCode = "\u0085" },
+		`sale_id "\xff" is not valid UTF-8`:  func(r *request) { r.SaleId = "\xff" },
+		"amount is -1":                       func(r *request) { r.Amount = -1 },
+		"lines must have 1 to 100":           func(r *request) { r.Lines = nil },
+		"lines must have 1 to 100 elements":  func(r *request) { r.Lines = slices.Repeat(r.Lines, 101) },
+		"lines[0].item_id is required":       func(r *request) { r.Lines[0] = nil },
+		"lines[0].quantity is 0":             func(r *request) { r.Lines[0].Quantity = 0 },
+		"lines[0].per_shopper_limit is -1":   func(r *request) { r.Lines[0].PerShopperLimit = -1 },
+		`lines[1].item_id "i" repeats lines`: func(r *request) { r.Lines = slices.Repeat(r.Lines, 2) },
+	} {
+		invalid := &request{OrderId: "o", ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
+		change(invalid)
+		err := validatePlacement(invalid)
+		require.Equal(t, codes.InvalidArgument, status.Code(err), expected)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestBackupRowsDetectDamage(t *testing.T) {
+	key := appendKey(nil, TableOrder, "o")
+	for _, row := range []kv.Row{
+		{Key: key, Kind: kv.RowValue, CommitTS: 7, Value: []byte("record")},
+		{Key: key, Kind: kv.RowFence, Value: abortedFence},
+		{Key: key, Kind: kv.RowCounter, Counter: math.MinInt64},
+	} {
+		encoded := appendBackupRow(nil, 9, row)
+		decoded, err := decodeBackupRows(9, [][]byte{encoded})
+		require.NoError(t, err)
+		require.Equal(t, []kv.Row{row}, decoded)
+
+		_, err = decodeBackupRows(10, [][]byte{encoded})
+		require.ErrorContains(t, err, "not from the backup of snapshot_ts 10")
+		for index := range encoded {
+			flipped := slices.Clone(encoded)
+			flipped[index] ^= 1
+			for _, damaged := range [][]byte{flipped, encoded[:index]} {
+				_, err = decodeBackupRows(9, [][]byte{damaged})
+				require.Equal(t, codes.InvalidArgument, status.Code(err))
+			}
+		}
+	}
+}
+
+// FuzzStoredValues checks that whatever a decoder accepts survives re-encoding.
+func FuzzStoredValues(f *testing.F) {
+	request := &jorvikv1.PlaceOrderRequest{ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
+	backupRow := appendBackupRow(nil, 9, kv.Row{Key: appendKey(nil, TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1})
+	f.Add(appendHeldRecord(nil, request))
+	f.Add(appendHold(nil, stateCaptured, 300))
+	f.Add(encodeRejectionFence(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT, request, "i"))
+	f.Add(backupRow[1 : len(backupRow)-4])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if order, err := decodeOrder("o", data, 1); err == nil {
+			request := &jorvikv1.PlaceOrderRequest{ShopperId: order.ShopperId, CouponCode: order.CouponCode, SaleId: order.SaleId, Amount: order.Amount, Lines: order.Lines}
+			again, err := decodeOrder("o", appendHeldRecord(nil, request), 1)
+			require.NoError(t, err)
+			require.True(t, hasSameContents(again, request))
+		}
+		if hold, err := decodeHoldRow(kv.Row{Key: new(arena).buildHoldKey("s", "o"), Value: data}); err == nil {
+			require.Equal(t, data[0], appendHold(nil, hold.State, hold.Amount)[0])
+		}
+		if outcome, _, err := decodeFence("o", data); err == nil {
+			require.Equal(t, outcome.RejectReason == 0, outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)
+		}
+		if initial, err := decodeInitial("i", data); err == nil {
+			require.GreaterOrEqual(t, initial, int64(0))
+		}
+		if row, isValid := decodeBackupRow(9, data); isValid {
+			again, err := decodeBackupRows(9, [][]byte{appendBackupRow(nil, 9, row)})
+			require.NoError(t, err)
+			require.Equal(t, []kv.Row{row}, again)
+		}
+	})
+}
+
+func FuzzPageToken(f *testing.F) {
+	keys := newTableRange("items", TableStock, TableStock)
+	f.Add(keys.encodePageToken(7, appendKey(nil, TableStock, "i")))
+	f.Add(keys.encodePageToken(7, appendKey(nil, TableOrder, "o")))
+	f.Fuzz(func(t *testing.T, token string) {
+		snapshotTS, key, err := keys.decodePageToken(token)
+		if err != nil {
+			require.Equal(t, codes.InvalidArgument, status.Code(err))
+			return
+		}
+		require.NotZero(t, snapshotTS)
+		require.Equal(t, TableStock, keyspace.GetPosition(key).Table())
+	})
+}
