@@ -66,11 +66,20 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 		return err
 	}
 	defer s.streamCount.Add(-1)
-	orders := &orderStream{gateway: s.Gateway, stream: stream}
-	orders.canSend.L, orders.canReceive.L = &orders.mutex, &orders.mutex
+	orders := newOrderStream(s.Gateway, stream)
 	defer context.AfterFunc(s.draining, func() { orders.stopAccepting(errDraining) })()
-	go func() { orders.stopAccepting(orders.receiveOrders()) }()
-	return orders.sendResults()
+	return orders.serve()
+}
+
+func newOrderStream(gateway *Gateway, stream grpc.ServerStream) *orderStream {
+	s := &orderStream{gateway: gateway, stream: stream}
+	s.canSend.L, s.canReceive.L = &s.mutex, &s.mutex
+	return s
+}
+
+func (s *orderStream) serve() error {
+	go func() { s.stopAccepting(s.receiveOrders()) }()
+	return s.sendResults()
 }
 
 func (s *orderStream) receiveOrders() error {

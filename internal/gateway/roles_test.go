@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+// noRole stands for a token that the gateway does not know.
+const noRole security.Role = 0
+
+func getRequiredRole(method string) security.Role {
+	for prefix, role := range map[string]security.Role{
+		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "ServerReflection": security.RoleRead,
+		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder,
+	} {
+		if strings.HasPrefix(method, prefix) {
+			return role
+		}
+	}
+	return security.RoleAdmin
+}
+
+func requireAccess(t *testing.T, role security.Role, method string, isUnauthenticated, isDenied bool) {
+	t.Helper()
+	require.Equal(t, role == noRole, isUnauthenticated, "role %d, method %s", role, method)
+	require.Equal(t, role != noRole && role < getRequiredRole(method), isDenied, "role %d, method %s", role, method)
+}
+
+// sendEmptyMessage calls a method of any kind, and returns its first answer's code.
+func (f *fixture) sendEmptyMessage(fullMethod, token string) codes.Code {
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(f.ctx, "authorization", "Bearer "+token))
+	defer cancel()
+	stream, err := f.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, fullMethod)
+	require.NoError(f.t, err)
+	_ = stream.SendMsg(&emptypb.Empty{}) // RecvMsg returns the cause of a failure.
+	require.NoError(f.t, stream.CloseSend())
+	return status.Code(stream.RecvMsg(&emptypb.Empty{}))
+}
+
+func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
+	t.Parallel()
+	tokenFile := filepath.Join(t.TempDir(), "tokens")
+	tokens := map[security.Role]string{noRole: "unknown"}
+	var err error
+	for role := security.RoleRead; role <= security.RoleAdmin; role++ {
+		tokens[role], err = security.CreateToken(tokenFile, role.String(), role)
+		require.NoError(t, err)
+	}
+	f := startGateway(t, startCluster(t, 1), func(config *Config) {
+		config.Authenticator, err = security.Options{}.LoadAuthenticator(tokenFile)
+		require.NoError(t, err)
+	})
+	var document struct {
+		Paths map[string]map[string]struct{ OperationID string }
+	}
+	require.NoError(t, json.Unmarshal([]byte(jorvikv1.OpenAPI), &document))
+	require.NotEmpty(t, document.Paths)
+	services := f.gateway.grpcServer.GetServiceInfo()
+	require.Contains(t, services, reflectionpb.ServerReflection_ServiceDesc.ServiceName)
+	delete(services, healthpb.Health_ServiceDesc.ServiceName)
+
+	for role, token := range tokens {
+		for name, service := range services {
+			for _, method := range service.Methods {
+				code := f.sendEmptyMessage("/"+name+"/"+method.Name, token)
+				requireAccess(t, role, method.Name, code == codes.Unauthenticated, code == codes.PermissionDenied)
+			}
+		}
+		for path, operations := range document.Paths {
+			for httpMethod, operation := range operations {
+				code := f.sendHTTP(strings.ToUpper(httpMethod), path, "{}", "Authorization", "Bearer "+token).statusCode
+				_, method, _ := strings.Cut(operation.OperationID, "_")
+				requireAccess(t, role, method, code == http.StatusUnauthorized, code == http.StatusForbidden)
+			}
+		}
+		for _, path := range []string{"/", "/status.js", "/traffic.json"} {
+			code := f.sendHTTP("GET", path, "", "Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+token))).statusCode
+			require.Equal(t, role != noRole, code == http.StatusOK, "role %d, path %s", role, path)
+		}
+	}
+
+	requireCode(f, codes.Unauthenticated, f.ListItems, &jorvikv1.ListItemsRequest{})
+	require.Contains(t, f.sendHTTP("GET", "/", "").header.Values("Www-Authenticate"), `Basic realm="jorvik"`)
+	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
+	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/healthz", "").statusCode)
+}

@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/order"
+)
+
+// receiveResults reads to the end of the stream, whose results must have
+// consecutive sequences, and returns them in that order.
+func receiveResults(t *testing.T, stream jorvikv1.OrderService_PlaceOrdersClient) (results []*jorvikv1.PlaceOrderResult, code codes.Code) {
+	response, err := stream.Recv()
+	for ; err == nil; response, err = stream.Recv() {
+		results = append(results, response.Results...)
+	}
+	slices.SortFunc(results, func(a, b *jorvikv1.PlaceOrderResult) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	for index, result := range results {
+		require.EqualValues(t, index, result.Sequence)
+	}
+	if errors.Is(err, io.EOF) {
+		return results, codes.OK
+	}
+	return results, status.Code(err)
+}
+
+func TestMalformedOrderFailsAlone(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	orders := []*jorvikv1.PlaceOrderRequest{newOrder("first"), newOrder("\xff"), {}, newOrder(strings.Repeat("x", 5<<20)), newOrder("lines"), newOrder("last")}
+	orders[4].Lines = slices.Repeat(orders[4].Lines, 1000)
+	for index, result := range f.streamOrders(orders, grpc.ForceCodecV2(jorvikv1.Codec{})) {
+		require.Equal(t, []string{"first", "", "", "", "lines", "last"}[index], result.OrderId)
+		if index == 0 || index == len(orders)-1 {
+			require.Equal(t, committed, result.Outcome.GetStatus())
+		} else {
+			require.Equal(t, codes.InvalidArgument, codes.Code(result.ErrorCode))
+			require.Nil(t, result.Outcome)
+		}
+	}
+}
+
+func TestOversizedBatchEndsTheStreamAfterEarlierResults(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	for _, orders := range [][]*jorvikv1.PlaceOrderRequest{newOrders("a", 2), nil, newOrders("b", 1), newOrders("c", jorvikv1.MaxBatchSize+1)} {
+		require.NoError(t, stream.Send(&jorvikv1.PlaceOrdersRequest{Orders: orders}))
+	}
+	results, code := receiveResults(t, stream)
+	require.Equal(t, codes.InvalidArgument, code)
+	require.Len(t, results, 3)
+	require.Equal(t, "b0", results[2].OrderId)
+	f.requireCatalog(2, 70)
+	requireCode(f, codes.ResourceExhausted, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: strings.Repeat("x", jorvikv1.MaxMessageSize)})
+}
+
+func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
+	const stock = 100_000
+	f := startFixture(t)
+	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	f.createCatalog(stock, 10*stock)
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&jorvikv1.PlaceOrdersRequest{Orders: newOrders("o", 2000)}))
+	waitUntil(t, func() bool {
+		item, err := other.GetItem(f.ctx, &jorvikv1.GetItemRequest{ItemId: "lamp"})
+		return err == nil && item.Stock < stock
+	})
+	watch, err := healthpb.NewHealthClient(f.connection).Watch(f.ctx, &healthpb.HealthCheckRequest{})
+	require.NoError(t, err)
+	_, err = watch.Recv()
+	require.NoError(t, err)
+
+	closed := make(chan error)
+	go func() { closed <- f.closeGateway() }()
+	results, code := receiveResults(t, stream)
+	require.Equal(t, codes.Unavailable, code)
+	require.Len(t, results, 2000)
+	var committedCount int64
+	for _, result := range results {
+		require.NotEqual(t, codes.Unavailable, codes.Code(result.ErrorCode))
+		if result.Outcome.GetStatus() == committed {
+			committedCount++
+		}
+	}
+	health, err := watch.Recv()
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_NOT_SERVING, health.Status)
+	require.NoError(t, <-closed)
+	other.requireCatalog(stock-committedCount, 10*(stock-committedCount))
+}
+
+// blockedStream is a client that sends without end, and reads only once unblocked.
+type blockedStream struct {
+	grpc.ServerStream
+	message       []byte
+	receivedCount atomic.Int64
+	unblocked     chan error
+}
+
+func (s *blockedStream) RecvMsg(message any) error {
+	s.receivedCount.Add(1)
+	return message.(*orderBatch).UnmarshalVT(s.message)
+}
+
+func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
+
+func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Orders without lines are answered at once, with no cluster.
+		client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
+		stream := newOrderStream(&Gateway{orders: new(order.Service), traffic: newTrafficRecorder()}, client)
+		ended := make(chan error)
+		go func() { ended <- stream.serve() }()
+		synctest.Wait()
+		blockedCount := client.receivedCount.Load()
+		require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
+
+		for client.receivedCount.Load() == blockedCount {
+			client.unblocked <- nil
+			synctest.Wait()
+		}
+		client.unblocked <- io.ErrClosedPipe
+		require.ErrorIs(t, <-ended, io.ErrClosedPipe)
+		require.Equal(t, stream.acceptedCount, stream.sentCount)
+	})
+}
+
+func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
+	f := startFixture(t)
+	f.gateway.callCount.Add(maxCallCount)
+	defer f.gateway.callCount.Add(-maxCallCount)
+	f.gateway.streamCount.Add(maxStreamCount)
+	defer f.gateway.streamCount.Add(-maxStreamCount)
+
+	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
+	response := f.sendHTTP("POST", "/v1/orders", orderJSON)
+	require.Equal(t, http.StatusTooManyRequests, response.statusCode)
+	require.Equal(t, "1", response.header.Get("Retry-After"))
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	_, code := receiveResults(t, stream)
+	require.Equal(t, codes.ResourceExhausted, code)
+	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
+}
+
+func TestConnectionsAboveTheLimitAreClosed(t *testing.T) {
+	listener := limitConnections(listenOnLoopback(t), 1)
+	defer listener.Close()
+	accepted := make(chan net.Conn)
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			accepted <- connection
+		}
+	}()
+	dial := func() net.Conn {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+	dial()
+	first := <-accepted
+	_, err := dial().Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.NoError(t, first.Close())
+	dial()
+	require.NoError(t, (<-accepted).Close())
+}
