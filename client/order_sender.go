@@ -13,7 +13,7 @@ const (
 
 	// With batchingThreshold requests outstanding, the sender pauses for batchingDelay after each
 	// message, so that the cost of a message is shared by many orders. Below it, there is no delay.
-	batchingThreshold = 32
+	batchingThreshold = 16
 	batchingDelay     = 500 * time.Microsecond
 )
 

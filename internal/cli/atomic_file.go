@@ -6,6 +6,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 // writeFileAtomically makes path, durably, hold all that write produces. After an error or a crash,
@@ -29,10 +33,5 @@ func writeFileAtomically(path string, write func(io.Writer) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

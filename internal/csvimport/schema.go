@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 // Schema names the columns of one kind of file. TargetColumn and ValueColumn are optional.
@@ -42,20 +45,16 @@ type Row struct {
 	Value  int64
 }
 
-const maxIdentifierBytes = 128
-
 func parseIdentifier(column, cell string) (string, error) {
 	identifier := unescapeText(cell)
-	switch {
-	case identifier == "":
-		return "", fmt.Errorf("%s is empty", column)
-	case len(identifier) > maxIdentifierBytes:
-		return "", fmt.Errorf("%s is %d bytes, and the limit is %d", column, len(identifier), maxIdentifierBytes)
-	case !utf8.ValidString(identifier):
-		return "", fmt.Errorf("%s %q is not UTF-8; save the file as \"CSV UTF-8\"", column, identifier)
-	case strings.ContainsFunc(identifier, unicode.IsControl):
-		return "", fmt.Errorf("%s %q contains a control character", column, identifier)
-	case isSpreadsheetArtifact(cell):
+	if err := order.ValidateIdentifier(column, identifier); err != nil {
+		message := status.Convert(err).Message()
+		if !utf8.ValidString(identifier) {
+			message += `; save the file as "CSV UTF-8"`
+		}
+		return "", errors.New(message)
+	}
+	if isSpreadsheetArtifact(cell) {
 		return "", fmt.Errorf("%s %q looks like a rounded number, an error value, a total or a repeated header; if it is the identifier, write it as '%s",
 			column, cell, cell)
 	}
@@ -66,7 +65,7 @@ func (s Schema) parseValue(cell string) (int64, error) {
 	value, err := strconv.ParseInt(cell, 10, 64)
 	switch {
 	case cell == "":
-		return 0, fmt.Errorf("%s is empty", s.ValueColumn)
+		return 0, fmt.Errorf("%s is required", s.ValueColumn)
 	case errors.Is(err, strconv.ErrRange):
 		return 0, fmt.Errorf("%s %.40s does not fit in 64 bits", s.ValueColumn, cell)
 	case err != nil:

@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+)
+
+func newAdjustScript(answers ...codes.Code) func() (*jorvikv1.AdjustStockResponse, error) {
+	getCode := newScript(answers...)
+	return func() (*jorvikv1.AdjustStockResponse, error) {
+		return &jorvikv1.AdjustStockResponse{CommitTs: 7}, status.Error(getCode(), "injected")
+	}
+}
+
+func TestWriteCallClassifiesErrors(t *testing.T) {
+	for name, test := range map[string]struct {
+		config       client.Config
+		answers      []codes.Code
+		expectedCode codes.Code
+		isUnknown    bool
+	}{
+		"retried":                  {answers: []codes.Code{codes.Unavailable, codes.ResourceExhausted, codes.OK}},
+		"invalid":                  {answers: []codes.Code{codes.InvalidArgument, codes.OK}, expectedCode: codes.InvalidArgument},
+		"final after unknown":      {answers: []codes.Code{codes.Unavailable, codes.FailedPrecondition}, expectedCode: codes.FailedPrecondition},
+		"denied after unknown":     {answers: []codes.Code{codes.Unavailable, codes.PermissionDenied}, expectedCode: codes.PermissionDenied, isUnknown: true},
+		"overloaded after unknown": {config: client.Config{Timeout: 2 * time.Second}, answers: []codes.Code{codes.Unavailable, codes.ResourceExhausted}, expectedCode: codes.ResourceExhausted, isUnknown: true},
+		"overloaded, no retries":   {config: client.Config{DisableRetries: true}, answers: []codes.Code{codes.ResourceExhausted, codes.OK}, expectedCode: codes.ResourceExhausted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := newClient(t, test.config, startGateway(t, &mockGateway{adjustStock: newAdjustScript(test.answers...)}))
+			_, err := store.AdjustStock(t.Context(), &jorvikv1.AdjustStockRequest{})
+			assert.Equal(t, test.expectedCode, status.Code(err), "%v", err)
+			assert.Equal(t, test.isUnknown, errors.Is(err, client.ErrUnknown))
+		})
+	}
+}
+
+func TestCallsFailOverFromDeadAndPausedGateways(t *testing.T) {
+	dead, paused := startGateway(t, &mockGateway{}), startGateway(t, &mockGateway{})
+	live := startGateway(t, &mockGateway{adjustStock: newAdjustScript(codes.OK)})
+	dead.server.Stop()
+	paused.isPaused.Store(true)
+	store := newClient(t, client.Config{}, dead, paused, live)
+	for range 50 {
+		commitTS, err := store.AdjustStock(t.Context(), &jorvikv1.AdjustStockRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 7, commitTS)
+	}
+}
+
+func TestCallThatWasNeverSentIsNotUnknown(t *testing.T) {
+	gateway := startGateway(t, &mockGateway{})
+	gateway.server.Stop()
+	store := newClient(t, client.Config{Timeout: 200 * time.Millisecond}, gateway)
+	_, err := store.AdjustStock(t.Context(), &jorvikv1.AdjustStockRequest{})
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, client.ErrUnknown)
+
+	store.Close()
+	_, err = store.AdjustStock(t.Context(), &jorvikv1.AdjustStockRequest{})
+	assert.ErrorIs(t, err, client.ErrClosed)
+}
+
+func TestListSkipsEmptyPagesAndEndsOnError(t *testing.T) {
+	pages := [][]*jorvikv1.Item{{{Stock: 1}, {Stock: 2}}, {}, {{Stock: 3}}}
+	getCode := newScript(codes.OK, codes.Unavailable, codes.OK)
+	store := newClient(t, client.Config{}, startGateway(t, &mockGateway{
+		listItems: func(request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
+			assert.EqualValues(t, 42, request.SnapshotTs)
+			index, _ := strconv.Atoi(request.PageToken)
+			if index == len(pages) {
+				return nil, status.Error(codes.OutOfRange, "injected")
+			}
+			return &jorvikv1.ListItemsResponse{Items: pages[index], NextPageToken: strconv.Itoa(index + 1)}, status.Error(getCode(), "injected")
+		},
+	}))
+	var stocks []int64
+	var errorCodes []codes.Code
+	for item, err := range store.ListItems(t.Context(), 42) {
+		stocks, errorCodes = append(stocks, item.GetStock()), append(errorCodes, status.Code(err))
+	}
+	assert.Equal(t, []int64{1, 2, 3, 0}, stocks)
+	assert.Equal(t, []codes.Code{codes.OK, codes.OK, codes.OK, codes.OutOfRange}, errorCodes)
+
+	for range store.ListItems(t.Context(), 42) {
+		break // TestMain checks that the prefetching goroutine ends.
+	}
+}
+
+func TestNewRejectsInvalidConfig(t *testing.T) {
+	for _, config := range []client.Config{
+		{},
+		{Addresses: []string{"missing-port"}},
+		{Addresses: []string{"127.0.0.1:1"}, Timeout: -1},
+	} {
+		_, err := client.New(config)
+		assert.Error(t, err, "%+v", config)
+	}
+}
