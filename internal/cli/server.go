@@ -2,8 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"net"
 	"time"
 
@@ -48,11 +46,8 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 				return err
 			}
 			config.Logger = flags.process.Start("server")
-			if config.Listener, err = net.Listen("tcp", flags.listenAddress); err != nil {
-				return fmt.Errorf("--listen: %w", err)
-			}
-			if config.HTTPListener, err = net.Listen("tcp", flags.httpAddress); err != nil {
-				return errors.Join(fmt.Errorf("--http-listen: %w", err), config.Listener.Close())
+			if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
+				return err
 			}
 			return server.Run(cmd.Context(), config)
 		},

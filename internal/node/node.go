@@ -14,7 +14,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
-	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/shard"
 	"github.com/jorvik-market/jorvik/internal/storage"
@@ -41,9 +40,8 @@ type Config struct {
 	// MemoryBudget is in bytes; see PlanMemory. Default 256 MiB.
 	MemoryBudget int64
 	Meta         meta.Config
-	// TuneHost and TuneLog, if not nil, may change limits and timings.
+	// TuneHost, if not nil, may change the host's limits and timings.
 	TuneHost func(*replica.Config)
-	TuneLog  func(*raftlog.Config)
 	// OnFatal reports that the node must stop, because its directory belongs to
 	// another cluster or cannot be written. It must not block. The default logs.
 	OnFatal func(error)
@@ -112,9 +110,6 @@ func (n *Node) start(config *Config) error {
 
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
-	if config.TuneLog != nil {
-		config.TuneLog(&memory.Log)
-	}
 	shards := shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, RowCacheSize: memory.RowCacheSize,
 	})
@@ -122,6 +117,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
+		Log: memory.Log,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {

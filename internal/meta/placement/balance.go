@@ -49,6 +49,13 @@ func (p *planner) planMove(shard *shardState) {
 	if len(shard.voters) != shard.expectedVoterCount || len(shard.learners) > 0 || !shard.canBalance() {
 		return
 	}
+	// This check spares a balanced cluster the search through every node for every shard.
+	if !slices.ContainsFunc(shard.voters, func(m member) bool {
+		return p.zoneCount > 1 && countInZone(shard.voters, m.node.Zone) > 1 ||
+			isImprovement(&m.node.replicas, &p.lowestLoad, shard, replicaCountThreshold)
+	}) {
+		return
+	}
 	source := chooseRemoval(shard, shard.voters)
 	others := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.ID == source.ID })
 	target := p.chooseTarget(shard, others, func(node *nodeState) bool {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -27,7 +28,9 @@ type planner struct {
 	shards []*shardState
 	// activeNodeCount omits decommissioning nodes; zoneCount also omits dead ones.
 	activeNodeCount, zoneCount int
-	steps                      []Step
+	// lowestLoad is a lower bound of the replica load of every node that can balance.
+	lowestLoad load
+	steps      []Step
 }
 
 type nodeState struct {
@@ -121,6 +124,15 @@ func newPlanner(cluster Cluster) *planner {
 	p.zoneCount = len(zones)
 	for _, shard := range cluster.Shards {
 		p.addShard(shard, nodesByAddress)
+	}
+	p.lowestLoad = load{widths: slices.Repeat([]int64{math.MaxInt64 / 2}, tableLimit), count: math.MaxInt32}
+	for _, node := range p.nodes {
+		if node.canBalance() {
+			p.lowestLoad.count = min(p.lowestLoad.count, node.replicas.count)
+			for table, width := range node.replicas.widths {
+				p.lowestLoad.widths[table] = min(p.lowestLoad.widths[table], width)
+			}
+		}
 	}
 	return p
 }

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+var testIdentity = identity{FormatVersion: formatVersion, NodeID: 12345, Address: "server", Membership: meta.Membership{ClusterID: 7}}
+
+func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
+	const identityPath = testDirectory + "/" + identityFile
+	replaceText := func(old, replacement string) func(vfs.FS) error {
+		return func(fileSystem vfs.FS) error {
+			contents, err := durable.ReadFile(fileSystem, identityPath)
+			require.NoError(t, err)
+			return durable.ReplaceFile(fileSystem, identityPath, bytes.Replace(contents, []byte(old), []byte(replacement), 1))
+		}
+	}
+	for _, test := range []struct {
+		expected string
+		damage   func(vfs.FS) error
+	}{
+		{"format version 2", replaceText(`"format_version": 1`, `"format_version": 2`)},
+		{"is corrupt", replaceText("12345", "12346")},
+		{"in use", func(fileSystem vfs.FS) error {
+			_, err := lockDirectory(fileSystem, testDirectory)
+			return err
+		}},
+		{"belongs to the node at other", func(fileSystem vfs.FS) error {
+			moved := testIdentity
+			moved.Address = "other"
+			return saveIdentity(fileSystem, testDirectory, moved)
+		}},
+		{"but no " + identityFile, func(fileSystem vfs.FS) error { return fileSystem.Remove(identityPath) }},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			fileSystem := vfs.NewMem()
+			require.NoError(t, fileSystem.MkdirAll(testDirectory+"/"+hostDirectory, 0o700))
+			require.NoError(t, saveIdentity(fileSystem, testDirectory, testIdentity))
+			require.NoError(t, test.damage(fileSystem))
+			process := simenv.New(1, simenv.Config{}).AddHost("server").Start()
+			_, err := Open(Config{Runtime: process, Network: process, FS: fileSystem, Engine: storage.NewMemoryEngine(fileSystem), Directory: testDirectory})
+			require.ErrorContains(t, err, test.expected)
+		})
+	}
+}
+
+func TestMemoryPlanFitsItsBudget(t *testing.T) {
+	for _, budget := range []int64{MinMemoryBudget, 1 << 30, 64 << 30} {
+		plan := PlanMemory(budget)
+		total := int64(plan.WriteBufferBytes+plan.RowCacheSize*rowCacheBytesPerRow) + plan.StoreCacheBytes + plan.Log.CacheSize
+		require.InEpsilon(t, budget/2, total, 0.1)
+		require.LessOrEqual(t, plan.CheckpointBytes, plan.WriteBufferBytes/4)
+		require.LessOrEqual(t, 8*plan.Log.SegmentSize, plan.Log.SizeBudget)
+	}
+}
+
+func FuzzDecodeIdentity(f *testing.F) {
+	valid := testIdentity
+	valid.Checksum = valid.computeChecksum()
+	f.Add(valid.encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decodeIdentity(encoded); err == nil {
+			require.Equal(t, valid, decoded)
+		}
+	})
+}
