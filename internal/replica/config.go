@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
@@ -18,8 +19,8 @@ type Config struct {
 	Runtime loop.Runtime
 	Network transport.Network
 	Logger  *slog.Logger
-	// Directory on FS belongs to the Host. It holds the node's Raft log, the
-	// replicas' stores and the tombstones.
+	// Directory on FS belongs to the Host. It holds the node's Raft log and
+	// the replicas' stores.
 	FS        vfs.FS
 	Directory string
 	// Engine must use FS. The caller closes it after the Host.
@@ -39,12 +40,10 @@ type Config struct {
 	CheckpointConcurrency int
 	// IdleCheckpointDelay is how long a replica is idle before it checkpoints. Default 10 s.
 	IdleCheckpointDelay time.Duration
-	// EntryCacheBytes is the node's budget for applied entries that leaders keep
-	// in memory for slow followers. Default WriteBufferBytes/8.
-	EntryCacheBytes int
-	// LogRetentionBytes bounds the log that one group keeps below its checkpoint
-	// for slow followers and snapshots in flight. Default 256 MiB.
-	LogRetentionBytes int
+	// Log sets the Raft log's limits; Open fills in its other fields. Above
+	// SizeBudget (default 3*WriteBufferBytes) replicas checkpoint and truncate,
+	// even if a follower then needs a snapshot.
+	Log raftlog.Config
 	// MaxUncommittedBytes bounds a leader's unapplied proposals. Default 64 MiB.
 	MaxUncommittedBytes int
 	// SnapshotChunkBytes is the size of one snapshot message. Default 256 KiB.
@@ -62,12 +61,13 @@ type Config struct {
 }
 
 func (c *Config) setDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.WriteBufferBytes = cmp.Or(c.WriteBufferBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)
 	c.IdleCheckpointDelay = cmp.Or(c.IdleCheckpointDelay, 10*time.Second)
-	c.EntryCacheBytes = cmp.Or(c.EntryCacheBytes, c.WriteBufferBytes/8)
-	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
+	c.Log.Runtime, c.Log.FS, c.Log.Logger, c.Log.Directory = c.Runtime, c.FS, c.Logger, c.FS.PathJoin(c.Directory, "log")
+	c.Log.SizeBudget = cmp.Or(c.Log.SizeBudget, 3*int64(c.WriteBufferBytes))
 	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 64<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
@@ -76,3 +76,7 @@ func (c *Config) setDefaults() {
 	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, time.Second)
 	c.ChangeTimeout = cmp.Or(c.ChangeTimeout, 10*time.Second)
 }
+
+// getRetryInterval returns the period of a replica's timer while it has
+// unacknowledged messages.
+func (c *Config) getRetryInterval() time.Duration { return c.HeartbeatInterval / 4 }

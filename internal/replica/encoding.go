@@ -1,6 +1,36 @@
 package replica
 
-import "github.com/jorvik-market/jorvik/internal/wire"
+import (
+	"cmp"
+
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+type entryID = raftlog.EntryID
+
+// compareEntries orders last entries as Raft orders logs.
+func compareEntries(a, b entryID) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+func appendEntryID(buffer []byte, id entryID) []byte {
+	return appendUvarints(buffer, id.Index, id.Term)
+}
+
+func readEntryID(reader *wire.Reader) entryID {
+	return entryID{Index: reader.Uvarint(), Term: reader.Uvarint()}
+}
+
+// decode reads all of data with read.
+func decode[T any](data []byte, read func(*wire.Reader) T) (T, error) {
+	reader := wire.NewReader(data)
+	value := read(&reader)
+	if reader.Len() > 0 {
+		reader.Fail()
+	}
+	return value, reader.Err()
+}
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {

@@ -2,50 +2,234 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
+
+// ErrClosed reports a call after Host.Close.
+var ErrClosed = errors.New("the replica host is closed")
 
 // Host runs the replicas of one node. Its methods are safe for concurrent use
 // and never block; each done callback runs on one of the Host's loops.
-type Host struct{}
+type Host struct {
+	config      Config
+	incarnation incarnation
+	loop        loop.Loop
+	log         *raftlog.Log
+
+	// tickCount is the failure detector's clock. It does not advance while the
+	// process is paused, so a pause makes no peer look silent.
+	tickCount atomic.Int64
+	// bufferedBytes is the sum of the machines' write buffers.
+	bufferedBytes atomic.Int64
+	// storeFailureEndTick is the tick until which a failed store operation counts as a disk fault.
+	storeFailureEndTick atomic.Int64
+	hasDiskFault        atomic.Bool
+	isLogBacklogged     atomic.Bool
+	isDraining          atomic.Bool
+	snapshotLimiter     snapshotLimiter
+
+	// mutex guards the fields below. No message is sent while it is held.
+	mutex    sync.RWMutex
+	replicas map[keyspace.ShardID]*replica
+	// sortedReplicas is replaced, never modified.
+	sortedReplicas []*replica
+	tombstones     map[keyspace.ShardID]tombstone
+	peers          map[keyspace.Address]*peer
+	declaredLost   []keyspace.Address
+	isClosed       bool
+	onClosed       func()
+}
 
 // Open blocks while it reads the Raft log, then starts every stored replica.
 // It takes ChannelRaft, ChannelReplicaControl and ChannelSnapshot.
 func Open(config Config) (*Host, error) {
 	config.setDefaults()
-	return nil, errors.ErrUnsupported
+	log, err := raftlog.Open(config.Log)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		config: config, incarnation: incarnation(config.Runtime.Uint64() | 1), log: log,
+		replicas:   map[keyspace.ShardID]*replica{},
+		tombstones: map[keyspace.ShardID]tombstone{},
+		peers:      map[keyspace.Address]*peer{},
+	}
+	stored, err := h.recoverRegistry()
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	h.loop = config.Runtime.NewLoop("replica-host")
+	h.startStoredReplicas(stored)
+	for _, channel := range []transport.Channel{transport.ChannelRaft, transport.ChannelReplicaControl, transport.ChannelSnapshot} {
+		config.Network.Handle(channel, h.receiveMessage)
+	}
+	config.Network.OnDisconnect(h.handleDisconnect)
+	loop.Every(h.loop, config.HeartbeatInterval, h.tick)
+	return h, nil
 }
 
 // Bootstrap durably creates this node's replica of a new, empty shard. Call it
 // with the same descriptor on every member; the first of Replicas is the
 // preferred leader. It does nothing if the node has or had that shard, and
 // fails if no member has this NodeID.
-func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {}
+func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
+	member, isMember := findMemberByNode(descriptor, h.config.NodeID)
+	if !isMember || descriptor.ID == 0 || descriptor.Epoch == 0 || member.ID == 0 || member.ID >= descriptor.NextReplicaID {
+		h.runCallback(func() {
+			done(fmt.Errorf("%w: cannot bootstrap node %d with descriptor %+v", ErrInvalidChange, h.config.NodeID, descriptor))
+		})
+		return
+	}
+	// The log starts after index 1, so a member without a store needs a snapshot.
+	first := entryID{Index: 1, Term: 1}
+	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, entry: first}}
+	h.initializeReplica(initialization{
+		membership: record.membership, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
+		createStore: func(directory string) error { return createEmptyStore(h.config.Engine, directory, record) },
+		done:        done,
+	})
+}
 
 // ApplyChange runs change on the shard's leader, which must be on this node.
 // done receives the descriptor that this replica has applied, also with an error.
-func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error)) {}
+func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error)) {
+	if !h.postToReplica(change.ShardID, func(r *replica) { r.beginChange(change, done) }) {
+		h.runCallback(func() { done(keyspace.Descriptor{}, ErrNotLeader) })
+	}
+}
 
 // ObserveDescriptor passes on a descriptor from the directory. A local replica
 // that it has removed deletes itself, even if none of its former peers remain.
-func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {}
-
-// DeclareLost durably stops this node's replicas from waiting for the replicas
-// that they now know at address (S15). It needs no quorum.
-func (h *Host) DeclareLost(address keyspace.Address, done func(error)) {}
+func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
+	h.postToReplica(descriptor.ID, func(r *replica) {
+		if hasRemoved(descriptor, r.id) {
+			r.observeMembership(membership{Descriptor: descriptor})
+		}
+	})
+}
 
 // TransferAllLeadership hands over every leadership and refuses new ones until
 // the process exits. It calls done once none is left that a peer can take.
-func (h *Host) TransferAllLeadership(done func()) {}
+func (h *Host) TransferAllLeadership(done func()) {
+	h.isDraining.Store(true)
+	deadline := h.config.Runtime.Now() + h.config.ChangeTimeout
+	var poll func()
+	poll = func() {
+		if h.config.Runtime.Now() < deadline && h.canTransferLeadership() {
+			h.loop.After(h.config.getRetryInterval(), poll)
+			return
+		}
+		done()
+	}
+	h.runCallback(func() {
+		h.sendHeartbeats()
+		h.notifyReplicas((*replica).checkLiveness)
+		poll()
+	})
+}
 
-// GetReplicas returns the local replicas' status, sorted by shard ID. It is at
-// most about one HeartbeatInterval old.
-func (h *Host) GetReplicas() []Status { return nil }
+// canTransferLeadership reports whether a local leader has a follower that could lead.
+func (h *Host) canTransferLeadership() bool {
+	for _, status := range h.GetReplicas() {
+		for _, follower := range status.Followers {
+			if !follower.IsLearner && !follower.IsLost && h.getPeerStatus(follower.Replica).canLead() {
+				return true
+			}
+		}
+	}
+	return false
+}
 
-// CheckReadiness returns nil if the disk is healthy and every replica has
-// finished its rejoin handshake. Otherwise the error names what it waits for.
-func (h *Host) CheckReadiness() error { return nil }
+// Close stops the replicas, closes their stores and the Raft log, and calls
+// done. It may be called once.
+func (h *Host) Close(done func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isClosed, h.onClosed = true, done
+	for _, r := range h.sortedReplicas {
+		r.loop.Post(r.shutDown)
+	}
+	h.finishCloseLocked()
+}
 
-// Close stops the replicas, closes their stores and the Raft log, and calls done.
-func (h *Host) Close(done func()) {}
+func (h *Host) finishCloseLocked() {
+	if !h.isClosed || len(h.replicas) > 0 {
+		return
+	}
+	var err error
+	h.loop.Background(func() { err = h.log.Close() }, func() {
+		if err != nil {
+			h.config.Logger.Error("cannot close the Raft log", "error", err)
+		}
+		h.loop.Close()
+		h.onClosed()
+	})
+}
+
+// runCallback posts callback to the host loop, or runs it if that may have closed.
+func (h *Host) runCallback(callback func()) {
+	h.mutex.RLock()
+	isClosed := h.isClosed
+	if !isClosed {
+		h.loop.Post(callback)
+	}
+	h.mutex.RUnlock()
+	if isClosed {
+		callback()
+	}
+}
+
+// tick is the only periodic work of an idle node.
+func (h *Host) tick() {
+	h.tickCount.Add(1)
+	h.checkDisk()
+	h.sendHeartbeats()
+	h.detectFailures()
+	h.scheduleCheckpoints()
+}
+
+// checkDisk makes the leaders hand over while the disk is stalled, full or failing.
+func (h *Host) checkDisk() {
+	h.log.Probe(5 * h.config.DiskStallTimeout)
+	health := h.log.GetHealth()
+	h.isLogBacklogged.Store(health.PendingBytes > 2*int64(h.config.MaxUncommittedBytes))
+	hasFault := health.Err != nil || health.PendingAge > h.config.DiskStallTimeout ||
+		h.tickCount.Load() < h.storeFailureEndTick.Load()
+	if h.hasDiskFault.Swap(hasFault) == hasFault {
+		return
+	}
+	if hasFault {
+		pathDiskFault.Record()
+		h.config.Logger.Warn("the disk is stalled or failing; handing over leadership", "write_age", health.PendingAge, "error", health.Err)
+	} else {
+		h.config.Logger.Info("the disk has recovered")
+	}
+	h.notifyReplicas((*replica).checkLiveness)
+}
+
+func (h *Host) getCondition() nodeCondition {
+	return nodeCondition{hasDiskFault: h.hasDiskFault.Load(), isDraining: h.isDraining.Load()}
+}
+
+// countTicks converts duration to heartbeat intervals.
+func (h *Host) countTicks(duration time.Duration) int64 {
+	return max(1, int64(duration/h.config.HeartbeatInterval))
+}
+
+// hasTimedOut reports whether about FailureTimeout has passed since tick.
+func (h *Host) hasTimedOut(tick int64) bool {
+	return h.tickCount.Load()-tick > h.countTicks(h.config.FailureTimeout)
+}
+
+// drawDuration returns a random duration in [minimum, 2*minimum].
+func (h *Host) drawDuration(minimum time.Duration) time.Duration {
+	return minimum + time.Duration(h.config.Runtime.Uint64()%uint64(minimum+1))
+}

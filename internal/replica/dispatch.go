@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// receiveMessage is the network handler of all three channels.
+func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
+	e, err := decode(message, readEnvelope)
+	e.address = from
+	switch {
+	case err != nil || e.fromIncarnation == 0:
+		malformedMessages.Inc()
+	case e.kind == kindHeartbeat:
+		h.receiveHeartbeat(e)
+	default:
+		h.dispatchMessage(e, func(r *replica) { r.loop.Post(func() { r.receiveMessage(e) }) })
+	}
+}
+
+func (h *Host) receiveHeartbeat(e envelope) {
+	beat, err := decode(e.body, readHeartbeat)
+	if err != nil {
+		malformedMessages.Inc()
+		return
+	}
+	h.sendHeartbeat(e.address, h.acceptHeartbeat(e, beat))
+	for _, claim := range beat.claims {
+		e.kind, e.route, e.body = kindRaft, claim.route, nil
+		h.dispatchMessage(e, func(r *replica) { r.acceptClaim(e.getSender(), claim) })
+	}
+}
+
+// acceptClaim runs outside the replica's loop, and wakes it only if claim has news.
+func (r *replica) acceptClaim(leader keyspace.Replica, claim leaderClaim) {
+	state := r.getPublishedState()
+	if state.leader.ID == leader.ID && state.term == claim.term {
+		r.leaderContactTick.Store(r.host.tickCount.Load())
+		r.retainedIndex.Store(claim.retainedIndex)
+		if claim.commitIndex <= state.commitIndex {
+			return
+		}
+	}
+	r.loop.Post(func() {
+		r.receiveRaftMessage(leader, &raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(claim.from)), To: new(uint64(claim.to)),
+			Term: new(claim.term), Commit: new(claim.commitIndex),
+		})
+	})
+}
+
+// dispatchMessage calls deliver if e belongs to the current session and its
+// replica exists. The mutex is held meanwhile, so that whatever deliver posts
+// precedes every message of the sender's next process: this is the draining
+// that S15 requires.
+func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
+	h.mutex.RLock()
+	p, r, isClosed := h.peers[e.address], h.replicas[e.shard], h.isClosed
+	isCurrent := p != nil && p.incarnation == e.fromIncarnation && e.toIncarnation == h.incarnation
+	isDelivered := isCurrent && r != nil && r.id == e.to
+	var removed tombstone
+	if isCurrent {
+		p.lastHeardTick.Store(h.tickCount.Load())
+	}
+	if isDelivered {
+		deliver(r)
+	} else {
+		removed = h.tombstones[e.shard]
+	}
+	h.mutex.RUnlock()
+	switch {
+	case isDelivered || isClosed:
+	case !isCurrent:
+		pathStaleSession.Record()
+		h.contactPeer(e.address)
+	case e.to <= removed.id:
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership)
+	case r != nil && e.to < r.id:
+		h.replyGone(e.getSender(), e.kind, e.route, r.getPublishedState().membership)
+	default:
+		h.replyForAbsentReplica(e)
+	}
+}
+
+// replyGone answers a request, but never a reply, to a replica that is removed or lost.
+func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership) {
+	if kind == kindRaft || kind == kindQuestion || kind == kindChunk {
+		h.send(sender, appendMembership(newMessage(kindGone, request.reverse(), 0), m))
+	}
+}
+
+func (h *Host) replyForAbsentReplica(e envelope) {
+	switch e.kind {
+	case kindRaft:
+		h.send(e.getSender(), newMessage(kindAbsent, e.reverse(), 0))
+	case kindQuestion:
+		if q, err := decode(e.body, readQuestion); err == nil {
+			h.send(e.getSender(), appendAnswer(newMessage(kindAnswer, e.reverse(), 0), answer{question: q}))
+		}
+	case kindMembership:
+		// A predecessor with a lower ID must remove itself first.
+		m, err := decode(e.body, readMembership)
+		if err == nil && !h.postToReplica(m.ID, func(r *replica) { r.observeMembership(m) }) {
+			h.createReplica(m)
+		}
+	}
+}
+
+func (r *replica) receiveMessage(e envelope) {
+	sender := e.getSender()
+	if r.phase == phaseLost && e.kind != kindMembership && e.kind != kindGone {
+		r.host.replyGone(sender, e.kind, e.route, r.membership)
+		return
+	}
+	switch e.kind {
+	case kindRaft:
+		handleBody(e, readRaftMessage, func(m *raftMessage) {
+			m.from, m.to = uint64(e.from), uint64(e.to)
+			r.receiveRaftMessage(sender, &m.Message)
+		})
+	case kindQuestion:
+		handleBody(e, readQuestion, func(q question) { r.answerQuestion(sender, q) })
+	case kindAnswer:
+		handleBody(e, readAnswer, func(a answer) { r.receiveAnswer(sender.ID, a) })
+	case kindAbsent:
+		r.sendMembership(sender)
+	case kindGone:
+		handleBody(e, readMembership, func(m membership) { r.receiveGone(sender.ID, m) })
+	case kindMembership:
+		handleBody(e, readMembership, r.observeMembership)
+	case kindChunk:
+		handleBody(e, readChunk, func(chunk snapshotChunk) { r.receiveChunk(sender, chunk) })
+	case kindChunkAck:
+		handleBody(e, readChunkAck, func(ack snapshotAck) { r.receiveChunkAck(sender.ID, ack) })
+	default:
+		malformedMessages.Inc()
+	}
+	r.scheduleFlush()
+}
+
+func handleBody[T any](e envelope, read func(*wire.Reader) T, handle func(T)) {
+	body, err := decode(e.body, read)
+	if err != nil {
+		malformedMessages.Inc()
+		return
+	}
+	handle(body)
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+)
+
+// lastResortAttempt is the attempt from which a node that should not lead
+// campaigns anyway, since its log may be the only one that can win.
+const lastResortAttempt = 5
+
+// election is the state of a replica that knows no leader.
+type election struct {
+	timer loop.Timer
+	// attemptCount counts timeouts, and termCount the terms that have found no leader.
+	attemptCount, termCount int
+	// preferredLeader campaigns first in a new group.
+	preferredLeader keyspace.ReplicaID
+}
+
+// getElectionStagger returns the delay between the first campaigns of two voters.
+func (r *replica) getElectionStagger() time.Duration { return r.config.HeartbeatInterval / 10 }
+
+// startElectionTimer schedules the first campaign. The voters other than
+// formerLeader take turns in an order that they all compute alike, which avoids
+// split votes, and which rotates with the shard, which spreads the leaders.
+func (r *replica) startElectionTimer(formerLeader keyspace.ReplicaID) {
+	voters := slices.DeleteFunc(listVoters(r.appliedMembership.Descriptor), func(voter keyspace.Replica) bool {
+		return voter.ID == formerLeader && voter.ID != r.id
+	})
+	position := slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == r.id })
+	switch preferred := r.election.preferredLeader; {
+	case preferred == r.id:
+		r.setElectionTimer(0)
+	case preferred != 0 || position < 0:
+		r.setElectionTimer(r.host.drawDuration(r.config.FailureTimeout / 2))
+	default:
+		rank := (uint64(position) + uint64(r.shard)) % uint64(len(voters))
+		r.setElectionTimer(time.Duration(rank) * r.getElectionStagger())
+	}
+}
+
+// getElectionBackoff returns the delay before the next pre-vote.
+func (r *replica) getElectionBackoff() time.Duration {
+	return r.host.drawDuration(min(r.getElectionStagger()<<min(r.election.attemptCount, 8), r.config.FailureTimeout/2))
+}
+
+// awaitElectionResult leaves a vote in progress time for its two fsyncs, and
+// doubles that time until the slowest disk can finish.
+func (r *replica) awaitElectionResult() {
+	r.setElectionTimer(r.host.drawDuration(r.config.HeartbeatInterval << min(r.election.termCount, 4)))
+	r.election.termCount++
+}
+
+func (r *replica) setElectionTimer(delay time.Duration) {
+	r.stopElectionTimer()
+	r.election.timer = r.loop.After(delay, r.handleElectionTimeout)
+}
+
+func (r *replica) stopElectionTimer() {
+	if r.election.timer != nil {
+		r.election.timer.Stop()
+		r.election.timer = nil
+	}
+}
+
+func (r *replica) handleElectionTimeout() {
+	timer := r.election.timer
+	if r.processReady(); r.election.timer != timer {
+		r.scheduleFlush()
+		return
+	}
+	isEligible := r.host.getCondition().canLead() || r.election.attemptCount >= lastResortAttempt
+	r.setElectionTimer(r.getElectionBackoff())
+	r.election.attemptCount++
+	if r.canCampaign() && isEligible {
+		r.callWithDiskReads(func() { r.stepLocal(raftpb.MsgHup) })
+	} else {
+		// The answers tell a replica that was removed in its absence.
+		r.askMembers(r.membership.Replicas)
+	}
+	r.scheduleFlush()
+}
+
+// canCampaign applies S15 rule 2 to the vote requests that this replica would send.
+func (r *replica) canCampaign() bool {
+	member, isMember := findMemberByID(r.appliedMembership.Descriptor, r.id)
+	return isMember && !member.IsLearner && r.handshake.hasReachedFloor
+}
+
+func (r *replica) receiveVoteRequest(message *raftpb.Message) {
+	candidateLog := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
+	if !r.handshake.hasReachedFloor && compareEntries(candidateLog, r.handshake.floor) < 0 {
+		pathVoteBelowFloor.Record()
+		return
+	}
+	if message.GetType() == raftpb.MsgPreVote && !r.admitPreVote(message) {
+		return
+	}
+	r.step(message)
+}
+
+// admitPreVote protects a working leader from a member that merely cannot reach it.
+func (r *replica) admitPreVote(message *raftpb.Message) bool {
+	if r.processReady(); r.node == nil {
+		return false
+	}
+	r.scheduleFlush()
+	switch {
+	case r.leaderID == 0:
+		return true
+	case r.leaderID == r.id:
+		r.stepLocal(raftpb.MsgBeat)
+		return false
+	case r.leaderID == keyspace.ReplicaID(message.GetFrom()) && message.GetTerm() > r.term:
+		r.forgetLeader()
+		return r.node != nil
+	default:
+		return false
+	}
+}
+
+// forgetLeader takes effect at once, so that a message still in flight from
+// that leader counts as a new leader, whose liveness is checked again.
+func (r *replica) forgetLeader() {
+	pathLeaderForgotten.Record()
+	r.stepLocal(raftpb.MsgForgetLeader)
+	r.processReady()
+}
+
+// handleNewProcess is called when the process at address has been replaced.
+func (r *replica) handleNewProcess(address keyspace.Address) {
+	for _, member := range r.membership.Replicas {
+		if member.Address != address {
+			continue
+		}
+		delete(r.goneReplicas, member.ID)
+		if f := r.findFollower(member.ID); f != nil {
+			r.cancelSnapshot(f)
+		}
+	}
+	r.processReady()
+	if leader, _ := r.findContact(r.leaderID); r.leaderID != r.id && leader.Address == address {
+		r.forgetLeader()
+	}
+	if r.needsAnswers() {
+		r.repeatQuestions()
+	}
+	r.scheduleFlush()
+}
+
+// checkLiveness reacts to a change in the condition of this node or of a peer.
+func (r *replica) checkLiveness() {
+	r.evaluateAnswers()
+	switch leader, isKnown := r.findContact(r.leaderID); {
+	case r.leadership != nil:
+		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.getPeerStatus(f.Replica).isSilent }) {
+			r.stepDown("a quorum of nodes is silent")
+		}
+	case r.leaderID == 0:
+	case !isKnown || !r.host.getPeerStatus(leader).isLive || r.host.hasTimedOut(r.leaderContactTick.Load()):
+		r.forgetLeader()
+	}
+	r.scheduleFlush()
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// follower is a leader's state for one other member.
+type follower struct {
+	keyspace.Replica
+	// match, next and isReplicating mirror Raft's progress as of the last Ready.
+	match, next   uint64
+	isReplicating bool
+	// sentCommit is the highest commit index sent in an append.
+	sentCommit uint64
+	// matchAtRetry is match at the last run of the retry timer.
+	matchAtRetry uint64
+	// needsProbe lets the next empty append through, to reveal a lost one.
+	needsProbe bool
+	// unansweredCount is the number of heartbeats since the follower's last message.
+	unansweredCount int
+	snapshot        *outgoingSnapshot
+}
+
+func (r *replica) findFollower(id keyspace.ReplicaID) *follower {
+	if r.leadership != nil {
+		for _, f := range r.leadership.followers {
+			if f.ID == id {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) updateFollowerList() {
+	var followers []*follower
+	for _, member := range r.appliedMembership.Replicas {
+		if member.ID == r.id {
+			continue
+		}
+		f := r.findFollower(member.ID)
+		if f == nil {
+			f = &follower{}
+		}
+		f.Replica = member
+		followers = append(followers, f)
+	}
+	for _, f := range r.leadership.followers {
+		if !slices.Contains(followers, f) {
+			r.cancelSnapshot(f)
+		}
+	}
+	r.leadership.followers = followers
+	r.refreshFollowers()
+}
+
+func (r *replica) refreshFollowers() {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if f := r.findFollower(keyspace.ReplicaID(id)); f != nil {
+			f.match, f.next, f.isReplicating = progress.Match, progress.Next, progress.State == tracker.StateReplicate
+		}
+	})
+}
+
+// admitAppend drops the empty appends with which Raft announces each new commit
+// index. The next entry or node heartbeat carries it instead, which halves the
+// messages per proposal.
+func (f *follower) admitAppend(message *raftpb.Message, urgentIndex uint64) bool {
+	isUrgent := f.sentCommit < urgentIndex && urgentIndex <= message.GetCommit()
+	if len(message.Entries) == 0 && f.isReplicating && !f.needsProbe && !isUrgent {
+		return false
+	}
+	f.sentCommit, f.needsProbe = message.GetCommit(), false
+	return true
+}
+
+// isCaughtUp reports that f has what was committed one or two retry intervals ago.
+func (r *replica) isCaughtUp(f *follower) bool {
+	return f.isReplicating && f.match >= r.leadership.settledCommit && f.unansweredCount <= 2 && !r.goneReplicas[f.ID]
+}
+
+// isAwaited reports that f owes a response and may be expected to send it.
+func (r *replica) isAwaited(f *follower) bool {
+	return (f.match < r.leadership.lastIndex || f.unansweredCount > 0) && !r.host.getPeerStatus(f.Replica).isSilent && !r.goneReplicas[f.ID]
+}
+
+func (r *replica) hasLeaderWork() bool {
+	l := r.leadership
+	return r.commitIndex < l.lastIndex || l.confirmedRound < l.startedRound ||
+		l.transferTarget != 0 || !r.host.getCondition().canLead() ||
+		slices.ContainsFunc(l.followers, func(f *follower) bool { return f.snapshot != nil || r.isAwaited(f) })
+}
+
+// retransmit runs on the retry timer. Raft answers each heartbeat response of a
+// follower that lags with an append, which repairs any loss.
+func (r *replica) retransmit() {
+	r.processReady()
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.refreshFollowers()
+	isStalled := r.commitIndex < l.lastIndex && r.commitIndex == l.recentCommit
+	l.settledCommit, l.recentCommit = max(l.recentCommit, l.firstIndex), r.commitIndex
+	for _, f := range l.followers {
+		if f.match == f.matchAtRetry && r.isAwaited(f) {
+			f.needsProbe, isStalled = true, true
+		}
+		f.matchAtRetry = f.match
+		r.superviseSnapshot(f)
+	}
+	isRoundLate := l.confirmedRound < l.roundAtRetry
+	if isRoundLate {
+		r.startReadIndex()
+	} else if isStalled {
+		r.stepLocal(raftpb.MsgBeat)
+	}
+	l.roundAtRetry = l.startedRound
+	if l.transferTarget != 0 {
+		r.sendTransferRequest()
+	}
+	if isRoundLate || isStalled {
+		r.countUnansweredHeartbeat()
+	}
+}
+
+// countUnansweredHeartbeat detects a quorum whose nodes are live but whose replicas do not respond.
+func (r *replica) countUnansweredHeartbeat() {
+	for _, f := range r.leadership.followers {
+		f.unansweredCount++
+	}
+	limit := int(2 * r.config.FailureTimeout / r.config.getRetryInterval())
+	if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return f.unansweredCount <= limit }) {
+		r.stepDown("a quorum does not answer")
+	}
+}
+
+// hasFollowerQuorum reports whether the leader and the followers that satisfy
+// isCounted are a majority of the descriptor's voters.
+func (r *replica) hasFollowerQuorum(descriptor keyspace.Descriptor, isCounted func(*follower) bool) bool {
+	return hasQuorum(descriptor, func(member keyspace.Replica) bool {
+		f := r.findFollower(member.ID)
+		return member.ID == r.id || f != nil && isCounted(f)
+	})
+}
+
+// fetchMissedEntries reads one message's worth of uncached entries for a follower that lags.
+func (r *replica) fetchMissedEntries() {
+	l, firstIndex := r.leadership, r.log.missedIndex
+	if firstIndex == 0 || l.isFetching {
+		return
+	}
+	r.log.missedIndex = 0
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.next == firstIndex && r.isAwaited(f) }) {
+		return
+	}
+	pathLogFetch.Record()
+	l.isFetching = true
+	group, endIndex := r.log.Group, r.log.getLastIndex()+1
+	var entries []*raftpb.Entry
+	r.runInBackground(func() (err error) {
+		entries, err = group.Entries(firstIndex, endIndex, maxMessageBytes)
+		return err
+	}, func(err error) {
+		l.isFetching = false
+		r.processReady()
+		switch {
+		case r.leadership != l || errors.Is(err, raft.ErrCompacted):
+		case err != nil:
+			r.handleStoreFailure(err)
+		default:
+			r.sendFetchedEntries(entries)
+		}
+	})
+}
+
+func (r *replica) sendFetchedEntries(entries []*raftpb.Entry) {
+	r.log.fetched = entries
+	r.refreshFollowers()
+	for _, f := range r.leadership.followers {
+		if f.next != entries[0].GetIndex() {
+			continue
+		}
+		// A heartbeat response without a context only makes Raft send an append.
+		response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(f.ID)), Term: new(r.term)}
+		r.step(response)
+		if f.isReplicating {
+			r.step(response) // Its miss starts the next fetch.
+		}
+	}
+	r.log.fetched = nil
+}
+
+// findRetainedIndex returns the index after which some follower can still use the log.
+func (r *replica) findRetainedIndex() uint64 {
+	retainedIndex, truncatedIndex := r.commitIndex, r.log.getTruncatedIndex()
+	for _, f := range r.leadership.followers {
+		switch {
+		case f.snapshot != nil:
+			retainedIndex = min(retainedIndex, f.snapshot.index)
+		case f.next > truncatedIndex && !r.goneReplicas[f.ID]:
+			retainedIndex = min(retainedIndex, f.match)
+		}
+	}
+	return retainedIndex
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// handshake is a replica's state for S15: its disk may be an old copy, so it
+// learns from every other voter what it may have promised.
+type handshake struct {
+	// isComplete is true once Raft may run.
+	isComplete bool
+	// floor is a log position that covers whatever an earlier process acknowledged.
+	floor entryID
+	// hasReachedFloor ends the questions: Raft's own comparison of logs takes over.
+	hasReachedFloor bool
+
+	sequence uint64
+	answers  map[keyspace.ReplicaID]answer
+	// awaited is replaced, never modified.
+	awaited    []keyspace.Replica
+	retryCount int
+}
+
+func (r *replica) needsAnswers() bool { return r.phase == phaseLoaded && !r.handshake.hasReachedFloor }
+
+// repeatQuestions asks the awaited voters. Below the floor that is every voter,
+// since one may lose an entry that it had not synced (rule 3).
+func (r *replica) repeatQuestions() {
+	r.evaluateAnswers()
+	if !r.needsAnswers() {
+		return
+	}
+	h := &r.handshake
+	r.askMembers(h.awaited)
+	if h.retryCount++; h.retryCount == int(5*r.config.FailureTimeout/r.config.getRetryInterval()) && !h.isComplete {
+		r.logger.Warn("waiting for every other voter before rejoining; if one is gone for good, run `jorvik node declare-lost`",
+			"awaited", listAddresses(h.awaited))
+	}
+}
+
+func listAddresses(members []keyspace.Replica) []keyspace.Address {
+	addresses := make([]keyspace.Address, len(members))
+	for i, member := range members {
+		addresses[i] = member.Address
+	}
+	return addresses
+}
+
+func (r *replica) askMembers(members []keyspace.Replica) {
+	r.handshake.sequence++
+	for _, member := range members {
+		if member.ID != r.id {
+			r.host.send(member, wire.AppendUvarint(r.newMessage(kindQuestion, member.ID, 0), r.handshake.sequence))
+		}
+	}
+}
+
+// answerQuestion also runs while this replica waits for answers itself.
+func (r *replica) answerQuestion(asker keyspace.Replica, q question) {
+	if r.processReady(); !r.hasLoaded || r.isStopped() {
+		return
+	}
+	pending, err := r.log.listPendingDescriptors(r.applied.Index)
+	if err != nil {
+		r.handleStoreFailure(err)
+		return
+	}
+	a := answer{
+		question: q, term: r.log.HardState().GetTerm(), lastEntry: r.log.getLastEntry(),
+		membership: r.membership, pendingDescriptors: pending,
+	}
+	if f := r.findFollower(asker.ID); f != nil {
+		r.refreshFollowers()
+		if a.matchEntry = r.log.getEntryID(f.match); f.match >= r.leadership.firstIndex {
+			a.matchEntry.Term = r.term
+		}
+	}
+	r.host.send(asker, appendAnswer(r.newMessage(kindAnswer, asker.ID, 0), a))
+}
+
+func (r *replica) receiveAnswer(from keyspace.ReplicaID, a answer) {
+	h := &r.handshake
+	if !h.hasReachedFloor && a.sequence > h.answers[from].sequence {
+		if h.answers == nil {
+			h.answers = map[keyspace.ReplicaID]answer{}
+		}
+		h.answers[from] = a
+	}
+	r.observeMembership(a.membership)
+	r.evaluateAnswers()
+}
+
+// listRequiredVoters returns the other voters of the newest known membership
+// (rule 4), and those of every later descriptor in some unapplied entry.
+func (r *replica) listRequiredVoters() ([]keyspace.Replica, error) {
+	pending, err := r.log.listPendingDescriptors(r.applied.Index)
+	var voters []keyspace.Replica
+	addVoters := func(descriptor keyspace.Descriptor) {
+		for _, voter := range listVoters(descriptor) {
+			if voter.ID != r.id && !slices.Contains(voters, voter) {
+				voters = append(voters, voter)
+			}
+		}
+	}
+	addPendingVoters := func(descriptors []keyspace.Descriptor) {
+		for _, descriptor := range descriptors {
+			if descriptor.Epoch > r.membership.Epoch {
+				addVoters(descriptor)
+			}
+		}
+	}
+	addVoters(r.membership.Descriptor)
+	addPendingVoters(pending)
+	for i := 0; i < len(voters); i++ {
+		addPendingVoters(r.handshake.answers[voters[i].ID].pendingDescriptors)
+	}
+	return voters, err
+}
+
+// evaluateAnswers completes the handshake, or lowers the floor, if the answers allow it.
+func (r *replica) evaluateAnswers() {
+	if !r.needsAnswers() {
+		return
+	}
+	voters, err := r.listRequiredVoters()
+	if err != nil {
+		r.handleStoreFailure(err)
+		return
+	}
+	h := &r.handshake
+	requiredCount := len(voters)
+	voters = slices.DeleteFunc(voters, r.isLost)
+	floor := r.membership.entry
+	var unanswered []keyspace.Replica
+	for _, voter := range voters {
+		if a, hasAnswered := h.answers[voter.ID]; !hasAnswered {
+			unanswered = append(unanswered, voter)
+		} else if compareEntries(a.lastEntry, floor) > 0 {
+			floor = a.lastEntry
+		}
+	}
+	if h.awaited = voters; !h.isComplete {
+		h.awaited = unanswered
+	}
+	switch {
+	case len(unanswered) > 0:
+	case !h.isComplete:
+		if len(voters) < requiredCount {
+			pathLostVoterSkipped.Record()
+		}
+		h.floor, h.awaited = floor, voters
+		r.completeHandshake(voters)
+	case compareEntries(floor, h.floor) < 0:
+		// Each floor is valid by itself, so a busy leader's later entries need not raise it.
+		pathFloorLowered.Record()
+		h.floor = floor
+	}
+	r.checkFloor()
+}
+
+// completeHandshake applies rule 1 and starts Raft.
+func (r *replica) completeHandshake(voters []keyspace.Replica) {
+	state := r.log.HardState()
+	term := max(state.GetTerm(), r.applied.Term)
+	for _, voter := range voters {
+		a := r.handshake.answers[voter.ID]
+		term = max(term, a.term, a.lastEntry.Term)
+		if match := a.matchEntry; match.Index > max(r.applied.Index, state.GetCommit()) && !r.log.hasEntry(match) {
+			// The leader counts on an acknowledgement that this disk has forgotten. A higher term deposes it.
+			pathMatchEntryMissing.Record()
+			r.logger.Warn("the disk lacks an entry that it acknowledged; catching up before voting", "index", match.Index)
+			term = max(term, a.term+1)
+		} else if believed := (entryID{Index: match.Index, Term: a.term}); match.Index > 0 && compareEntries(believed, r.acknowledged) > 0 {
+			r.acknowledged = believed
+		}
+	}
+	if term > state.GetTerm() || state.GetVote() == 0 {
+		// A vote for itself, in a term in which it never campaigns, is an abstention.
+		state.Term, state.Vote = new(term), new(uint64(r.id))
+	}
+	r.log.Append(raftlog.Write{HardState: state}, nil)
+	r.handshake.isComplete = true
+	if compareEntries(r.log.getLastEntry(), r.handshake.floor) < 0 {
+		pathRejoinBelowFloor.Record()
+	}
+	r.startRaft()
+}
+
+func (r *replica) checkFloor() {
+	if h := &r.handshake; h.isComplete && !h.hasReachedFloor && compareEntries(r.log.getLastEntry(), h.floor) >= 0 {
+		h.hasReachedFloor, h.answers, h.awaited = true, nil, nil
+	}
+}
+
+// checkHeartbeatCommit reports whether Raft may trust the commit index of a
+// heartbeat, which it does not compare with the log. The check fails only for a
+// leader that the handshake did not reach, such as one declared lost; it is then
+// deposed as in rule 1.
+func (r *replica) checkHeartbeatCommit(message *raftpb.Message) bool {
+	claimed := entryID{Index: message.GetCommit(), Term: message.GetTerm()}
+	if claimed.Index <= r.commitIndex || claimed.Term < r.term || claimed.Term == r.acknowledged.Term && claimed.Index <= r.acknowledged.Index {
+		return true
+	}
+	pathUnverifiedCommit.Record()
+	r.step(&raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: new(claimed.Term + 1)})
+	return false
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// sendMembership lets member's node create it, or delete it if it was removed.
+func (r *replica) sendMembership(member keyspace.Replica) {
+	r.host.send(member, appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership))
+}
+
+// receiveGone handles the reply of a replica that is lost or was removed.
+func (r *replica) receiveGone(from keyspace.ReplicaID, m membership) {
+	r.goneReplicas[from] = true
+	r.observeMembership(m)
+	r.evaluateAnswers()
+}
+
+// observeMembership switches to m if it is newer (S15 rule 4).
+func (r *replica) observeMembership(m membership) {
+	if r.phase >= phaseRemoved || m.Epoch < r.membership.Epoch || m.ID != r.shard {
+		return
+	}
+	if m.Epoch > r.membership.Epoch {
+		if r.needsAnswers() && m.Epoch > r.appliedMembership.Epoch {
+			pathNewerMembership.Record()
+		}
+		r.membership = m
+	}
+	if hasRemoved(m.Descriptor, r.id) {
+		r.remove()
+		return
+	}
+	r.commitKnownEntry(m.entry)
+}
+
+// commitKnownEntry advances the commit index without a leader. A removed voter
+// deletes itself at once; if the leader then fails, the others may need this to
+// learn that they no longer depend on that vote.
+func (r *replica) commitKnownEntry(committed entryID) {
+	if r.node == nil || committed.Index <= r.commitIndex || !r.log.hasEntry(committed) {
+		return
+	}
+	if status := r.node.BasicStatus(); status.Lead == 0 {
+		pathCommitFromMembership.Record()
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(status.GetTerm()), Commit: new(committed.Index)})
+	}
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+)
+
+var (
+	appliedProposals = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_replica_applied_proposals_total", Help: "Proposals applied by this node's replicas.",
+	})
+	appliedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_replica_applied_bytes_total", Help: "Size of the proposals applied by this node's replicas.",
+	})
+	electionsWon = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_replica_elections_won_total", Help: "Times that a replica on this node became the leader.",
+	})
+	malformedMessages = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_replica_malformed_messages_total", Help: "Messages from peers that could not be decoded.",
+	})
+	snapshotSentBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_replica_snapshot_sent_bytes_total", Help: "Snapshot data sent, with retransmissions.",
+	})
+	writeBufferBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_replica_write_buffer_bytes", Help: "Applied data that no checkpoint holds yet.",
+	})
+	checkpointSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "jorvik_replica_checkpoint_duration_seconds", Help: "Duration of a checkpoint.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
+	})
+	splitPauseSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "jorvik_replica_split_pause_seconds", Help: "Time for which a split paused a replica.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
+	})
+)
+
+var (
+	pathMatchEntryMissing    = coverage.NewPath("rejoin_old_disk") // S15 rule 1
+	pathRejoinBelowFloor     = coverage.NewPath("rejoin_below_floor")
+	pathVoteBelowFloor       = coverage.NewPath("rejoin_vote_dropped")     // rule 2
+	pathFloorLowered         = coverage.NewPath("rejoin_floor_lowered")    // rule 3
+	pathNewerMembership      = coverage.NewPath("rejoin_newer_membership") // rule 4
+	pathLostVoterSkipped     = coverage.NewPath("rejoin_lost_voter")       // rule 5
+	pathNamedLearner         = coverage.NewPath("rejoin_named_learner")    // rule 6
+	pathNewReplicaAsks       = coverage.NewPath("rejoin_new_replica_asks") // rule 6
+	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks") // rule 6
+	pathUnverifiedCommit     = coverage.NewPath("rejoin_unverified_commit")
+	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
+	pathDeclareLost          = coverage.NewPath("rejoin_declare_lost")
+	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")
+
+	pathLeaderForgotten    = coverage.NewPath("replica_leader_forgotten")
+	pathLeaderStepsDown    = coverage.NewPath("replica_leader_steps_down")
+	pathLeadershipTransfer = coverage.NewPath("replica_leadership_transfer")
+	pathTransferTimeout    = coverage.NewPath("replica_transfer_timeout")
+	pathProposalDropped    = coverage.NewPath("replica_proposal_dropped")
+	pathAppendRefused      = coverage.NewPath("replica_append_refused")
+	pathApplyPaused        = coverage.NewPath("replica_apply_paused")
+	pathLogFetch           = coverage.NewPath("replica_log_fetch")
+	pathForcedTruncation   = coverage.NewPath("replica_forced_truncation")
+
+	pathSnapshotInstalled     = coverage.NewPath("replica_snapshot_installed")
+	pathSnapshotAbandoned     = coverage.NewPath("replica_snapshot_abandoned")
+	pathSplit                 = coverage.NewPath("replica_split")
+	pathInitializationSkipped = coverage.NewPath("replica_initialization_skipped")
+	pathDiskFault             = coverage.NewPath("replica_disk_fault")
+	pathStoreFailure          = coverage.NewPath("replica_store_failure")
+	pathReplicaLost           = coverage.NewPath("replica_lost")
+	pathReplicaRemoved        = coverage.NewPath("replica_removed")
+)

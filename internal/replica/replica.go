@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+// phase is a replica's position in its life cycle. The last three are final,
+// except that a lost replica can still be removed or closed.
+type phase uint8
+
+const (
+	// phaseLoading: the store is being opened, replaced or reopened.
+	phaseLoading phase = iota
+	// phaseLoaded: the store is open. Raft runs once the handshake is complete.
+	phaseLoaded
+	// phaseLost: the data is corrupt. It is kept until the group removes the replica.
+	phaseLost
+	phaseRemoved
+	phaseClosed
+)
+
+// replica is one member of one group. Its loop owns every field above statusMutex.
+type replica struct {
+	host   *Host
+	config *Config
+	shard  keyspace.ShardID
+	id     keyspace.ReplicaID
+	loop   loop.Loop
+	logger *slog.Logger
+	log    raftStorage
+
+	phase phase
+	// isNew is true while the replica is known to have no store.
+	isNew bool
+	// hasLoaded is true once the fields that come from the store are valid.
+	hasLoaded  bool
+	operations operationQueue
+	// store belongs to the running operation.
+	store     storage.Store
+	storeSize int64
+
+	// membership is the newest known. It can be ahead of appliedMembership,
+	// which is zero until the replica has a checkpoint.
+	membership        membership
+	appliedMembership membership
+	// contacts holds the senders that membership does not list yet.
+	contacts map[keyspace.ReplicaID]keyspace.Replica
+	// goneReplicas have answered that they are lost or removed.
+	goneReplicas map[keyspace.ReplicaID]bool
+
+	// node is nil while Raft does not run. A callback that captured another
+	// value is obsolete.
+	node              *raft.RawNode
+	term, commitIndex uint64
+	leaderID          keyspace.ReplicaID
+	// acknowledged is the highest index that the leader of the given term may
+	// believe this replica to have.
+	acknowledged      entryID
+	pendingWriteCount int
+	isFlushScheduled  bool
+	isTimerArmed      bool
+	flushTask         func()
+
+	machine      StateMachine
+	machineGroup *machineGroup
+	applied      entryID
+	applyQueue   []*raftpb.Entry
+	isSplitting  bool
+	// isApplyPaused reports backpressure from the write buffer budget.
+	isApplyPaused                bool
+	proposalCount, proposalBytes uint64
+	checkpoint                   checkpointState
+	// bufferedBytes is this replica's part of Host.bufferedBytes.
+	bufferedBytes int
+
+	handshake handshake
+	election  election
+	// leadership is nil unless this replica is the Raft leader.
+	leadership *leadership
+	change     *pendingChange
+	incoming   incomingSnapshot
+
+	statusMutex sync.Mutex
+	published   publishedState
+	// publishedFollowers is reused, and so is read only under statusMutex.
+	publishedFollowers []publishedFollower
+
+	// leaderContactTick is the last host tick with a sign of the leader.
+	leaderContactTick atomic.Int64
+	// retainedIndex is the index after which some member still needs the log.
+	retainedIndex atomic.Uint64
+	// schedule belongs to the host loop.
+	schedule checkpointSchedule
+}
+
+func newReplica(h *Host, id keyspace.ReplicaID, m membership) *replica {
+	r := &replica{
+		host: h, config: &h.config, shard: m.ID, id: id, membership: m,
+		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
+		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
+		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
+		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
+		goneReplicas: map[keyspace.ReplicaID]bool{},
+		published:    publishedState{membership: m},
+	}
+	r.flushTask = r.flush
+	return r
+}
+
+func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
+
+func (r *replica) isStopped() bool { return r.phase >= phaseLost }
+
+func (r *replica) findContact(id keyspace.ReplicaID) (keyspace.Replica, bool) {
+	if member, isFound := findMemberByID(r.membership.Descriptor, id); isFound {
+		return member, true
+	}
+	member, isFound := r.contacts[id]
+	return member, isFound
+}
+
+func (r *replica) newMessage(kind messageKind, to keyspace.ReplicaID, bodySize int) []byte {
+	return newMessage(kind, route{r.shard, r.id, to}, bodySize)
+}
+
+// isLost reports whether member will never answer again.
+func (r *replica) isLost(member keyspace.Replica) bool {
+	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isLost
+}
+
+// step passes Raft a message. It only refuses replies from non-members, which need no handling.
+func (r *replica) step(message *raftpb.Message) {
+	_ = r.node.Step(message)
+	r.scheduleFlush()
+}
+
+// stepLocal passes Raft a message that its own timers would produce. Raft is
+// never ticked, because its jitter cannot be seeded.
+func (r *replica) stepLocal(messageType raftpb.MessageType) {
+	r.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+}
+
+// armTimer starts the retry timer if something is unacknowledged. An idle
+// group has no timer.
+func (r *replica) armTimer() {
+	if r.isTimerArmed || r.isStopped() {
+		return
+	}
+	if r.needsAnswers() || r.change != nil || r.incoming.download != nil || r.leadership != nil && r.hasLeaderWork() {
+		r.isTimerArmed = true
+		r.loop.After(r.config.getRetryInterval(), r.handleTimer)
+	}
+}
+
+func (r *replica) handleTimer() {
+	r.isTimerArmed = false
+	if r.needsAnswers() {
+		r.repeatQuestions()
+	}
+	if r.leadership != nil {
+		r.retransmit()
+	}
+	r.expireIncomingSnapshot()
+	r.scheduleFlush()
+}

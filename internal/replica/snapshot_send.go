@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+const (
+	// snapshotWindow is the number of chunks that may be unacknowledged.
+	snapshotWindow = 8
+	// maxOutgoingSnapshots lets each transfer finish before the log outgrows it.
+	maxOutgoingSnapshots = 3
+)
+
+// snapshotLimiter bounds the number and the total rate of a node's outgoing snapshots.
+type snapshotLimiter struct {
+	mutex        sync.Mutex
+	activeCount  int
+	nextSendTime time.Duration
+}
+
+func (l *snapshotLimiter) tryAcquire() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.activeCount == maxOutgoingSnapshots {
+		return false
+	}
+	l.activeCount++
+	return true
+}
+
+func (l *snapshotLimiter) release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeCount--
+}
+
+// reserveTime books duration of the shared rate, and returns the delay until it starts.
+func (l *snapshotLimiter) reserveTime(now, duration time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A window of credit makes up for timers that fire late.
+	start := max(l.nextSendTime, now-snapshotWindow*duration)
+	l.nextSendTime = start + duration
+	return start - now
+}
+
+// outgoingSnapshot streams the last checkpoint to one follower. It ends when
+// the follower acknowledges index through Raft.
+type outgoingSnapshot struct {
+	id    transferID
+	index uint64
+	// stream belongs to the running operation.
+	stream                 io.ReadCloser
+	isReading, isFullyRead bool
+	// unacknowledged holds the chunks from acknowledgedCount on. The last chunk
+	// is never acknowledged, so repeating it repeats the Raft acknowledgement.
+	unacknowledged    []snapshotChunk
+	acknowledgedCount uint64
+	progressTime      time.Duration
+	sendTime          time.Duration
+}
+
+// superviseSnapshot starts, retransmits, abandons or ends the snapshot of f.
+func (r *replica) superviseSnapshot(f *follower) {
+	s, now := f.snapshot, r.config.Runtime.Now()
+	switch {
+	case s == nil:
+		// Only a follower that answers heartbeats has finished its handshake.
+		if f.next <= r.log.getTruncatedIndex() && r.isAwaited(f) && f.unansweredCount == 0 && r.host.snapshotLimiter.tryAcquire() {
+			r.startSnapshot(f)
+		}
+	case f.match >= s.index:
+		r.cancelSnapshot(f)
+	case !r.isAwaited(f) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
+		pathSnapshotAbandoned.Record()
+		r.cancelSnapshot(f)
+	case now-s.sendTime > r.config.HeartbeatInterval+(now-s.progressTime)/2:
+		for _, chunk := range s.unacknowledged {
+			r.sendChunk(f, chunk)
+		}
+	}
+}
+
+func (r *replica) startSnapshot(f *follower) {
+	r.leadership.snapshotCount++
+	s := &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index, isReading: true}
+	f.snapshot = s
+	// The receiver must find itself in the checkpoint's descriptor.
+	if _, isListed := findMemberByID(r.checkpoint.descriptor, f.ID); !isListed {
+		r.requestCheckpoint(func() {})
+	}
+	r.runSnapshotStep(f, s, func() func() error {
+		s.index = r.checkpoint.index
+		r.logger.Info("sending a snapshot", "to", f.Address, "index", s.index, "bytes", r.storeSize)
+		return func() (err error) {
+			s.stream, err = r.store.Export()
+			return err
+		}
+	}, func() {})
+}
+
+// runSnapshotStep runs the work that prepare returns as an operation, and then
+// done, unless s has been cancelled.
+func (r *replica) runSnapshotStep(f *follower, s *outgoingSnapshot, prepare func() func() error, done func()) {
+	r.operations.enqueue(func(finish func()) {
+		if f.snapshot != s {
+			finish()
+			return
+		}
+		r.runInBackground(prepare(), func(err error) {
+			defer finish()
+			s.isReading, s.progressTime = false, r.config.Runtime.Now()
+			switch {
+			case errors.Is(err, storage.ErrCorrupt):
+				r.markLost(fmt.Errorf("export the store: %w", err))
+			case f.snapshot != s:
+			case err != nil:
+				r.logger.Warn("cannot export the store", "error", err)
+				r.cancelSnapshot(f)
+			default:
+				done()
+				r.readNextChunk(f, s)
+			}
+		})
+	})
+}
+
+func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
+	if s.isReading || s.isFullyRead || len(s.unacknowledged) == snapshotWindow {
+		return
+	}
+	s.isReading = true
+	chunk := snapshotChunk{transfer: s.id, index: s.index, sequence: s.acknowledgedCount + uint64(len(s.unacknowledged))}
+	read := func() (err error) {
+		chunk.data, chunk.isLast, err = readUpTo(s.stream, r.config.SnapshotChunkBytes)
+		return err
+	}
+	start := func() {
+		r.runSnapshotStep(f, s, func() func() error { return read }, func() {
+			s.unacknowledged, s.isFullyRead = append(s.unacknowledged, chunk), chunk.isLast
+			r.sendChunk(f, chunk)
+		})
+	}
+	duration := time.Duration(r.config.SnapshotChunkBytes) * time.Second / time.Duration(r.config.SnapshotBytesPerSecond)
+	if delay := r.host.snapshotLimiter.reserveTime(r.config.Runtime.Now(), duration); delay > 0 {
+		r.loop.After(delay, start)
+	} else {
+		start()
+	}
+}
+
+func readUpTo(stream io.Reader, size int) (data []byte, isLast bool, err error) {
+	data = make([]byte, size)
+	count, err := io.ReadFull(stream, data)
+	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // A wrapped one comes from the store.
+		return data[:count], true, nil
+	}
+	return data, false, err
+}
+
+func (r *replica) sendChunk(f *follower, chunk snapshotChunk) {
+	f.snapshot.sendTime = r.config.Runtime.Now()
+	snapshotSentBytes.Add(float64(len(chunk.data)))
+	r.host.send(f.Replica, appendChunk(r.newMessage(kindChunk, f.ID, maxRaftHeaderSize+len(chunk.data)), chunk))
+}
+
+func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshotAck) {
+	f := r.findFollower(from)
+	if f == nil || f.snapshot == nil || f.snapshot.id != ack.transfer {
+		return
+	}
+	s := f.snapshot
+	if ack.isAborted {
+		pathSnapshotAbandoned.Record()
+		r.cancelSnapshot(f)
+		return
+	}
+	for len(s.unacknowledged) > 0 && s.acknowledgedCount < ack.chunkCount && !s.unacknowledged[0].isLast {
+		s.unacknowledged[0], s.unacknowledged = snapshotChunk{}, s.unacknowledged[1:]
+		s.acknowledgedCount++
+		s.progressTime = r.config.Runtime.Now()
+	}
+	r.readNextChunk(f, s)
+}
+
+func (r *replica) cancelSnapshot(f *follower) {
+	s := f.snapshot
+	if s == nil {
+		return
+	}
+	f.snapshot = nil
+	r.host.snapshotLimiter.release()
+	r.operations.enqueue(func(finish func()) {
+		r.loop.Background(func() {
+			if s.stream != nil {
+				_ = s.stream.Close() // It was only read.
+			}
+		}, finish)
+	})
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// proposeSplit first has every replica checkpoint, so that the split's own
+// checkpoint, during which the range is unavailable, is small.
+func (r *replica) proposeSplit(c *pendingChange) error {
+	keys := r.appliedMembership.Range
+	if c.SplitPosition <= keys.Start || c.SplitPosition >= keys.End || c.ChildID == 0 || c.ChildID == r.shard {
+		return fmt.Errorf("%w: cannot split shard %d with range %v at position %010x into shard %d",
+			ErrInvalidChange, r.shard, keys, uint64(c.SplitPosition), c.ChildID)
+	}
+	if c.stage == stageWaiting {
+		c.stage = stageCheckpointing
+		return r.proposeCommand(command{kind: commandCheckpoint}, raftpb.ConfChangeUpdateNode, 0)
+	}
+	if r.checkpoint.index < r.leadership.urgentIndex {
+		return nil
+	}
+	parent := r.copyMembership()
+	child := parent.Descriptor
+	parent.Range.End = c.SplitPosition
+	child.ID, child.Range.Start = c.ChildID, c.SplitPosition
+	c.stage = stageProposed
+	r.stopServing()
+	return r.proposeCommand(command{kind: commandSplit, membership: parent, child: child}, raftpb.ConfChangeUpdateNode, 0)
+}
+
+// beginSplit pauses apply at the split entry, then checkpoints, clones the child
+// and restricts the parent. Each step is atomic, and only the last one records
+// the entry as applied, so after a crash the replay repeats what is missing.
+func (r *replica) beginSplit(split command) {
+	r.isSplitting = true
+	node, startTime := r.node, r.config.Runtime.Now()
+	r.operations.enqueue(func(finish func()) {
+		// continueWith runs next if the last step succeeded and Raft has not restarted.
+		continueWith := func(next func()) func(error) {
+			return func(err error) {
+				if err != nil && r.node == node {
+					r.handleStoreFailure(fmt.Errorf("split at index %d: %w", split.membership.entry.Index, err))
+				}
+				if r.node != node {
+					finish()
+					return
+				}
+				next()
+			}
+		}
+		var machineState []byte
+		restrictParent := continueWith(func() {
+			r.restrictParent(split, machineState, func() {
+				splitPauseSeconds.Observe((r.config.Runtime.Now() - startTime).Seconds())
+				finish()
+			})
+		})
+		createChild := continueWith(func() { r.createChild(split, machineState, restrictParent) })
+		readState := continueWith(func() {
+			r.runInBackground(func() error {
+				loaded, err := loadStore(r.store)
+				if err == nil {
+					machineState = loaded.record.machineState
+					loaded.view.Release()
+				}
+				return err
+			}, createChild)
+		})
+		r.writeCheckpoint(func() { readState(nil) })
+	})
+}
+
+// createChild clones the store on the child's loop, where it cannot race with a
+// snapshot of the child. The parent's operation waits meanwhile.
+func (r *replica) createChild(split command, machineState []byte, done func(error)) {
+	entry := split.membership.entry
+	record := stateRecord{applied: entry, membership: membership{Descriptor: split.child, entry: entry}, machineState: machineState}
+	// If no voter had the entry when this process started, no earlier process had the child.
+	skipsHandshake := compareEntries(entry, r.handshake.floor) > 0
+	if !skipsHandshake {
+		pathSplitChildAsks.Record()
+	}
+	store := r.store
+	r.host.initializeReplica(initialization{
+		membership: record.membership, id: r.id, preferredLeader: r.leaderID, skipsHandshake: skipsHandshake,
+		createStore: func(directory string) error { return store.Clone(directory, split.child.Range, record.encode()) },
+		done:        func(err error) { r.loop.Post(func() { done(err) }) },
+	})
+}
+
+func (r *replica) restrictParent(split command, machineState []byte, done func()) {
+	node := r.node
+	loaded := loadedStore{record: stateRecord{applied: split.membership.entry, membership: split.membership, machineState: machineState}}
+	r.runInBackground(func() (err error) {
+		loaded.view, err = r.store.Restrict(split.membership.Range, loaded.record.encode())
+		loaded.size = r.store.Size()
+		return err
+	}, func(err error) {
+		defer done()
+		if err == nil && r.node != node {
+			loaded.view.Release()
+			return
+		}
+		if err == nil {
+			r.closeMachine()
+			err = r.openMachine(loaded)
+		}
+		if err != nil {
+			r.handleStoreFailure(fmt.Errorf("restrict to %v: %w", split.membership.Range, err))
+			return
+		}
+		r.finishSplit(split.child)
+	})
+}
+
+func (r *replica) finishSplit(child keyspace.Descriptor) {
+	pathSplit.Record()
+	r.logger.Info("split the shard", "range", r.appliedMembership.Range, "child", child.ID, "child_range", child.Range)
+	r.isSplitting = false
+	r.acknowledgeApplied(1)
+	r.observeMembership(r.appliedMembership)
+}
