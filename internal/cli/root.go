@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newAuditCommand(),
 		newBenchCommand(),
+		newDemoCommand(),
 		newVerifyCommand(),
 	)
 	assignExitStatuses(root)
