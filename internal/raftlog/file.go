@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 const (
@@ -17,8 +19,8 @@ const (
 	formatFileName    = "FORMAT"
 	formatFileLayout  = "jorvik raft log %d %x\n"
 	segmentFileSuffix = ".segment"
-	// ioSize is the size of sequential reads and of the writes that zero a file.
-	ioSize = 1 << 20
+	// readSize is the size of sequential reads.
+	readSize = 1 << 20
 )
 
 // segmentFile holds one segment at a time. Its name says nothing about that
@@ -56,18 +58,14 @@ func (l *Log) openSegmentFile(number uint64) (*segmentFile, error) {
 	return &segmentFile{path: path, handle: handle, size: info.Size()}, nil
 }
 
-// createSegmentFile durably creates a file of size zero bytes. An fsync after
-// overwriting them does not wait for the file system's journal.
-func (l *Log) createSegmentFile(number uint64, size int64) (*segmentFile, error) {
+// createSegmentFile durably creates an empty file. Filling it with zeros first
+// would double the writes of a log that is growing (journal/raft-log.md).
+func (l *Log) createSegmentFile(number uint64) (*segmentFile, error) {
 	file, err := l.openSegmentFile(number)
 	if err != nil {
 		return nil, err
 	}
-	err = file.fillWithZeros(size)
-	if err == nil {
-		err = syncDirectory(l.config.FS, l.config.Directory)
-	}
-	if err != nil {
+	if err := durable.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
 		return nil, errors.Join(err, l.removeSegmentFile(file))
 	}
 	return file, nil
@@ -75,21 +73,6 @@ func (l *Log) createSegmentFile(number uint64, size int64) (*segmentFile, error)
 
 func (l *Log) removeSegmentFile(file *segmentFile) error {
 	return errors.Join(file.handle.Close(), l.config.FS.Remove(file.path))
-}
-
-func (f *segmentFile) fillWithZeros(size int64) error {
-	if size == 0 {
-		return nil
-	}
-	zeros := growAligned(nil, int(min(size, ioSize)))
-	for f.size < size {
-		count, err := f.handle.WriteAt(zeros[:min(size-f.size, ioSize)], f.size)
-		if err != nil {
-			return err
-		}
-		f.size += int64(count)
-	}
-	return f.handle.SyncData()
 }
 
 func (f *segmentFile) writeAndSync(frame []byte, offset int64) error {
@@ -115,29 +98,18 @@ func (f *segmentFile) readBlocks(buffer []byte, start, end int64) ([]byte, error
 	return buffer[:count], nil
 }
 
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // loadFormatFile checks the format version and returns the log's ID. It creates
 // the file if isEmpty says that the directory has no segments.
 func (l *Log) loadFormatFile(isEmpty bool) (logID uint64, err error) {
 	path := l.config.FS.PathJoin(l.config.Directory, formatFileName)
-	file, err := l.config.FS.Open(path)
+	content, err := durable.ReadFile(l.config.FS, path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && isEmpty:
-		return l.createFormatFile(path)
+		logID = l.config.Runtime.Uint64()
+		return logID, durable.ReplaceFile(l.config.FS, path, []byte(encodeFormatFile(logID)))
 	case errors.Is(err, fs.ErrNotExist):
 		return 0, fmt.Errorf("%w: %s is missing", ErrCorrupt, path)
 	case err != nil:
-		return 0, err
-	}
-	content, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return 0, err
 	}
 	var version int
@@ -154,17 +126,4 @@ func (l *Log) loadFormatFile(isEmpty bool) (logID uint64, err error) {
 // invalid and the log look empty.
 func encodeFormatFile(logID uint64) string {
 	return fmt.Sprintf(formatFileLayout+"%x\n", formatVersion, logID, ^logID)
-}
-
-func (l *Log) createFormatFile(path string) (logID uint64, err error) {
-	logID = l.config.Runtime.Uint64()
-	file, err := l.config.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	_, err = file.Write([]byte(encodeFormatFile(logID)))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, err
-	}
-	return logID, l.config.FS.Rename(path+".tmp", path)
 }

@@ -146,7 +146,7 @@ func (g *Group) planReads(lo, hi, maxSize uint64) (entries []*raftpb.Entry, read
 }
 
 func (r *diskRead) canInclude(file *segmentFile, offset int64) bool {
-	return r.file == file && offset-r.end <= maxReadGap && offset-r.start < ioSize
+	return r.file == file && offset-r.end <= maxReadGap && offset-r.start < readSize
 }
 
 func (l *Log) releaseFiles(reads []diskRead) {

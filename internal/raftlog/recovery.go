@@ -2,9 +2,10 @@ package raftlog
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 // recover rebuilds the groups from the chain of segments.
@@ -43,7 +44,7 @@ func (l *Log) recover() error {
 // openFiles checks the format, and opens every segment file as a free one.
 func (l *Log) openFiles() error {
 	fileSystem, directory := l.config.FS, l.config.Directory
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
 	names, err := fileSystem.List(directory)
@@ -67,8 +68,7 @@ func (l *Log) openFiles() error {
 		}
 		l.free, l.writer.lastFileNumber = append(l.free, file), number
 	}
-	// The previous process may have died before it synced these.
-	return errors.Join(syncDirectory(fileSystem, directory), syncDirectory(fileSystem, fileSystem.PathDir(directory)))
+	return nil
 }
 
 // findChain returns the segments that the newest complete one needs, oldest first.

@@ -26,7 +26,7 @@ func (s *scanner) read(file *segmentFile, offset, size int64) ([]byte, error) {
 	if s.file != file || offset < s.bufferOffset || end > s.bufferOffset+int64(len(s.buffer)) {
 		readEnd := end
 		if offset > 0 {
-			readEnd = max(end, min(offset+ioSize, fileSize))
+			readEnd = max(end, min(offset+readSize, fileSize))
 		}
 		buffer, err := file.readBlocks(s.buffer, offset, readEnd)
 		if err != nil {

@@ -103,14 +103,12 @@ func (l *Log) popFreeFile() *segmentFile {
 	return file
 }
 
-// takeFreeFile never waits for a file to be zeroed: appending to an empty one is
-// only somewhat slower than overwriting.
 func (l *Log) takeFreeFile() (*segmentFile, error) {
 	if file := l.popFreeFile(); file != nil {
 		return file, nil
 	}
 	l.writer.lastFileNumber++
-	return l.createSegmentFile(l.writer.lastFileNumber, 0)
+	return l.createSegmentFile(l.writer.lastFileNumber)
 }
 
 func (l *Log) getMinSegmentSize() int64 { return min(minSegmentSize, l.config.SegmentSize) }
@@ -143,18 +141,19 @@ func (l *Log) maintainSegments(now time.Duration) {
 	l.relocateStalledGroups()
 }
 
-// prepareFreeFile zeroes the file for the next segment in the background.
+// prepareFreeFile creates the next segment's file in the background, so that no
+// round waits for the directory's fsync.
 func (l *Log) prepareFreeFile() {
 	if l.writer.isPreparing {
 		return
 	}
 	l.writer.isPreparing = true
 	l.writer.lastFileNumber++
-	number, size := l.writer.lastFileNumber, l.writer.targetSize
+	number := l.writer.lastFileNumber
 	l.loop.Background(func() {
 		// A failure costs only latency. The writer reports it if it persists.
 		_ = l.runIO(func() error {
-			file, err := l.createSegmentFile(number, size)
+			file, err := l.createSegmentFile(number)
 			if err == nil {
 				l.addFreeFile(file)
 			}
