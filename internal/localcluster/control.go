@@ -129,6 +129,28 @@ func (c *Cluster) Restart(name string) error {
 	return writeManifest(c.config.Directory, c.processes)
 }
 
+// AddServer starts another server, which joins by itself. It does not wait until
+// the server is ready. Config.Advertise must not call the cluster.
+func (c *Cluster) AddServer() (Process, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return Process{}, errors.New("cannot add a server: the cluster has stopped")
+	}
+	servers := selectServers(c.processes)
+	added := newServer(c.config.Directory, len(servers))
+	if err := assignNextPorts(&added, c.processes); err != nil {
+		return Process{}, err
+	}
+	added.Address = chooseAddress(c.config, added)
+	added.Command = buildCommand(c.config, added, computeSharedFlags(servers, len(c.processes)+1))
+	if err := c.spawn(&added); err != nil {
+		return Process{}, err
+	}
+	c.processes = append(c.processes, added)
+	return added, writeManifest(c.config.Directory, c.processes)
+}
+
 // Stop terminates the gateways, so that they finish their orders, and then the
 // servers. It keeps the data.
 func (c *Cluster) Stop() {

@@ -59,13 +59,17 @@ func readExistingServers(directory string) ([]Process, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	servers := slices.DeleteFunc(existing.Processes, func(p Process) bool { return p.Role != RoleServer })
+	servers := selectServers(existing.Processes)
 	for {
 		if _, err := os.Stat(filepath.Join(directory, formatName(RoleServer, len(servers)))); err != nil {
 			return servers, nil
 		}
 		servers = append(servers, Process{})
 	}
+}
+
+func selectServers(processes []Process) []Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p Process) bool { return p.Role != RoleServer })
 }
 
 func formatName(role string, index int) string { return role + "-" + strconv.Itoa(index+1) }
@@ -88,8 +92,7 @@ func planProcesses(config Config) ([]Process, error) {
 	processes[0] = Process{Name: formatName(RoleGateway, 0), Role: RoleGateway}
 	servers := processes[1:]
 	for i := range servers {
-		name := formatName(RoleServer, i)
-		servers[i] = Process{Name: name, Role: RoleServer, DataDirectory: filepath.Join(config.Directory, name)}
+		servers[i] = newServer(config.Directory, i)
 		if i < len(existing) {
 			servers[i].ListenAddress, servers[i].HTTPAddress = existing[i].ListenAddress, existing[i].HTTPAddress
 		}
@@ -101,29 +104,37 @@ func planProcesses(config Config) ([]Process, error) {
 		return nil, err
 	}
 	for i := range processes {
-		p := &processes[i]
-		p.Address = p.ListenAddress
-		if p.Role == RoleServer && config.Advertise != nil {
-			p.Address = config.Advertise(p.Name, p.ListenAddress)
-		}
+		processes[i].Address = chooseAddress(config, processes[i])
 	}
-	sharedFlags := append([]string{"--join", formatSeeds(servers)}, computeResourceFlags(len(processes))...)
+	sharedFlags := computeSharedFlags(servers, len(processes))
 	for i := range processes {
 		processes[i].Command = buildCommand(config, processes[i], sharedFlags)
 	}
 	return processes, nil
 }
 
+func newServer(directory string, index int) Process {
+	name := formatName(RoleServer, index)
+	return Process{Name: name, Role: RoleServer, DataDirectory: filepath.Join(directory, name)}
+}
+
+func chooseAddress(config Config, p Process) string {
+	if p.Role == RoleServer && config.Advertise != nil {
+		return config.Advertise(p.Name, p.ListenAddress)
+	}
+	return p.ListenAddress
+}
+
 func formatSeeds(servers []Process) string {
 	return strings.Join(getAddresses(servers[:min(len(servers), maxSeedCount)]), ",")
 }
 
-// computeResourceFlags leaves half of the memory to the page cache and other programs.
-func computeResourceFlags(processCount int) []string {
+// computeSharedFlags leaves half of the memory to the page cache and other programs.
+func computeSharedFlags(servers []Process, processCount int) []string {
 	memory := max(minMemoryBudget, (process.GetMachineMemory() / process.ByteSize(2*processCount)).RoundDown())
 	availableCores := runtime.GOMAXPROCS(0)
 	coreCount := min(availableCores, max(2, coreOversubscription*availableCores/processCount))
-	return []string{"--memory", memory.String(), "--cores", strconv.Itoa(coreCount)}
+	return []string{"--join", formatSeeds(servers), "--memory", memory.String(), "--cores", strconv.Itoa(coreCount)}
 }
 
 func buildCommand(config Config, p Process, sharedFlags []string) []string {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 )
@@ -59,6 +60,24 @@ func assignPortsFrom(processes []Process, basePort int) error {
 		}
 	}
 	return nil
+}
+
+// assignNextPorts gives added the first free ports above those of processes.
+func assignNextPorts(added *Process, processes []Process) (err error) {
+	var lastPort int
+	for _, p := range processes {
+		if address, err := netip.ParseAddrPort(p.HTTPAddress); err == nil {
+			lastPort = max(lastPort, int(address.Port()))
+		}
+	}
+	for i := range portAttemptCount {
+		attempt := []Process{*added}
+		if err = assignPortsFrom(attempt, lastPort+1+2*i); err == nil {
+			*added = attempt[0]
+			return nil
+		}
+	}
+	return err
 }
 
 func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
