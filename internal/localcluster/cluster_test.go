@@ -74,7 +74,7 @@ func TestClusterOfRealProcesses(t *testing.T) {
 		require.False(t, cluster.IsRunning(name))
 		reopened := startCluster(t, config)
 		require.Equal(t, getAddresses(servers), getAddresses(reopened.Servers()))
-		require.Contains(t, runClientCommand(t, reopened, "item", "get", "lamp"), "4711")
+		require.Contains(t, runClientCommand(t, reopened, "item", "get", "--item-id", "lamp"), "4711")
 	})
 
 	t.Run("reports the log of a process that fails to start", func(t *testing.T) {

@@ -99,7 +99,9 @@ func (l *Log) beginRound(forceSync bool) round {
 		return round{batch: batch{callbacks: callbacks}}
 	}
 	r := round{batch: l.pending, recordsEnd: len(l.pending.buffer)}
-	r.needsSync = true
+	if !r.needsSync {
+		r.needsSync, r.waitingSince = true, l.config.Runtime.Now()
+	}
 	active := l.writer.active
 	r.startsSegment = active == nil || active.size+int64(r.recordsEnd) > max(active.file.size, active.targetSize)
 	if r.startsSegment {
