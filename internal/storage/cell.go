@@ -13,6 +13,9 @@ import (
 // ErrCorrupt marks every error that reports damaged or missing stored data.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// maxCellSize keeps a cell within one frame and one partition.
+const maxCellSize = 512 << 20
+
 // compareCells orders cells by Key ascending, then by Version descending.
 func compareCells(a, b Cell) int {
 	if order := bytes.Compare(a.Key, b.Key); order != 0 {
@@ -42,6 +45,9 @@ type orderChecker struct {
 func (c *orderChecker) checkCell(cell Cell) error {
 	if len(cell.Key) < keyspace.PrefixSize || !allPositions.Contains(keyspace.GetPosition(cell.Key)) {
 		return fmt.Errorf("cell key %x needs at least %d bytes and a table below 255", cell.Key, keyspace.PrefixSize)
+	}
+	if size := len(cell.Key) + len(cell.Value); size > maxCellSize {
+		return fmt.Errorf("cell %.64x has %d bytes, the limit is %d", cell.Key, size, maxCellSize)
 	}
 	if compareCells(c.previous, cell) >= 0 {
 		return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",

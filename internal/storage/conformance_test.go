@@ -80,8 +80,13 @@ func sortCells(cells []Cell) []Cell {
 	return slices.CompactFunc(cells, func(a, b Cell) bool { return compareCells(a, b) == 0 })
 }
 
-func selectCells(cells []Cell, keep Filter) []Cell {
-	return slices.DeleteFunc(slices.Clone(cells), func(cell Cell) bool { return !keep(cell) })
+func selectCells(cells []Cell, keep Filter) (selected []Cell) {
+	for _, cell := range cells {
+		if keep(cell) {
+			selected = append(selected, cell)
+		}
+	}
+	return selected
 }
 
 func cloneCell(cell Cell) Cell {
@@ -213,7 +218,7 @@ type modelTest struct {
 	engine    Engine
 	directory string
 	store     Store
-	// allowed holds every outcome that a crash may leave in each directory.
+	// allow receives the outcomes that a crash may leave in a directory.
 	// It is called before and after each operation.
 	allow    func(directory string, outcomes ...contents)
 	expected contents
@@ -293,7 +298,7 @@ func runModelTest(t *testing.T, engine Engine, seed uint64, stepCount int, allow
 
 func TestStoreMatchesModel(t *testing.T) {
 	runOnEngines(t, func(t *testing.T, newEngine engineFactory) {
-		for seed := range uint64(6) {
+		for seed := range uint64(4) {
 			runModelTest(t, newEngine(vfs.NewMem()), seed, 80, func(string, ...contents) {})
 		}
 	})

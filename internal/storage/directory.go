@@ -3,13 +3,14 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 const (
@@ -61,7 +62,7 @@ func (m *directoryManager) ensureDirectory(directory string, build func(temporar
 	if !exists {
 		return m.buildDirectory(directory, build)
 	}
-	return syncDirectory(m.fs, directory)
+	return durable.SyncDirectory(m.fs, directory)
 }
 
 // prepareParent creates parent and, on its first use, deletes the temporary
@@ -72,17 +73,8 @@ func (m *directoryManager) prepareParent(parent string) error {
 	if m.preparedParent[parent] {
 		return nil
 	}
-	if err := m.fs.MkdirAll(parent, 0o700); err != nil {
+	if err := durable.CreateDirectory(m.fs, parent); err != nil {
 		return err
-	}
-	// Syncing parent itself makes a rename durable that an earlier process did not sync.
-	for path := parent; ; path = m.fs.PathDir(path) {
-		if err := syncDirectory(m.fs, path); err != nil && !errors.Is(err, fs.ErrPermission) {
-			return err
-		}
-		if m.fs.PathDir(path) == path {
-			break
-		}
 	}
 	names, err := listDirectory(m.fs, parent)
 	if err != nil {
@@ -135,9 +127,9 @@ func (m *directoryManager) replaceDirectory(directory, temporary string) error {
 		return err
 	}
 	if !exists {
-		return renameDurably(m.fs, temporary, directory)
+		return durable.Rename(m.fs, temporary, directory)
 	}
-	if err := renameDurably(m.fs, temporary, directory+replacementSuffix); err != nil {
+	if err := durable.Rename(m.fs, temporary, directory+replacementSuffix); err != nil {
 		return err
 	}
 	return m.finishReplacement(directory)
@@ -147,7 +139,7 @@ func (m *directoryManager) finishReplacement(directory string) error {
 	if err := m.discardDirectory(directory); err != nil {
 		return err
 	}
-	return renameDurably(m.fs, directory+replacementSuffix, directory)
+	return durable.Rename(m.fs, directory+replacementSuffix, directory)
 }
 
 // destroyDirectory durably deletes directory, which need not exist.
@@ -163,7 +155,7 @@ func (m *directoryManager) discardDirectory(directory string) error {
 		return err
 	}
 	temporary := m.allocateTemporaryPath(directory)
-	if err := renameDurably(m.fs, directory, temporary); err != nil {
+	if err := durable.Rename(m.fs, directory, temporary); err != nil {
 		return err
 	}
 	m.removeTemporary(temporary)
@@ -185,51 +177,10 @@ func listDirectory(fileSystem vfs.FS, directory string) ([]string, error) {
 	return names, err
 }
 
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// renameDurably renames a file or directory within one parent directory.
-func renameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
-	if err := fileSystem.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(newPath))
-}
-
-// replaceFile atomically and durably replaces the contents of the file at path.
-func replaceFile(fileSystem vfs.FS, path string, contents []byte) error {
-	file, err := fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// vfs.File.Write may modify its argument; WriteAt does not.
-	_, err = file.WriteAt(contents, 0)
-	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
-		return err
-	}
-	return renameDurably(fileSystem, path+temporarySuffix, path)
-}
-
-// readFile returns the contents of a file that must exist.
-func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
-	file, err := openExisting(fileSystem, path)
-	if err != nil {
-		return nil, err
-	}
-	contents, err := io.ReadAll(file)
-	return contents, errors.Join(err, file.Close())
-}
-
-// openExisting opens a file whose absence is corruption.
-func openExisting(fileSystem vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fileSystem.Open(path, options...)
+// markMissingAsCorrupt converts the error of opening a file that must exist.
+func markMissingAsCorrupt(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, path)
+		return fmt.Errorf("%w: a file is missing: %s", ErrCorrupt, err.Error())
 	}
-	return file, err
+	return err
 }

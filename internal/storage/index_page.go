@@ -58,26 +58,32 @@ func (k *filterKey) setKey(key []byte) {
 	}
 }
 
-// getMask returns the key's bit in a word. Each class has its own bits.
-func (k *filterKey) getMask(word, class int) uint64 {
-	return bits.RotateLeft64(k.masks[word], class*29)
-}
+// filterLine is the part of a filter that holds all bits of one key.
+type filterLine [filterLineSize]byte
 
-func (p *indexPage) addKey(key *filterKey, class int) {
-	line := (*[filterLineSize]byte)(p[key.lineOffset:])
+// largeClassRotation gives the two classes different bits in each word.
+const largeClassRotation = 29
+
+func (p *indexPage) getLine(key *filterKey) *filterLine { return (*filterLine)(p[key.lineOffset:]) }
+
+func (l *filterLine) addKey(key *filterKey, class int) {
 	for word := range key.masks {
-		binary.LittleEndian.PutUint64(line[word*8:], binary.LittleEndian.Uint64(line[word*8:])|key.getMask(word, class))
+		mask := bits.RotateLeft64(key.masks[word], class*largeClassRotation)
+		binary.LittleEndian.PutUint64(l[word*8:], binary.LittleEndian.Uint64(l[word*8:])|mask)
 	}
 }
 
 // testKey reports, for each class, whether the key may have been added with it.
-func (p *indexPage) testKey(key *filterKey) (maybeSmall, maybeLarge bool) {
-	line := (*[filterLineSize]byte)(p[key.lineOffset:])
+func (l *filterLine) testKey(key *filterKey) (maybeSmall, maybeLarge bool) {
 	var missingSmall, missingLarge uint64
+	// Four words reject 95% of absent keys, so the exit is predictable.
 	for word := range key.masks {
-		actual := binary.LittleEndian.Uint64(line[word*8:])
-		missingSmall |= key.getMask(word, 0) &^ actual
-		missingLarge |= key.getMask(word, 1) &^ actual
+		absent := ^binary.LittleEndian.Uint64(l[word*8:])
+		missingSmall |= key.masks[word] & absent
+		missingLarge |= key.masks[word] & bits.RotateLeft64(absent, -largeClassRotation)
+		if word == 3 && min(missingSmall, missingLarge) != 0 {
+			break
+		}
 	}
 	return missingSmall == 0, missingLarge == 0
 }

@@ -46,7 +46,8 @@ type probe struct {
 	key            *lookupKey
 	run            *run
 	partitionIndex int
-	page           *indexPage
+	// line is nil if the index page is not cached.
+	line *filterLine
 }
 
 // candidate is a partition that probably holds a key, at versions up to versionBound.
@@ -67,6 +68,7 @@ func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool
 		if err := state.probeFilters(v.cache); err != nil {
 			return err
 		}
+		state.sortCandidates()
 		if err := state.visitKeys(start, visit); err != nil {
 			return err
 		}
@@ -107,7 +109,11 @@ func (l *lookup) findPartitions(runs []*run) {
 		for index := range l.keys {
 			key := &l.keys[index]
 			if partitionIndex := run.findPartition(key.key, key.position); partitionIndex < len(run.slots) && run.keys.Contains(key.position) {
-				l.probes = append(l.probes, probe{key, run, partitionIndex, run.slots[partitionIndex].page.Load()})
+				var line *filterLine
+				if page := run.slots[partitionIndex].page.Load(); page != nil {
+					line = page.getLine(&key.filterKey)
+				}
+				l.probes = append(l.probes, probe{key, run, partitionIndex, line})
 			}
 		}
 	}
@@ -115,20 +121,22 @@ func (l *lookup) findPartitions(runs []*run) {
 
 func (l *lookup) probeFilters(cache *pageCache) error {
 	var sum byte
-	for _, probe := range l.probes {
-		if probe.page != nil {
-			sum += probe.page[probe.key.filterKey.lineOffset]
+	for index := range l.probes {
+		if line := l.probes[index].line; line != nil {
+			sum += line[0]
 		}
 	}
 	l.loadSum = uint64(sum)
-	for _, probe := range l.probes {
-		if probe.page == nil {
-			var err error
-			if probe.page, err = l.loadIndexPage(probe, cache); err != nil {
+	for index := range l.probes {
+		probe := &l.probes[index]
+		if probe.line == nil {
+			page, err := l.loadIndexPage(probe, cache)
+			if err != nil {
 				return err
 			}
+			probe.line = page.getLine(&probe.key.filterKey)
 		}
-		maybeSmall, maybeLarge := probe.page.testKey(&probe.key.filterKey)
+		maybeSmall, maybeLarge := probe.line.testKey(&probe.key.filterKey)
 		if !maybeSmall && !maybeLarge {
 			continue
 		}
@@ -146,7 +154,7 @@ func (l *lookup) probeFilters(cache *pageCache) error {
 	return nil
 }
 
-func (l *lookup) loadIndexPage(probe probe, cache *pageCache) (*indexPage, error) {
+func (l *lookup) loadIndexPage(probe *probe, cache *pageCache) (*indexPage, error) {
 	slot := &probe.run.slots[probe.partitionIndex]
 	if page := slot.page.Load(); page != nil {
 		return page, nil
@@ -159,12 +167,30 @@ func (l *lookup) loadIndexPage(probe probe, cache *pageCache) (*indexPage, error
 	return &l.page, nil
 }
 
+// sortCandidates puts each key's highest version bound first, and prefetches its block entry.
+func (l *lookup) sortCandidates() {
+	for index := range l.keys {
+		if candidates := l.keys[index].candidates; len(candidates) > 1 {
+			slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.versionBound, a.versionBound) })
+		}
+	}
+	var sum keyspace.Position
+	for index := range l.keys {
+		key := &l.keys[index]
+		for _, source := range key.candidates[:min(len(key.candidates), 2)] {
+			if page := source.run.slots[source.partitionIndex].page.Load(); page != nil {
+				blocks := source.run.getBlockDensity(source.partitionIndex)
+				lastPosition, _ := page.getBlock(blocks.predictIndex(key.position))
+				sum += lastPosition
+			}
+		}
+	}
+	l.loadSum = uint64(sum)
+}
+
 // visitKeys reads one key after the other while their blocks are in the
 // operating system's cache, and requests the rest together once one is not.
 func (l *lookup) visitKeys(firstKeyIndex int, visit func(int, Cell) bool) error {
-	for index := range l.keys {
-		slices.SortFunc(l.keys[index].candidates, func(a, b candidate) int { return cmp.Compare(b.versionBound, a.versionBound) })
-	}
 	startTime, previous, isPrefetched := time.Now(), time.Duration(0), false
 	for index := range l.keys {
 		key := &l.keys[index]

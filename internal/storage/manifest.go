@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -76,14 +77,14 @@ func decodeManifest(contents []byte) (state []byte, runs []runRecord, err error)
 // writeManifest is the commit point of every change to a store. The segments of
 // runs and their directory entries must be durable.
 func writeManifest(fileSystem vfs.FS, directory string, state []byte, runs []runRecord) error {
-	return replaceFile(fileSystem, fileSystem.PathJoin(directory, manifestName), encodeManifest(state, runs))
+	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, manifestName), encodeManifest(state, runs))
 }
 
 func readManifest(fileSystem vfs.FS, directory string) (state []byte, runs []runRecord, err error) {
 	path := fileSystem.PathJoin(directory, manifestName)
-	contents, err := readFile(fileSystem, path)
+	contents, err := durable.ReadFile(fileSystem, path)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, markMissingAsCorrupt(err)
 	}
 	if state, runs, err = decodeManifest(contents); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -29,15 +30,15 @@ type memoryEngine struct {
 
 func (e *memoryEngine) Open(directory string) (Store, error) {
 	err := e.directories.ensureDirectory(directory, func(temporary string) error {
-		return replaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), encodeMemoryStore(nil, nil))
+		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), encodeMemoryStore(nil, nil))
 	})
 	if err != nil {
 		return nil, err
 	}
 	store := &memoryStore{engine: e, path: e.fs.PathJoin(directory, memoryFileName)}
-	contents, err := readFile(e.fs, store.path)
+	contents, err := durable.ReadFile(e.fs, store.path)
 	if err != nil {
-		return nil, err
+		return nil, markMissingAsCorrupt(err)
 	}
 	if store.state, store.cells, err = decodeMemoryStore(contents); err != nil {
 		return nil, err
@@ -48,7 +49,7 @@ func (e *memoryEngine) Open(directory string) (Store, error) {
 
 func (e *memoryEngine) createStore(directory string, contents []byte) error {
 	return e.directories.buildDirectory(directory, func(temporary string) error {
-		return replaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), contents)
+		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), contents)
 	})
 }
 
@@ -121,7 +122,7 @@ func (s *memoryStore) Commit(checkpoint Checkpoint) (View, error) {
 
 func (s *memoryStore) replaceContents(state []byte, cells memoryView) (View, error) {
 	contents := encodeMemoryStore(state, cells)
-	if err := replaceFile(s.engine.fs, s.path, contents); err != nil {
+	if err := durable.ReplaceFile(s.engine.fs, s.path, contents); err != nil {
 		return nil, err
 	}
 	s.state, s.cells = append([]byte(nil), state...), cells

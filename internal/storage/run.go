@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -63,13 +65,13 @@ func openRun(directory *segmentDirectory, record runRecord) (*run, error) {
 	for _, segmentRecord := range record.segments {
 		next := &segment{segmentRecord: segmentRecord, directory: directory}
 		var err error
-		if next.file, err = openExisting(directory.engine.FS, directory.getSegmentPath(next.number)); err == nil {
+		if next.file, err = directory.engine.FS.Open(directory.getSegmentPath(next.number), vfs.RandomReadsOption); err == nil {
 			whole.segments = append(whole.segments, next)
 			whole.partitions, err = next.readPartitions(whole.partitions)
 		}
 		if err != nil {
 			whole.closeSegments()
-			return nil, err
+			return nil, markMissingAsCorrupt(err)
 		}
 		partitionEnds = append(partitionEnds, len(whole.partitions))
 	}
@@ -122,12 +124,16 @@ func (r *run) findPartition(key []byte, position keyspace.Position) int {
 	})
 }
 
+func (r *run) getBlockDensity(partitionIndex int) density {
+	partition := &r.partitions[partitionIndex]
+	return newDensity(partition.firstPosition, r.slots[partitionIndex].lastPosition, int(partition.blockCount))
+}
+
 // findBlock returns the first block of a partition whose last position is at
 // least position, or the last block.
 func (r *run) findBlock(partitionIndex int, page *indexPage, position keyspace.Position) int {
-	partition := &r.partitions[partitionIndex]
-	blocks := newDensity(partition.firstPosition, r.slots[partitionIndex].lastPosition, int(partition.blockCount))
-	return min(blocks.lastIndex, searchNear(int(partition.blockCount), blocks.predictIndex(position), func(index int) bool {
+	blocks := r.getBlockDensity(partitionIndex)
+	return min(blocks.lastIndex, searchNear(blocks.lastIndex+1, blocks.predictIndex(position), func(index int) bool {
 		last, _ := page.getBlock(index)
 		return last >= position
 	}))

@@ -159,8 +159,16 @@ func (s *segment) readVerified(buffer []byte, offset int64) ([]byte, error) {
 }
 
 func (p *partition) readIndexPage(page *indexPage) error {
-	_, err := p.segment.readVerified(page[:], p.offset+int64(p.dataSize))
-	return err
+	pageOffset := p.offset + int64(p.dataSize)
+	if _, err := p.segment.readVerified(page[:], pageOffset); err != nil {
+		return err
+	}
+	for index := range int(p.blockCount) {
+		if p.getBlockOffset(page, index) >= p.getBlockOffset(page, index+1) {
+			return p.segment.newCorruptionError("malformed index page", pageOffset)
+		}
+	}
+	return nil
 }
 
 // getBlockOffset returns the offset in the partition of a block, or of the end of the last one.

@@ -1,5 +1,3 @@
-// Package storage keeps the checkpoints of one replica on disk: sorted cells
-// and an opaque state record, which change together atomically.
 package storage
 
 import (

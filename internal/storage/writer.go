@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -93,7 +94,7 @@ func (w *runWriter) addKey(cell Cell) {
 	w.partition.versionBounds[class] = max(w.partition.versionBounds[class], cell.Version, 1)
 	var key filterKey
 	key.setKey(cell.Key)
-	w.page.addKey(&key, class)
+	w.page.getLine(&key).addKey(&key, class)
 }
 
 // sealUnit appends the checksum of the buffer from start on.
@@ -185,7 +186,7 @@ func (w *runWriter) finishRun() (runRecord, error) {
 	if len(w.segments) == 0 {
 		return runRecord{}, nil
 	}
-	return runRecord{keys: allPositions, segments: w.segments}, syncDirectory(w.directory.engine.FS, w.directory.path)
+	return runRecord{keys: allPositions, segments: w.segments}, durable.SyncDirectory(w.directory.engine.FS, w.directory.path)
 }
 
 // abortRun deletes the segments.

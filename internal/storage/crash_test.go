@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// crashChecker cuts the power before every write to a file system, and checks
+// that each store recovers to one of its allowed outcomes.
+type crashChecker struct {
+	t         *testing.T
+	disk      *vfs.MemFS
+	newEngine engineFactory
+
+	mutex      sync.Mutex
+	random     *rand.Rand
+	allowed    map[string][]contents
+	crashCount int
+}
+
+func (c *crashChecker) allowOutcomes(directory string, outcomes ...contents) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.allowed[directory] = outcomes
+	c.checkCrash()
+}
+
+func (c *crashChecker) interceptOperation(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.checkCrash()
+	}
+	return nil
+}
+
+func (c *crashChecker) checkCrash() {
+	c.crashCount++
+	disk := c.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
+	// What a recovery has returned must survive a second power loss.
+	allowed := maps.Clone(c.allowed)
+	for range 2 {
+		engine := c.newEngine(disk)
+		for directory, outcomes := range allowed {
+			actual, err := readDirectory(engine, directory)
+			if err != nil || !slices.ContainsFunc(outcomes, actual.isEqual) {
+				c.t.Errorf("crash %d: %s has state %q and %d cells, which is not an allowed outcome: %v",
+					c.crashCount, directory, actual.state, len(actual.cells), err)
+			}
+			allowed[directory] = []contents{actual}
+		}
+		if err := engine.Close(); err != nil {
+			c.t.Error(err)
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+func readDirectory(engine Engine, directory string) (contents, error) {
+	store, err := engine.Open(directory)
+	if err != nil {
+		return contents{}, err
+	}
+	actual, err := loadContents(store)
+	return actual, errors.Join(err, store.Close())
+}
+
+func TestPowerLossAtEveryWrite(t *testing.T) {
+	runOnEngines(t, func(t *testing.T, newEngine engineFactory) {
+		for seed := range uint64(2) {
+			checker := &crashChecker{
+				t: t, disk: vfs.NewCrashableMem(), newEngine: newEngine,
+				random: rand.New(rand.NewPCG(seed, 1)), allowed: map[string][]contents{},
+			}
+			engine := newEngine(errorfs.Wrap(checker.disk, errorfs.InjectorFunc(checker.interceptOperation)))
+			runModelTest(t, engine, seed, 30, checker.allowOutcomes)
+			require.Greater(t, checker.crashCount, 100)
+		}
+	})
+}
+
+// faultInjector fails the operation with a given ordinal number.
+type faultInjector struct {
+	mutex     sync.Mutex
+	countdown int
+}
+
+func (f *faultInjector) MaybeError(errorfs.Op) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.countdown--; f.countdown == 0 {
+		return errorfs.ErrInjected
+	}
+	return nil
+}
+
+func (f *faultInjector) String() string { return "faultInjector" }
+
+// commitUntilError commits checkpoints, and returns the outcomes that the results allow.
+func commitUntilError(engine Engine, random *rand.Rand) (outcomes []contents, err error) {
+	var expected contents
+	store, err := engine.Open("/store")
+	if err != nil {
+		return []contents{expected}, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	for step := range 7 {
+		state, cells := fmt.Append(nil, step), generateCells(random, 20)
+		next := expected.applyCheckpoint(state, cells)
+		view, err := store.Commit(newCheckpoint(state, cells))
+		if err != nil {
+			return []contents{expected, next}, err
+		}
+		view.Release()
+		expected = next
+	}
+	return []contents{expected}, nil
+}
+
+func TestIOErrorAtEveryOperationLosesNothing(t *testing.T) {
+	runOnEngines(t, func(t *testing.T, newEngine engineFactory) {
+		for ordinal, wasInjected := 1, true; wasInjected; ordinal++ {
+			disk, injector := vfs.NewCrashableMem(), &faultInjector{countdown: ordinal}
+			engine := newEngine(errorfs.Wrap(disk, injector))
+			outcomes, err := commitUntilError(engine, rand.New(rand.NewPCG(1, 2)))
+			require.NoError(t, engine.Close())
+			require.NotErrorIs(t, err, ErrCorrupt, "operation %d", ordinal)
+			wasInjected = injector.countdown <= 0
+			require.True(t, wasInjected || err == nil)
+
+			// The process may restart with or without a power loss.
+			for _, disk := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
+				engine := newEngine(disk)
+				actual, err := readDirectory(engine, "/store")
+				require.NoError(t, err, "operation %d", ordinal)
+				require.True(t, slices.ContainsFunc(outcomes, actual.isEqual), "operation %d: state %q", ordinal, actual.state)
+				require.NoError(t, engine.Close())
+			}
+		}
+	})
+}

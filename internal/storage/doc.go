@@ -1,0 +1,23 @@
+// Package storage keeps the checkpoints of one replica on disk: sorted cells
+// and an opaque state record, which change together atomically. docs/storage.md
+// describes the files.
+//
+// A store is a manifest and a list of immutable sorted runs. Commit writes one
+// new run; background merges replace adjacent runs with one and drop garbage.
+// There is no write-ahead log and no write buffer: the Raft log and the state
+// machine provide both.
+//
+// Invariants:
+//   - Replacing the manifest is the only commit point. Every segment that it
+//     lists was synced, with its directory entry, before.
+//   - A segment is never modified or truncated, so stores can share it by hard
+//     links. It is unlinked only after a durable manifest has dropped it, and
+//     closed only after its last view is released.
+//   - After a failed manifest write the store refuses changes and deletes
+//     nothing, because either manifest may be the durable one.
+//   - Every byte read is covered by a checksum, the filters included, so damage
+//     cannot make a key appear absent.
+//   - Results do not depend on the order of runs: any run may hold any version.
+//   - Nothing uses a store's paths once Close has returned.
+//   - An idle engine has no goroutine and no timer.
+package storage

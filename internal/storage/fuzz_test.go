@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// The fuzz tests add correct checksums, so that their input reaches the decoders.
+
+func FuzzManifest(f *testing.F) {
+	seed := encodeManifest([]byte("state"), []runRecord{{allPositions, []segmentRecord{{1, 5000, 5100}}}})
+	f.Add(seed[:len(seed)-checksumSize])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		state, runs, err := decodeManifest(appendChecksum(bytes.Clone(payload), 0, 0))
+		if err != nil {
+			return
+		}
+		actualState, actualRuns, err := decodeManifest(encodeManifest(state, runs))
+		require.NoError(t, err)
+		require.Equal(t, state, actualState)
+		require.Equal(t, runs, actualRuns)
+	})
+}
+
+func FuzzStream(f *testing.F) {
+	f.Add([]byte{frameState, streamVersion}, appendCell([]byte{frameCells}, Cell{[]byte("abcde"), 1, []byte("value")}), []byte{frameEnd})
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		var stream []byte
+		var checksum uint32
+		for _, payload := range [][]byte{first, second, third} {
+			checksum = crc32.Update(checksum, crcTable, payload)
+			stream = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(stream, uint32(len(payload))), checksum)
+			stream = append(stream, payload...)
+		}
+		state, cells, err := decodeMemoryStore(stream)
+		if err != nil {
+			return
+		}
+		engine := NewEngine(newSmallConfig(vfs.NewMem(), true))
+		require.NoError(t, importStream(engine, "/store", stream, 7))
+		actual, err := readDirectory(engine, "/store")
+		require.NoError(t, err)
+		require.True(t, actual.isEqual(contents{state, cells}))
+	})
+}
+
+// FuzzSegment reads a segment of one partition with arbitrary contents.
+func FuzzSegment(f *testing.F) {
+	key := []byte("abcde")
+	block := appendCell(nil, Cell{key, 1, []byte("value")})
+	seed := partition{dataSize: uint32(len(block) + checksumSize), blockCount: 1, versionBounds: [2]uint64{1, 0}, lastKey: key}
+	f.Add(block, binary.LittleEndian.AppendUint64(nil, uint64(keyspace.GetPosition(key))<<blockOffsetBits), seed.appendRecord(nil))
+	f.Fuzz(func(t *testing.T, block, blockEntries, footer []byte) {
+		page := bytes.Repeat([]byte{255}, indexPageSize-checksumSize)
+		copy(page[filterSize:], blockEntries)
+		record := segmentRecord{number: 1}
+		var file []byte
+		for _, unit := range [][]byte{block, page, footer} {
+			record.footerOffset = int64(len(file))
+			file = appendChecksum(append(file, unit...), len(file), record.getChecksumSeed(record.footerOffset))
+		}
+		record.size = int64(len(file))
+		disk := vfs.NewMem()
+		require.NoError(t, disk.MkdirAll("/store", 0o700))
+		require.NoError(t, durable.ReplaceFile(disk, "/store/"+getSegmentName(1), file))
+		require.NoError(t, writeManifest(disk, "/store", nil, []runRecord{{allPositions, []segmentRecord{record}}}))
+
+		store, err := NewEngine(newSmallConfig(disk, true)).Open("/store")
+		var view View
+		if err == nil {
+			_, view, err = store.Load()
+		}
+		if err == nil {
+			err = view.Lookup([][]byte{key}, func(_ int, cell Cell) bool {
+				require.Equal(t, key, cell.Key)
+				return true
+			})
+		}
+		if err == nil {
+			_, err = loadContents(store)
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	})
+}
