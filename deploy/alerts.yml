@@ -1,0 +1,110 @@
+# Prometheus alert rules for one cluster. Free disk space is not among them: alert on it
+# from the node exporter.
+groups:
+  - name: jorvik-availability
+    rules:
+      - alert: JorvikProcessDown
+        expr: up{job="jorvik"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: JorvikNoMetadataLeader
+        expr: max(jorvik_meta_is_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node issues timestamps, so no order commits. The /readyz of each server names the nodes that it waits for."
+      - alert: JorvikShardsWithoutLeader
+        expr: max(jorvik_meta_leaderless_shards) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader, and orders that need them are refused. Run jorvik status."
+      - alert: JorvikShardsUnderReplicated
+        expr: max(jorvik_meta_under_replicated_shards) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have fewer than three live voters. Restart or replace the missing nodes."
+      - alert: JorvikFrequentElections
+        expr: increase(jorvik_replica_elections_won_total[5m]) > 20
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps winning elections. Look for CPU starvation, packet loss or disk stalls."
+  - name: jorvik-orders
+    rules:
+      - alert: JorvikUnknownOutcomes
+        expr: sum(rate(jorvik_gateway_orders_total{outcome="unknown"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Orders end with an unknown outcome. Callers must retry or resolve them under the same order ID."
+      - alert: JorvikOrdersRefused
+        expr: sum(rate(jorvik_gateway_orders_total{outcome="refused"}[1m])) > 0.01 * sum(rate(jorvik_gateway_orders_total[1m]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of orders are refused, because of overload or a shard without a leader."
+      - alert: JorvikOrdersSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(jorvik_gateway_order_duration_seconds_bucket[1m]))) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of orders is {{ $value | humanizeDuration }}."
+  - name: jorvik-storage
+    rules:
+      - alert: JorvikLogWritesFailing
+        expr: increase(jorvik_raftlog_write_errors_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its Raft log. Free space or replace the disk."
+      - alert: JorvikLogSyncSlow
+        expr: histogram_quantile(0.99, rate(jorvik_raftlog_sync_duration_seconds_bucket[5m])) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and an order waits for two in sequence."
+      - alert: JorvikStoreFailure
+        expr: increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} met an I/O error or corrupt data. Read its log and check its disk."
+      - alert: JorvikWriteStalls
+        expr: increase(jorvik_storage_write_stalls_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Checkpoints on {{ $labels.instance }} wait for merges. Its disk is too slow for the load."
+      - alert: JorvikGarbageCollectionFailing
+        expr: sum(increase(jorvik_meta_failed_garbage_collections_total[15m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Old versions are not being dropped, so disk use grows faster than the orders kept."
+  - name: jorvik-processes
+    rules:
+      - alert: JorvikMemoryOverBudget
+        expr: process_resident_memory_bytes{job="jorvik"} > 1.25 * jorvik_memory_budget_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B, well over its --memory."
+      - alert: JorvikPeerQueueFull
+        expr: increase(jorvik_transport_dropped_messages_total{reason="queue_full"}[1m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops messages for a peer that does not keep up."
+      - alert: JorvikPeersRefused
+        expr: increase(jorvik_transport_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a peer. Its log gives the peer and the reason."
+      - alert: JorvikCertificateExpiring
+        expr: (jorvik_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,35 @@
+package deploy
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	_ "github.com/jorvik-market/jorvik/internal/cli" // registers every metric
+)
+
+// An alert on a renamed metric or label value would never fire, and never fail.
+func TestAlertsUseExportedSeries(t *testing.T) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	isExported := map[string]bool{}
+	for _, family := range families {
+		isExported[family.GetName()] = true
+		for _, metric := range family.GetMetric() {
+			for _, label := range metric.GetLabel() {
+				isExported[family.GetName()+"{"+label.GetName()+`="`+label.GetValue()+`"}`] = true
+			}
+		}
+	}
+	rules, err := os.ReadFile("alerts.yml")
+	require.NoError(t, err)
+	selectors := regexp.MustCompile(`jorvik_\w+(\{[^}]*\})?`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, selectors)
+	for _, selector := range selectors {
+		require.True(t, isExported[strings.TrimSuffix(selector, "_bucket")], selector)
+	}
+}

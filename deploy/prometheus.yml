@@ -1,0 +1,18 @@
+# Prometheus configuration for one cluster. alerts.yml expects the job name "jorvik".
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: jorvik
+    scheme: https
+    tls_config:
+      ca_file: /etc/jorvik/certs/ca.crt
+    static_configs:
+      - targets: [db1.example.com:7403, db2.example.com:7403, db3.example.com:7403]
+        labels: {role: server}
+      - targets: [db1.example.com:7401, db2.example.com:7401, db3.example.com:7401]
+        labels: {role: gateway}
