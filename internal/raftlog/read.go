@@ -14,9 +14,9 @@ import (
 const (
 	// maxReadGap is the distance up to which reading the bytes between two
 	// entries is cheaper than another read.
-	maxReadGap = 128 << 10
+	maxReadGap = 32 << 10
 	// maxReadCount bounds how long one size-limited call blocks a Raft loop.
-	maxReadCount = 8
+	maxReadCount = 16
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
