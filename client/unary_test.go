@@ -93,7 +93,8 @@ func TestListSkipsEmptyPagesAndEndsOnError(t *testing.T) {
 	assert.Equal(t, []int64{1, 2, 3, 0}, stocks)
 	assert.Equal(t, []codes.Code{codes.OK, codes.OK, codes.OK, codes.OutOfRange}, errorCodes)
 
-	for range store.ListItems(t.Context(), 42) {
+	for _, err := range store.ListItems(t.Context(), 42) {
+		require.NoError(t, err)
 		break // TestMain checks that the prefetching goroutine ends.
 	}
 }

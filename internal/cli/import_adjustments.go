@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -26,14 +25,11 @@ func importAdjustments(ctx context.Context, store *client.Client, staged *csvimp
 	if err != nil {
 		return err
 	}
-	var rejectionsMutex sync.Mutex
 	rejections := &csvimport.ValidationError{}
 	applyRow := func(ctx context.Context, row csvimport.Row) error {
 		commitTS, err := sendAdjustment(ctx, store, staged.Schema, row)
 		switch code := status.Code(err); {
 		case code == codes.FailedPrecondition || code == codes.AlreadyExists || code == codes.NotFound:
-			rejectionsMutex.Lock()
-			defer rejectionsMutex.Unlock()
 			rejections.Add(&csvimport.LineError{Line: row.Line, Cause: err})
 		case err != nil:
 			return &csvimport.LineError{Line: row.Line, Cause: err}

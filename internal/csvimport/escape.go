@@ -10,7 +10,7 @@ import (
 const formulaCharacters = "=+-@＝＋－＠"
 
 var (
-	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)|(grand |sub)?totals?:?|coupon[_ ]?code)$`)
+	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)|(grand |sub)?totals?:?|coupon[_ ]?code|\x60{3})$`)
 	// In many locales a spreadsheet also starts a new cell after a semicolon.
 	embeddedFormula        = regexp.MustCompile(`;(['" ]*[=+\-@＝＋－＠])`)
 	escapedEmbeddedFormula = regexp.MustCompile(`;'(['" ]*[=+\-@＝＋－＠])`)

@@ -62,7 +62,8 @@ func parseIdentifier(column, cell string) (string, error) {
 }
 
 func (s Schema) parseValue(cell string) (int64, error) {
-	value, err := strconv.ParseInt(cell, 10, 64)
+	// Data frames write 5 as 5.0. More zeros could be a thousands group or major currency units.
+	value, err := strconv.ParseInt(strings.Replace(strings.TrimSuffix(cell, ".0"), "\u2212", "-", 1), 10, 64)
 	switch {
 	case cell == "":
 		return 0, fmt.Errorf("%s is required", s.ValueColumn)

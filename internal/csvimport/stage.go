@@ -8,14 +8,20 @@ import (
 	"hash/maphash"
 	"io"
 	"iter"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// partitionCount bounds memory: duplicates are found in one hash partition of the IDs at a time.
+	// partitionCount bounds memory: duplicates are found in a few hash partitions of the IDs at a time.
 	partitionCount      = 256
+	searchConcurrency   = 4
 	maxReportedProblems = 20
 )
 
@@ -23,10 +29,14 @@ const (
 type ValidationError struct {
 	Problems     []*LineError // The first few, by line.
 	ProblemCount int64
+
+	mutex sync.Mutex
 }
 
-// Add records a problem.
+// Add records a problem. It is safe for concurrent use.
 func (e *ValidationError) Add(problem *LineError) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.ProblemCount++
 	index, _ := slices.BinarySearchFunc(e.Problems, problem, func(a, b *LineError) int { return cmp.Compare(a.Line, b.Line) })
 	e.Problems = slices.Insert(e.Problems, index, problem)
@@ -52,7 +62,7 @@ type StagedFile struct {
 
 	directory      string
 	rows           *rowFile
-	duplicateLines []uint64 // A bit set.
+	duplicateLines []atomic.Uint64 // A bit set.
 }
 
 // Stage reads and validates all of source, whose header must match one of schemas. Invalid rows give a
@@ -90,19 +100,15 @@ func (s *StagedFile) load(ctx context.Context, reader *rowReader) (err error) {
 	if err := s.copyRows(ctx, reader, partitions, problems); err != nil {
 		return err
 	}
-	s.duplicateLines = make([]uint64, reader.lastLine/64+1)
-	firstRows := make(map[string]Row)
-	for _, partition := range partitions {
-		if partition == nil {
-			continue
-		}
-		clear(firstRows)
-		if err := cmp.Or(ctx.Err(), s.findDuplicates(partition, firstRows, problems)); err != nil {
-			return err
-		}
+	s.duplicateLines = make([]atomic.Uint64, reader.lastLine/64+1)
+	if err := s.searchPartitions(ctx, partitions, problems); err != nil {
+		return err
 	}
 	if problems.ProblemCount > 0 {
 		return problems
+	}
+	for index := range s.duplicateLines {
+		s.DuplicateCount += int64(bits.OnesCount64(s.duplicateLines[index].Load()))
 	}
 	s.RowCount = s.rows.rowCount - s.DuplicateCount
 	return nil
@@ -136,6 +142,26 @@ func (s *StagedFile) copyRows(ctx context.Context, reader *rowReader, partitions
 	return ctx.Err()
 }
 
+func (s *StagedFile) searchPartitions(ctx context.Context, partitions []*rowFile, problems *ValidationError) error {
+	var workers errgroup.Group
+	for chunk := range slices.Chunk(partitions, partitionCount/searchConcurrency) {
+		workers.Go(func() error {
+			firstRows := make(map[string]Row)
+			for _, partition := range chunk {
+				if partition == nil {
+					continue
+				}
+				clear(firstRows)
+				if err := cmp.Or(ctx.Err(), s.findDuplicates(partition, firstRows, problems)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
 func (s *StagedFile) findDuplicates(partition *rowFile, firstRows map[string]Row, problems *ValidationError) error {
 	for row, err := range partition.readRows() {
 		if err != nil {
@@ -146,8 +172,7 @@ func (s *StagedFile) findDuplicates(partition *rowFile, firstRows map[string]Row
 		case !isDuplicate:
 			firstRows[row.ID] = row
 		case first.Target == row.Target && first.Value == row.Value:
-			s.duplicateLines[row.Line/64] |= 1 << (row.Line % 64)
-			s.DuplicateCount++
+			s.duplicateLines[row.Line/64].Or(1 << (row.Line % 64))
 		default:
 			problems.Add(&LineError{Line: row.Line, Cause: fmt.Errorf("duplicate %s %q has %s here, but %s on line %d",
 				s.Schema.IDColumn, row.ID, s.describeValues(row), s.describeValues(first), first.Line)})
@@ -174,7 +199,7 @@ func (s *StagedFile) ReadBatches(batchSize int) iter.Seq2[[]Row, error] {
 				yield(nil, err)
 				return
 			}
-			if s.duplicateLines[row.Line/64]&(1<<(row.Line%64)) != 0 {
+			if s.duplicateLines[row.Line/64].Load()&(1<<(row.Line%64)) != 0 {
 				continue
 			}
 			if batch = append(batch, row); len(batch) == batchSize {

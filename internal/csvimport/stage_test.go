@@ -43,6 +43,7 @@ func TestStageReadsSpreadsheetVariants(t *testing.T) {
 		"empty rows":         "\n,\nitem_id,stock,,\n\nlamp,5,,\n , \ncafé 007,0\n,,,\n",
 		"title":              "The \"midnight\" sale; stock, by item\n\nitem_id,stock\nlamp,5\ncafé 007,0\n",
 		"other columns":      ",item_id,note,stock\n0,lamp,\"two\nlines\",5\n1,café 007,,0\n",
+		"data frame":         "item_id,stock\nlamp,5.0\ncafé 007,0.0\n",
 		"equal duplicates":   "item_id,stock\nlamp,5\nlamp,5\ncafé 007,0\nlamp,05\n",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,7 +100,7 @@ func TestStageFailsOnReadError(t *testing.T) {
 }
 
 func TestStageSelectsAdjustmentSchema(t *testing.T) {
-	staged, err := Stage(t.Context(), strings.NewReader("delta,shopper_id,request_id\n-5,alice,r1\n"), StockAdjustments, BalanceAdjustments)
+	staged, err := Stage(t.Context(), strings.NewReader("delta,shopper_id,request_id\n\u22125,alice,r1\n"), StockAdjustments, BalanceAdjustments)
 	require.NoError(t, err)
 	defer staged.Close()
 	assert.Equal(t, BalanceAdjustments, staged.Schema)

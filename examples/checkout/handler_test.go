@@ -1,0 +1,74 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/localcluster"
+)
+
+func TestCheckout(t *testing.T) {
+	binary, err := localcluster.BuildBinary(t.TempDir())
+	require.NoError(t, err)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	newClient := func(timeout time.Duration) *client.Client {
+		store, err := client.New(client.Config{Addresses: cluster.GatewayAddresses(), Timeout: timeout})
+		require.NoError(t, err)
+		t.Cleanup(store.Close)
+		return store
+	}
+	store := newClient(time.Minute)
+	_, err = store.CreateItems(t.Context(), []*jorvikv1.Item{{ItemId: "lamp", Stock: 10}, {ItemId: "rug", Stock: 10}})
+	require.NoError(t, err)
+	_, err = store.CreateAccounts(t.Context(), []*jorvikv1.Account{{ShopperId: "alice", Balance: 100_000}})
+	require.NoError(t, err)
+
+	send := func(store *client.Client, method, path, body string) string {
+		recorder := httptest.NewRecorder()
+		newHandler(store).ServeHTTP(recorder, httptest.NewRequest(method, path, strings.NewReader(body)))
+		var response checkoutResponse
+		require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &response))
+		return response.State
+	}
+	checkOut := func(store *client.Client, checkoutID, itemID string, quantity int) string {
+		return send(store, http.MethodPut, "/checkouts/"+checkoutID, fmt.Sprintf(`{"shopper_id": "alice", "item_id": %q, "quantity": %d}`, itemID, quantity))
+	}
+	resolve := func(checkoutID string) string {
+		return send(store, http.MethodPost, "/checkouts/"+checkoutID+"/resolve", "")
+	}
+
+	assert.Equal(t, "confirmed", checkOut(store, "cart-1", "lamp", 2))
+	assert.Equal(t, "confirmed", checkOut(store, "cart-1", "lamp", 2), "a repeated request")
+	assert.Equal(t, "confirmed", resolve("cart-1"))
+	assert.Equal(t, "invalid", checkOut(store, "cart-1", "lamp", 1), "the same ID with other contents")
+	assert.Equal(t, "invalid", checkOut(store, "cart-2", "lamp", 0))
+	assert.Equal(t, "declined", checkOut(store, "cart-3", "lamp", 1), "over the limit")
+	assert.Equal(t, "aborted", resolve("cart-4"))
+	assert.Equal(t, "aborted", checkOut(store, "cart-4", "rug", 1), "a request that arrives after it was resolved")
+
+	// The gateway pauses with the order in its socket, and executes it after the caller's timeout.
+	shortTimeoutStore := newClient(2 * time.Second)
+	require.Eventually(t, func() bool { return shortTimeoutStore.Ping(t.Context()) == nil }, time.Minute, time.Millisecond)
+	gateway := cluster.Gateways()[0].Name
+	require.NoError(t, cluster.Pause(gateway))
+	require.Eventually(t, func() bool { return shortTimeoutStore.Ping(t.Context()) != nil }, time.Minute, time.Millisecond)
+	assert.Equal(t, "pending", checkOut(shortTimeoutStore, "cart-5", "rug", 1))
+	require.NoError(t, cluster.Resume(gateway))
+	assert.Equal(t, "confirmed", checkOut(store, "cart-5", "rug", 1))
+
+	snapshot, err := store.ReadSnapshot(t.Context(), &jorvikv1.ReadSnapshotRequest{ShopperIds: []string{"alice"}})
+	require.NoError(t, err)
+	assert.EqualValues(t, 100_000-3*unitPrice, snapshot.Accounts[0].Balance)
+}

@@ -1,0 +1,58 @@
+package cli_test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
+	const place = "order place --shopper-id alice --amount 1 "
+	for commandLine, expectedError := range map[string]string{
+		"":                                   "a subcommand is required",
+		"frobnicate":                         "unknown command",
+		"order":                              "a subcommand is required",
+		"order frobnicate":                   "unknown command",
+		"status --frobnicate":                "unknown flag",
+		"status --address missing-port":      "--address",
+		"status --timeout 0s":                "--timeout",
+		"import items":                       "accepts 1 arg",
+		"order list --state lost":            "expected held, captured or cancelled",
+		"item adjust --item-id a --delta 1":  "request-id",
+		place + "--item lamp":                "order-id",
+		place + "--order-id a --item lamp=0": "positive integer",
+		place + "--order-id a --item lamp --per-shopper-limit rug=1": "no --item",
+	} {
+		result := runCommand(t, "", append([]string{}, strings.Fields(commandLine)...)...)
+		assert.Equal(t, 2, result.exitStatus, commandLine)
+		assert.Contains(t, result.stderr, expectedError, commandLine)
+		assert.Empty(t, result.stdout, commandLine)
+	}
+}
+
+func TestEveryHelpTextEndsWithExamples(t *testing.T) {
+	t.Setenv("JORVIK_TOKEN", "secret-token")
+	commandSection := regexp.MustCompile(`(?s)\nCommands:\n(.*?)\n\n`)
+	commandCount := 0
+	var checkHelp func(path []string)
+	checkHelp = func(path []string) {
+		commandCount++
+		result := runCommand(t, "", append(path, "--help")...)
+		require.Zero(t, result.exitStatus)
+		assert.Regexp(t, `\nExamples:\n(  .*\n|\n)+$`, result.stdout, path)
+		assert.NotContains(t, result.stdout, "secret-token")
+		if section := commandSection.FindStringSubmatch(result.stdout); section != nil {
+			for line := range strings.Lines(section[1]) {
+				if name := strings.Fields(line)[0]; name != "completion" {
+					checkHelp(append(path, name))
+				}
+			}
+		}
+	}
+	checkHelp(nil)
+	assert.Greater(t, commandCount, 30)
+	assert.Contains(t, runCommand(t, "", "--version").stdout, "jorvik version ")
+}
