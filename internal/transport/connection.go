@@ -59,6 +59,10 @@ func (t *TCP) openConnection(socket net.Conn, isDialer, isBulk bool) (*connectio
 		openConnections.Dec()
 	})
 	hello, err := c.runHandshake(isDialer, isBulk)
+	// This is how crypto/tls reports the alert of a peer that rejects our certificate.
+	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
+		err = fmt.Errorf("%w: %w", errProtocol, err)
+	}
 	if err != nil {
 		c.close(err)
 		return nil, Hello{}, err
@@ -99,6 +103,10 @@ func (c *connection) startTLS(isDialer bool) error {
 	stream := wrap(c.stream, c.network.config.TLS)
 	c.stream = stream
 	err := stream.Handshake()
+	if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {
+		// Any reply that is not a hello makes the peer log that --cert-dir may differ.
+		_, _ = io.WriteString(plaintext.Conn, "this address requires TLS\n")
+	}
 	if _, isNetworkError := errors.AsType[net.Error](err); err == nil || isNetworkError || errors.Is(err, io.EOF) {
 		return err
 	}

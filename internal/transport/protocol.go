@@ -35,7 +35,7 @@ const (
 
 var (
 	// errProtocol marks failures that an operator must fix, unlike a lost connection.
-	errProtocol = errors.New("peer refused")
+	errProtocol = errors.New("incompatible peer")
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )

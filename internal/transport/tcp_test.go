@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
@@ -48,7 +49,7 @@ func startServer(t testing.TB, config Config) *testPeer {
 }
 
 func startPeer(t testing.TB, config Config) *testPeer {
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &testPeer{TCP: NewTCP(config), messages: make(chan receivedMessage, 1000), disconnects: make(chan keyspace.Address, 1000)}
 	for channel := range ChannelCount {
 		p.Handle(channel, func(from keyspace.Address, data []byte) { p.messages <- receivedMessage{from, channel, data} })
@@ -195,9 +196,13 @@ func TestOnlyMembersSpeakTheProtocol(t *testing.T) {
 	withForeignCertificate.Certificates = createMemberTLS(t, t.TempDir()).Certificates
 	server := startServer(t, Config{TLS: memberTLS})
 	for name, tlsConfig := range map[string]*tls.Config{"plaintext": nil, "API client": withoutCertificate, "another CA": withForeignCertificate} {
-		client := startPeer(t, Config{TLS: tlsConfig})
+		var warnings bytes.Buffer
+		client := startPeer(t, Config{TLS: tlsConfig, Logger: slog.New(slog.NewTextHandler(&warnings, nil))})
 		client.Send(server.LocalAddress(), ChannelRaft, []byte(name))
 		require.Equal(t, server.LocalAddress(), receive(t, client.disconnects), name)
+		if tlsConfig == nil {
+			require.Contains(t, warnings.String(), "--cert-dir")
+		}
 	}
 	requireDelivery(t, startPeer(t, Config{TLS: memberTLS}), server, ChannelRaft)
 }
