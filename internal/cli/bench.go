@@ -14,7 +14,7 @@ import (
 )
 
 // benchGCPercent trades memory for CPU: the live heap of the load generator is a few megabytes.
-const benchGCPercent = 800
+const benchGCPercent = 400
 
 type benchOptions struct {
 	config        workload.Config

@@ -92,10 +92,10 @@ func (p *Pool) Pick() *Gateway { return p.FindReady(int(p.next.Add(1) & 0xffffff
 // Retry repeats an idempotent call, on the gateways in rotation, until it gives a definite result
 // or retryTimeout has elapsed.
 func (p *Pool) Retry(ctx context.Context, call func(context.Context, *Gateway) error) error {
-	deadline := time.Now().Add(retryTimeout)
+	deadline, gateway := time.Now().Add(retryTimeout), p.Pick()
 	for delay := 5 * time.Millisecond; ; delay = min(2*delay, 500*time.Millisecond) {
 		callContext, cancel := context.WithTimeout(ctx, CallTimeout)
-		err := call(callContext, p.Pick())
+		err := call(callContext, gateway)
 		cancel()
 		if !IsTransient(status.Code(err)) || time.Now().After(deadline) {
 			return err
@@ -103,6 +103,7 @@ func (p *Pool) Retry(ctx context.Context, call func(context.Context, *Gateway) e
 		if !Sleep(ctx, delay) {
 			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
+		gateway = p.FindReady(gateway.Index + 1)
 	}
 }
 

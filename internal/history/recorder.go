@@ -61,8 +61,12 @@ func (r *recorder) invoke(ctx context.Context, gateway int, request proto.Messag
 
 // invokeUntilAnswered repeats request through all gateways until it gets a definite reply.
 func (r *recorder) invokeUntilAnswered(ctx context.Context, request proto.Message) (call *Call, err error) {
+	timeout := time.Second // Short at first, to leave a paused gateway quickly.
 	err = r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		call = r.invoke(ctx, gateway.Index, request)
+		timeout = min(2*timeout, gatewaypool.CallTimeout)
 		if gatewaypool.IsTransient(call.Code) {
 			return status.Error(call.Code, call.Message)
 		}

@@ -1,0 +1,54 @@
+package fault
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+
+	"github.com/jorvik-market/jorvik/internal/localcluster"
+)
+
+var (
+	isLong     = flag.Bool("long", false, "use six servers, heavy load and several rounds of each fault")
+	loadRate   = flag.Float64("load", 20_000, "with -long, the orders per second that are sent beside the recorded traffic")
+	seed       = flag.Uint64("seed", 1, "seed of the traffic and of random faults")
+	binaryPath = flag.String("binary", "", "test this jorvik binary instead of building one")
+)
+
+// clusterSlots bounds the number of clusters that run at once.
+var clusterSlots chan struct{}
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runTests(m *testing.M) error {
+	clusterSlots = make(chan struct{}, selectBySize(max(2, runtime.NumCPU()/8), max(1, runtime.NumCPU()/16)))
+	if *binaryPath == "" {
+		directory, err := os.MkdirTemp("", "jorvik-fault-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		if *binaryPath, err = localcluster.BuildBinary(directory); err != nil {
+			return err
+		}
+	}
+	if status := m.Run(); status != 0 {
+		return fmt.Errorf("the fault tests exited with status %d", status)
+	}
+	return nil
+}
+
+func selectBySize[T any](short, long T) T {
+	if *isLong {
+		return long
+	}
+	return short
+}

@@ -1,0 +1,129 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/workload"
+)
+
+func TestKillLeadersAndGateway(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 4, func(s *scenario) {
+		killAndRestart := func(name string) {
+			s.kill(name)
+			s.waitUntilAvailable()
+			s.restartAndWait(name)
+		}
+		s.forEachLeader(killAndRestart)
+		killAndRestart("gateway-1")
+	})
+}
+
+func TestPauseLeaders(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 3, func(s *scenario) {
+		s.forEachLeader(func(name string) {
+			s.pause(name)
+			s.waitUntilAvailable()
+			s.resume(name)
+			s.waitUntilAvailable()
+		})
+	})
+}
+
+// The gateway resumes with requests in its sockets that are newer than the failover, and with routes
+// that are older. It sends them to a leader that does not yet know that it was deposed.
+func TestPauseLeaderWithGateway(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 2, func(s *scenario) {
+		s.forEachLeader(func(name string) {
+			s.pause(name, "gateway-2")
+			s.waitUntilAvailable()
+			s.resume("gateway-2", name)
+			s.waitUntilAvailable()
+		})
+	})
+}
+
+func TestLoseMajority(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 2, func(s *scenario) {
+		majority := s.findHotVoters()[:2]
+		s.kill(majority...)
+		s.runTraffic()
+		s.restartAndWait(majority...)
+
+		followers := s.findHotVoters()[1:]
+		s.pause(followers...)
+		s.runTraffic()
+		s.resume(followers...)
+		s.waitUntilAvailable()
+	})
+}
+
+func TestKillEverything(t *testing.T) {
+	runScenario(t, localcluster.Config{GatewayFlags: []string{"--fault-abandon-rate=0.02"}}, 3, func(s *scenario) {
+		s.kill(s.listProcesses()...)
+		s.restartAndWait(s.listProcesses()...)
+		// The gateways survive this time, and continue their transactions.
+		s.kill(s.listServers()...)
+		s.restartAndWait(s.listServers()...)
+	})
+}
+
+func TestAbandonedAttempts(t *testing.T) {
+	runScenario(t, localcluster.Config{GatewayFlags: []string{"--fault-abandon-rate=0.2"}}, 10, func(s *scenario) {
+		s.waitUntilAvailable()
+		s.runTraffic()
+	})
+}
+
+func TestRollingRestartFailsNoOrder(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 2, func(s *scenario) {
+		restartEach := func(names []string, config client.Config) {
+			defer s.requireCommits(config)()
+			for _, name := range names {
+				s.terminate(name)
+				s.restart(name)
+				s.waitUntilReady()
+			}
+		}
+		// Gateways hide the restart of a server, and the client hides that of a gateway.
+		withoutRetries := s.getConnection()
+		withoutRetries.DisableRetries = true
+		restartEach(s.listServers(), withoutRetries)
+		restartEach(listNames(s.Gateways()), s.getConnection())
+	})
+}
+
+// requireCommits places orders until the returned function is called. Each must commit.
+func (s *scenario) requireCommits(config client.Config) (stop func()) {
+	store, err := client.New(config)
+	require.NoError(s.t, err)
+	prefix := workload.NewPrefix()
+	s.createCatalog(prefix, 1_000_000_000)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var group sync.WaitGroup
+	var orderCount atomic.Int64
+	for range 4 {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				result := store.PlaceOrder(s.t.Context(), newOrder(prefix, int(orderCount.Add(1))))
+				if !assert.Equal(s.t, client.StatusCommitted, result.Status, fmt.Sprint(result.Err)) {
+					return
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		group.Wait()
+		store.Close()
+		assert.Positive(s.t, orderCount.Load())
+	}
+}
