@@ -72,7 +72,14 @@ func (r *replica) refreshFollowers() {
 // admitAppend drops the empty appends with which Raft announces each new commit
 // index. The next entry or node heartbeat carries it instead, which halves the
 // messages per proposal.
+//
+// It also keeps entries from a learner while a command may be uncommitted. A
+// learner that has an entry beyond its promotion then knows that it is a voter,
+// and says so in the handshake.
 func (f *follower) admitAppend(message *raftpb.Message, urgentIndex uint64) bool {
+	if f.IsLearner && len(message.Entries) > 0 && message.GetCommit() < urgentIndex {
+		return false
+	}
 	isUrgent := f.sentCommit < urgentIndex && urgentIndex <= message.GetCommit()
 	if len(message.Entries) == 0 && f.isReplicating && !f.needsProbe && !isUrgent {
 		return false

@@ -23,22 +23,23 @@ type handshake struct {
 
 	sequence uint64
 	answers  map[keyspace.ReplicaID]answer
-	// awaited is replaced, never modified.
-	awaited    []keyspace.Replica
-	retryCount int
+	// voters are those to ask, and awaited those that hold the replica up. Both
+	// are replaced, never modified.
+	voters, awaited []keyspace.Replica
+	retryCount      int
 }
 
 func (r *replica) needsAnswers() bool { return r.phase == phaseLoaded && !r.handshake.hasReachedFloor }
 
-// repeatQuestions asks the awaited voters. Below the floor that is every voter,
-// since one may lose an entry that it had not synced (rule 3).
+// repeatQuestions also asks the voters that have answered: one may have lost an
+// unsynced entry since (rule 3), or have dropped the awaited voter (rule 4).
 func (r *replica) repeatQuestions() {
 	r.evaluateAnswers()
 	if !r.needsAnswers() {
 		return
 	}
 	h := &r.handshake
-	r.askMembers(h.awaited)
+	r.askMembers(h.voters)
 	if h.retryCount++; h.retryCount == int(5*r.config.FailureTimeout/r.config.getRetryInterval()) && !h.isComplete {
 		r.logger.Warn("waiting for every other voter before rejoining; if one is gone for good, run `jorvik node declare-lost`",
 			"awaited", listAddresses(h.awaited))
@@ -67,9 +68,8 @@ func (r *replica) answerQuestion(asker keyspace.Replica, q question) {
 	if r.processReady(); !r.hasLoaded || r.isStopped() {
 		return
 	}
-	pending, err := r.log.listPendingDescriptors(r.applied.Index)
-	if err != nil {
-		r.handleStoreFailure(err)
+	pending, isReadable := r.readPendingDescriptors()
+	if !isReadable {
 		return
 	}
 	a := answer{
@@ -77,12 +77,34 @@ func (r *replica) answerQuestion(asker keyspace.Replica, q question) {
 		membership: r.membership, pendingDescriptors: pending,
 	}
 	if f := r.findFollower(asker.ID); f != nil {
+		// The heartbeat follows the answer, and resumes replication.
+		r.stepLocal(raftpb.MsgBeat)
 		r.refreshFollowers()
 		if a.matchEntry = r.log.getEntryID(f.match); f.match >= r.leadership.firstIndex {
 			a.matchEntry.Term = r.term
 		}
 	}
 	r.host.send(asker, appendAnswer(r.newMessage(kindAnswer, asker.ID, 0), a))
+}
+
+// readPendingDescriptors returns the descriptors of the uncommitted entries, and
+// switches to those of the committed entries that have not applied yet. It
+// reports false if the replica has stopped.
+func (r *replica) readPendingDescriptors() (pending []keyspace.Descriptor, isReadable bool) {
+	memberships, err := r.log.listMemberships(r.applied.Index)
+	if err != nil {
+		r.handleStoreFailure(err)
+		return nil, false
+	}
+	commitIndex := max(r.commitIndex, r.log.HardState().GetCommit())
+	for _, m := range memberships {
+		if m.entry.Index <= commitIndex {
+			r.observeMembership(m)
+		} else {
+			pending = append(pending, m.Descriptor)
+		}
+	}
+	return pending, !r.isStopped()
 }
 
 func (r *replica) receiveAnswer(from keyspace.ReplicaID, a answer) {
@@ -99,8 +121,7 @@ func (r *replica) receiveAnswer(from keyspace.ReplicaID, a answer) {
 
 // listRequiredVoters returns the other voters of the newest known membership
 // (rule 4), and those of every later descriptor in some unapplied entry.
-func (r *replica) listRequiredVoters() ([]keyspace.Replica, error) {
-	pending, err := r.log.listPendingDescriptors(r.applied.Index)
+func (r *replica) listRequiredVoters(pending []keyspace.Descriptor) []keyspace.Replica {
 	var voters []keyspace.Replica
 	addVoters := func(descriptor keyspace.Descriptor) {
 		for _, voter := range listVoters(descriptor) {
@@ -121,7 +142,7 @@ func (r *replica) listRequiredVoters() ([]keyspace.Replica, error) {
 	for i := 0; i < len(voters); i++ {
 		addPendingVoters(r.handshake.answers[voters[i].ID].pendingDescriptors)
 	}
-	return voters, err
+	return voters
 }
 
 // evaluateAnswers completes the handshake, or lowers the floor, if the answers allow it.
@@ -129,30 +150,22 @@ func (r *replica) evaluateAnswers() {
 	if !r.needsAnswers() {
 		return
 	}
-	voters, err := r.listRequiredVoters()
-	if err != nil {
-		r.handleStoreFailure(err)
+	pending, isReadable := r.readPendingDescriptors()
+	if !isReadable {
 		return
 	}
 	h := &r.handshake
-	requiredCount := len(voters)
-	voters = slices.DeleteFunc(voters, r.isLost)
-	floor := r.membership.entry
-	var unanswered []keyspace.Replica
-	for _, voter := range voters {
-		if a, hasAnswered := h.answers[voter.ID]; !hasAnswered {
-			unanswered = append(unanswered, voter)
-		} else if compareEntries(a.lastEntry, floor) > 0 {
-			floor = a.lastEntry
-		}
-	}
-	if h.awaited = voters; !h.isComplete {
+	required := r.listRequiredVoters(pending)
+	voters := slices.DeleteFunc(slices.Clone(required), r.isLost)
+	unanswered := slices.DeleteFunc(slices.Clone(voters), func(voter keyspace.Replica) bool { return h.answers[voter.ID].sequence > 0 })
+	floor := r.computeFloor(voters)
+	if h.voters, h.awaited = voters, voters; !h.isComplete {
 		h.awaited = unanswered
 	}
 	switch {
 	case len(unanswered) > 0:
 	case !h.isComplete:
-		if len(voters) < requiredCount {
+		if len(voters) < len(required) {
 			pathLostVoterSkipped.Record()
 		}
 		h.floor, h.awaited = floor, voters
@@ -163,6 +176,20 @@ func (r *replica) evaluateAnswers() {
 		h.floor = floor
 	}
 	r.checkFloor()
+}
+
+// computeFloor applies rule 2. It leaves out a learner whose promotion is not
+// known to be committed: that one cannot campaign, so an entry that only it has
+// would block every election. No quorum has relied on it (see admitAppend).
+func (r *replica) computeFloor(voters []keyspace.Replica) entryID {
+	floor := r.membership.entry
+	for _, voter := range voters {
+		lastEntry := r.handshake.answers[voter.ID].lastEntry
+		if slices.Contains(r.membership.Replicas, voter) && compareEntries(lastEntry, floor) > 0 {
+			floor = lastEntry
+		}
+	}
+	return floor
 }
 
 // completeHandshake applies rule 1 and starts Raft.
@@ -195,7 +222,7 @@ func (r *replica) completeHandshake(voters []keyspace.Replica) {
 
 func (r *replica) checkFloor() {
 	if h := &r.handshake; h.isComplete && !h.hasReachedFloor && compareEntries(r.log.getLastEntry(), h.floor) >= 0 {
-		h.hasReachedFloor, h.answers, h.awaited = true, nil, nil
+		h.hasReachedFloor, h.answers, h.voters, h.awaited = true, nil, nil, nil
 	}
 }
 

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"maps"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -24,16 +26,26 @@ func (r *replica) observeMembership(m membership) {
 		return
 	}
 	if m.Epoch > r.membership.Epoch {
-		if r.needsAnswers() && m.Epoch > r.appliedMembership.Epoch {
-			pathNewerMembership.Record()
-		}
-		r.membership = m
+		r.switchMembership(m)
 	}
 	if hasRemoved(m.Descriptor, r.id) {
 		r.remove()
 		return
 	}
 	r.commitKnownEntry(m.entry)
+}
+
+func (r *replica) switchMembership(m membership) {
+	if r.needsAnswers() && m.Epoch > r.appliedMembership.Epoch {
+		pathNewerMembership.Record()
+	}
+	r.membership = m
+	maps.DeleteFunc(r.contacts, func(id keyspace.ReplicaID, _ keyspace.Replica) bool { return id < m.NextReplicaID })
+	maps.DeleteFunc(r.goneReplicas, func(id keyspace.ReplicaID, _ bool) bool { return hasRemoved(m.Descriptor, id) })
+	// A leader commits its own removal if its predecessor proposed it.
+	if r.leaderID != 0 && hasRemoved(m.Descriptor, r.leaderID) {
+		r.loop.Post(r.checkLiveness)
+	}
 }
 
 // commitKnownEntry advances the commit index without a leader. A removed voter

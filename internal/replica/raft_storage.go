@@ -109,9 +109,9 @@ func (s *raftStorage) alignWithCheckpoint(applied entryID) error {
 	return nil
 }
 
-// listPendingDescriptors returns the descriptors of the commands after appliedIndex.
-func (s *raftStorage) listPendingDescriptors(appliedIndex uint64) ([]keyspace.Descriptor, error) {
-	var descriptors []keyspace.Descriptor
+// listMemberships returns the memberships of the commands after appliedIndex.
+func (s *raftStorage) listMemberships(appliedIndex uint64) ([]membership, error) {
+	var memberships []membership
 	for _, index := range s.ListConfChanges(appliedIndex) {
 		entries, err := s.Group.Entries(index, index+1, 0)
 		if err != nil {
@@ -121,9 +121,11 @@ func (s *raftStorage) listPendingDescriptors(appliedIndex uint64) ([]keyspace.De
 		if err != nil {
 			return nil, fmt.Errorf("%w: command at index %d: %w", storage.ErrCorrupt, index, err)
 		}
-		descriptors = append(descriptors, decoded.membership.Descriptor)
+		if decoded.kind != commandCheckpoint {
+			memberships = append(memberships, decoded.membership)
+		}
 	}
-	return descriptors, nil
+	return memberships, nil
 }
 
 func newConfState(descriptor keyspace.Descriptor) *raftpb.ConfState {

@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
 var (
@@ -61,6 +62,9 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 			config.WriteBufferBytes = 4000 << (seed % 7)
 			config.MaxUncommittedBytes = 2000 << (seed % 11)
 			config.SnapshotChunkBytes = 512
+			if seed%4 == 3 {
+				config.Engine = storage.NewEngine(storage.Config{FS: config.FS, Logger: config.Logger, IsSynchronous: true})
+			}
 			config.IdleCheckpointDelay = time.Second
 			config.Log.SizeBudget, config.Log.CacheSize = 256<<10<<(seed%4), 1000<<(seed%13)
 		},
@@ -224,7 +228,7 @@ func (r *faultRun) changePlacement(isRandom bool) {
 				change = r.drawChange(status.Descriptor)
 			}
 			if change.ShardID, change.Epoch = shard, status.Descriptor.Epoch; change.Kind != 0 {
-				n.host.ApplyChange(change, func(keyspace.Descriptor, error) {})
+				n.host.ApplyChange(change, ignoreResult)
 			}
 		}
 	}

@@ -1,0 +1,346 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// blockRaft drops the Raft messages from and to the given nodes. They still answer handshakes.
+func (c *cluster) blockRaft(nodes ...*testNode) {
+	c.Intercept(func(message simenv.Message) bool {
+		for _, n := range nodes {
+			if message.Channel == transport.ChannelRaft && (message.From == n.Address() || message.To == n.Address()) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (c *cluster) declareLost(lost *testNode) {
+	for _, n := range c.nodes {
+		if n.isRunning() {
+			isDone := false
+			n.host.DeclareLost(lost.Address(), func(err error) { isDone = err == nil })
+			c.waitUntil("DeclareLost", func() bool { return isDone })
+		}
+	}
+}
+
+// writeWithoutNode2 leaves an acknowledged write on nodes 0 and 1 only, then gives node 1 an image from before it.
+func (c *cluster) writeWithoutNode2(image diskImage) {
+	c.partition(c.nodes[2])
+	c.write(0)
+	c.nodes[1].restoreDisk(image)
+}
+
+func TestOldDiskDoesNotElectStalePeer(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeWithoutNode2(c.nodes[1].copyDisk())
+	c.nodes[0].Kill()
+	c.Heal()
+	c.nodes[1].start()
+	require.False(t, c.tryWrite(0, 10*time.Second))
+	require.ErrorContains(t, c.nodes[1].host.CheckReadiness(), "node-0")
+	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
+
+	c.nodes[0].start()
+	c.write(0)
+	c.waitForConvergence()
+}
+
+func TestOldDiskDropsVotesBelowFloor(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	getDropCount, getBumpCount := watchPath("rejoin_vote_dropped"), watchPath("rejoin_old_disk")
+	c.writeWithoutNode2(c.nodes[1].copyDisk())
+	c.blockRaft(c.nodes[0])
+	c.Heal()
+	c.nodes[1].start()
+	require.False(t, c.tryWrite(0, 10*time.Second))
+	require.NotZero(t, getDropCount())
+	require.NotZero(t, getBumpCount())
+
+	c.Intercept(nil)
+	c.write(0)
+	c.waitForConvergence()
+}
+
+func TestOldDiskWithLongerLogFromEarlierTerm(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.partition(c.nodes[0])
+	for range 20 {
+		c.nodes[0].machines[firstShard].write(0, 0, func() {})
+	}
+	c.RunFor(100 * time.Millisecond)
+	image, staleLastIndex := c.nodes[0].copyDisk(), c.nodes[0].getLog().getLastIndex()
+	c.write(0)
+	c.Heal()
+	c.waitForConvergence()
+	require.Less(t, c.nodes[0].getLog().getLastIndex(), staleLastIndex)
+
+	getBumpCount := watchPath("rejoin_old_disk")
+	c.nodes[0].restoreDisk(image)
+	c.nodes[0].start()
+	c.waitForConvergence()
+	c.write(0)
+	require.NotZero(t, getBumpCount())
+}
+
+func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
+	c := newCluster(t, clusterOptions{voterCount: 5})
+	image := c.nodes[1].copyDisk()
+	// The leader counts node 1's acknowledgement of an entry that no other follower has.
+	c.partition(c.nodes[:2]...)
+	c.nodes[0].machines[firstShard].write(0, 0, func() {})
+	c.RunFor(20 * time.Millisecond)
+	c.nodes[1].restoreDisk(image)
+	c.Heal()
+	c.partition(c.nodes[0])
+	c.nodes[1].start()
+	c.Intercept(func(message simenv.Message) bool {
+		require.False(t, message.From == c.nodes[1].Address() && message.Channel == transport.ChannelRaft, "node 1 takes part in Raft")
+		return true
+	})
+	c.write(0)
+	c.RunFor(5 * time.Second)
+	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
+	c.Intercept(nil)
+	c.Heal()
+	c.waitForConvergence()
+}
+
+func TestFloorFallsWhenLeaderLosesUnsyncedEntry(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	getLoweredCount := watchPath("rejoin_floor_lowered")
+	c.blockRaft(c.nodes[0])
+	c.nodes[0].StallDisk(500 * time.Millisecond)
+	c.nodes[0].machines[firstShard].write(0, 0, func() {})
+	for _, n := range c.nodes[1:] {
+		n.Kill()
+		n.start()
+	}
+	c.RunFor(300 * time.Millisecond)
+	require.Error(t, c.nodes[1].host.CheckReadiness())
+	c.nodes[0].LosePower()
+	c.nodes[0].start()
+	c.write(0)
+	require.NotZero(t, getLoweredCount())
+}
+
+func TestPowerLossOfAllNodesWithOneDiskErased(t *testing.T) {
+	for erased := range 3 {
+		c := newCluster(t, clusterOptions{seed: uint64(erased)})
+		stopLoad := c.startLoad(time.Millisecond, 0)
+		c.RunFor(100 * time.Millisecond)
+		for _, n := range c.nodes {
+			n.LosePower()
+		}
+		stopLoad()
+		c.nodes[erased].eraseDisk()
+		for _, n := range c.nodes {
+			n.start()
+		}
+		c.writeMany(positionCount)
+		require.Empty(t, c.nodes[erased].host.GetReplicas())
+		c.rebuildLostMember(c.nodes[erased])
+	}
+}
+
+// rebuildLostMember replaces the lost member at n's address, as placement would.
+func (c *cluster) rebuildLostMember(n *testNode) {
+	var lost keyspace.Replica
+	c.waitUntil("a lost follower", func() bool {
+		for _, f := range c.waitForLeader(0).node.getStatus(firstShard).Followers {
+			if f.IsLost {
+				lost = f.Replica
+			}
+		}
+		return lost.ID != 0
+	})
+	require.Equal(c.t, n.Address(), lost.Address)
+	c.waitUntil("the removal", func() bool {
+		return c.tryChange(c.waitForLeader(0).node, Change{Kind: Remove, NodeID: lost.NodeID}) == nil
+	})
+	c.addVoter(n)
+	c.waitForConvergence()
+	require.EqualValues(c.t, 4, n.getStatus(firstShard).ReplicaID)
+}
+
+func TestBootstrapNeverRecreatesVoter(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	descriptor := c.nodes[0].getStatus(firstShard).Descriptor
+	bootstrap := func(n *testNode) (err error) {
+		isDone := false
+		n.host.Bootstrap(descriptor, func(result error) { err, isDone = result, true })
+		c.waitUntil("Bootstrap", func() bool { return isDone })
+		return err
+	}
+	require.NoError(t, bootstrap(c.nodes[1]))
+	c.waitForConvergence()
+
+	c.addVoter(c.nodes[3])
+	c.changeMember(Remove, c.nodes[1])
+	c.waitUntil("the deletion", func() bool { return len(c.nodes[1].host.listReplicas()) == 0 })
+	c.nodes[1].LosePower()
+	c.nodes[1].start()
+	require.NoError(t, bootstrap(c.nodes[1]))
+	require.Empty(t, c.nodes[1].host.GetReplicas())
+
+	c.nodes[2].eraseDisk()
+	c.nodes[2].start()
+	require.ErrorIs(t, bootstrap(c.nodes[2]), ErrInvalidChange)
+	require.Empty(t, c.nodes[2].host.GetReplicas())
+}
+
+func TestOldDiskSwitchesToNewerMembership(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	image := c.nodes[2].copyDisk()
+	for i := range 2 {
+		c.addVoter(c.nodes[3+i])
+		c.changeMember(Remove, c.nodes[i])
+	}
+	c.write(0)
+	// Only a tombstone can tell the old disk of its current peers.
+	c.nodes[0].Kill()
+	c.nodes[2].restoreDisk(image)
+	c.nodes[2].start()
+	c.waitForConvergence()
+}
+
+func TestOldDiskWithoutReplicaAsksBeforeVoting(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	image := c.nodes[3].copyDisk()
+	c.addVoter(c.nodes[3])
+	c.changeMember(Remove, c.nodes[1])
+	c.waitForConvergence()
+	c.partition(c.nodes[2])
+	c.write(0)
+	c.nodes[0].Kill()
+	c.nodes[3].restoreDisk(image)
+	c.nodes[3].start()
+	c.Heal()
+	require.False(t, c.tryWrite(0, 10*time.Second))
+	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[3].getStatus(firstShard).AwaitedVoters))
+	c.nodes[0].start()
+	c.waitForConvergence()
+}
+
+func TestNewLearnerAndSplitChildDoNotWaitForDeadVoter(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.nodes[2].Kill()
+	c.addVoter(c.nodes[3])
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+}
+
+func TestReplayedSplitChildAsks(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	getAskCount := watchPath("rejoin_split_child_asks")
+	image := c.nodes[1].copyDisk()
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	c.writeMany(positionCount)
+	require.Zero(t, getAskCount())
+	c.nodes[1].restoreDisk(image)
+	c.nodes[1].start()
+	c.waitForConvergence()
+	require.EqualValues(t, 1, getAskCount())
+}
+
+func TestMessagesOfEarlierProcessAreDropped(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	image := c.nodes[1].copyDisk()
+	c.nodes[2].Pause()
+	var delayed []simenv.Message
+	c.Intercept(func(message simenv.Message) bool {
+		if message.From == c.nodes[1].Address() {
+			delayed = append(delayed, message)
+		}
+		return decodeRaftMessage(message).GetType() != raftpb.MsgAppResp
+	})
+	c.nodes[0].machines[firstShard].write(0, 0, func() { t.Error("an acknowledgement that the disk has forgotten was counted") })
+	c.RunFor(300 * time.Millisecond)
+	c.Intercept(nil)
+	c.nodes[1].restoreDisk(image)
+	c.nodes[1].start()
+	c.RunFor(300 * time.Millisecond)
+	for _, message := range delayed {
+		c.Deliver(message)
+	}
+	c.RunFor(100 * time.Millisecond)
+	require.Equal(t, c.nodes[1].host.incarnation, c.nodes[0].host.peers[c.nodes[1].Address()].incarnation)
+}
+
+func TestDeclareLostIsDurableAndEndsWhenNodeReturns(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.nodes[0].Kill()
+	c.nodes[1].Kill()
+	c.nodes[1].start()
+	require.False(t, c.tryWrite(0, 5*time.Second))
+	c.declareLost(c.nodes[0])
+	c.write(0)
+	for _, n := range c.nodes[1:] {
+		n.LosePower()
+		n.start()
+	}
+	c.write(0)
+
+	c.nodes[0].start()
+	c.waitForConvergence()
+	c.nodes[0].Kill()
+	c.nodes[1].Kill()
+	c.nodes[1].start()
+	require.False(t, c.tryWrite(0, 5*time.Second))
+}
+
+func TestLeaderDeclaredLostIsDeposedByOldDisk(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	getGuardCount := watchPath("rejoin_unverified_commit")
+	image := c.nodes[1].copyDisk()
+	c.writeMany(5)
+	c.waitForConvergence()
+	c.nodes[1].restoreDisk(image)
+	c.Partition([]*simenv.Host{c.nodes[0].Host}, []*simenv.Host{c.nodes[1].Host})
+	c.nodes[1].start()
+	c.nodes[1].host.DeclareLost(c.nodes[0].Address(), func(error) {})
+	c.RunFor(time.Second)
+	c.Heal()
+	c.waitForConvergence()
+	require.NotZero(t, getGuardCount())
+}
+
+func TestCorruptReplicaIsRebuiltUnderNewID(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	group := c.nodes[0].machines[firstShard].group
+	group.Loop().Post(func() { group.Fail(errors.New("checksum mismatch")) })
+	c.RunFor(time.Millisecond)
+	require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "unusable")
+	c.write(0)
+	c.rebuildLostMember(c.nodes[0])
+}
+
+func TestFailureOfEveryReplicaDeletesNoData(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	for _, n := range c.nodes {
+		group := n.machines[firstShard].group
+		group.Loop().Post(func() { group.Fail(errors.New("defect")) })
+	}
+	require.False(t, c.tryWrite(0, 5*time.Second))
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.waitForConvergence()
+}
