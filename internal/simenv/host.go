@@ -122,7 +122,8 @@ func (h *Host) ReplaceDisk(disk *Disk) {
 // SetDiskFull selects whether creating or extending a file fails with ENOSPC.
 func (h *Host) SetDiskFull(isFull bool) { h.isDiskFull = isFull }
 
-// StallDisk holds the host's background work for duration from now.
+// StallDisk holds the host's background work, and its loops that write to the
+// disk, for duration from now.
 func (h *Host) StallDisk(duration time.Duration) { h.diskStallEndTime = h.simulator.now + duration }
 
 func (h *Host) requireDown(operation string) {

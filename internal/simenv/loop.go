@@ -14,6 +14,9 @@ type eventLoop struct {
 	tasks       []func()
 	isScheduled bool
 	isClosed    bool
+	// usesDisk is set once a task has written to the disk. The loop is then
+	// delayed and stalled like background work.
+	usesDisk bool
 }
 
 func (l *eventLoop) Post(task func()) {
@@ -30,12 +33,17 @@ func (l *eventLoop) scheduleRun() {
 	}
 	l.isScheduled = true
 	s := l.process.simulator
-	s.schedule(l.process, s.drawTaskDelay(s.config.MaxTaskDelay), l.runAction)
+	if l.usesDisk {
+		l.process.scheduleDiskWork(l.runAction)
+	} else {
+		s.schedule(l.process, s.drawTaskDelay(s.config.MaxTaskDelay), l.runAction)
+	}
 }
 
 func (l *eventLoop) runTasks() {
 	const yieldProbability = 0.125
 	queuedCount, index := len(l.tasks), 0
+	diskOperationCount := l.process.diskOperationCount
 	for index < queuedCount && !l.isClosed && l.process.IsAlive() && !l.process.isPaused {
 		l.tasks[index]()
 		index++
@@ -46,6 +54,7 @@ func (l *eventLoop) runTasks() {
 	if l.isClosed {
 		return
 	}
+	l.usesDisk = l.usesDisk || l.process.diskOperationCount != diskOperationCount
 	remainingCount := copy(l.tasks, l.tasks[index:])
 	clear(l.tasks[remainingCount:])
 	l.tasks = l.tasks[:remainingCount]
@@ -61,17 +70,10 @@ func (l *eventLoop) After(delay time.Duration, task func()) loop.Timer {
 
 func (l *eventLoop) Background(work, done func()) {
 	p, s := l.process, l.process.simulator
-	var runWork func()
-	runWork = func() {
-		delay := s.drawTaskDelay(s.config.MaxBackgroundDelay)
-		if stallTime := p.host.diskStallEndTime - s.now; stallTime > 0 {
-			s.schedule(p, stallTime+delay, runWork)
-			return
-		}
+	p.scheduleDiskWork(func() {
 		work()
-		s.schedule(p, delay, func() { l.Post(done) })
-	}
-	s.schedule(p, s.drawTaskDelay(s.config.MaxBackgroundDelay), runWork)
+		s.schedule(p, s.drawTaskDelay(s.config.MaxBackgroundDelay), func() { l.Post(done) })
+	})
 }
 
 func (l *eventLoop) Close() {

@@ -28,8 +28,9 @@ type Process struct {
 	handlers            [transport.ChannelCount]transport.Handler
 	disconnectCallbacks []func(keyspace.Address)
 
-	crashCountdown int
-	crash          func()
+	diskOperationCount int
+	crashCountdown     int
+	crash              func()
 }
 
 var (
@@ -92,7 +93,20 @@ func (p *Process) resume() {
 	p.parkedActions = nil
 }
 
+// scheduleDiskWork runs work after the disk's latency, and after any stall.
+func (p *Process) scheduleDiskWork(work func()) {
+	s := p.simulator
+	s.schedule(p, s.drawTaskDelay(s.config.MaxBackgroundDelay), func() {
+		if stallTime := p.host.diskStallEndTime - s.now; stallTime > 0 {
+			s.schedule(p, stallTime, func() { p.scheduleDiskWork(work) })
+		} else {
+			work()
+		}
+	})
+}
+
 func (p *Process) countDiskOperation() {
+	p.diskOperationCount++
 	if p.crashCountdown <= 0 || !p.IsAlive() {
 		return
 	}
