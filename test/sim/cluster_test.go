@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/node"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/tso"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+// cluster is the servers and gateways of a run.
+type cluster struct {
+	*simulation
+	// servers excludes those that are shut down for good.
+	servers          []*server
+	addedServerCount int
+	gateways         []*gateway
+	replicaMonitor   *replicaMonitor
+	oracleMonitor    *oracleMonitor
+}
+
+type server struct {
+	*simenv.Host
+	// node belongs to the latest process.
+	node *node.Node
+	// oldDisks are earlier copies of the disk.
+	oldDisks          []*simenv.Disk
+	isDecommissioning bool
+}
+
+type gateway struct {
+	*simenv.Host
+	// These belong to the latest process.
+	metaClient  *meta.Client
+	coordinator *txn.Coordinator
+	service     *order.Service
+	requestLoop loop.Loop
+
+	pendingCalls []*pendingCall
+	pauseCount   int
+}
+
+func startCluster(s *simulation) *cluster {
+	c := &cluster{
+		simulation:     s,
+		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal)},
+		oracleMonitor:  &oracleMonitor{simulation: s, issued: make(map[keyspace.Timestamp]bool)},
+	}
+	for range s.scenario.serverCount {
+		c.addServer()
+	}
+	for index := range s.scenario.gatewayCount {
+		c.gateways = append(c.gateways, &gateway{Host: s.AddHost(keyspace.Address(formatID("gateway", index+1)))})
+	}
+	c.startAll()
+	var tables []meta.TableSpec
+	for _, table := range order.Tables {
+		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: s.scenario.shardsPerNode})
+	}
+	c.waitUntil("initialization", func() error {
+		_, err := waitForResult(s, func(done func(meta.InitResult, error)) { c.gateways[0].metaClient.Initialize(tables, done) })
+		return err
+	})
+	return c
+}
+
+func (c *cluster) addServer() *server {
+	c.addedServerCount++
+	added := &server{Host: c.AddHost(keyspace.Address(formatID("server", c.addedServerCount)))}
+	c.servers = append(c.servers, added)
+	return added
+}
+
+// removeServer shuts a server down for good.
+func (c *cluster) removeServer(removed *server) {
+	removed.Kill()
+	c.servers = slices.DeleteFunc(c.servers, func(each *server) bool { return each == removed })
+}
+
+func (c *cluster) getSeeds() []keyspace.Address {
+	var addresses []keyspace.Address
+	for _, each := range c.servers {
+		addresses = append(addresses, each.Address())
+	}
+	return addresses
+}
+
+func (c *cluster) startAll() {
+	for _, each := range c.servers {
+		c.startServer(each)
+	}
+	for _, each := range c.gateways {
+		c.startGateway(each)
+	}
+}
+
+// startServer does nothing if the server is running or has been removed.
+func (c *cluster) startServer(s *server) { c.startServerWith(s, func() {}) }
+
+// startServerWith calls prepare between the start of the process and its first disk access.
+func (c *cluster) startServerWith(s *server, prepare func()) {
+	if s.Process() != nil || !slices.Contains(c.servers, s) {
+		return
+	}
+	c.logger.Info("start", "host", s.Address())
+	process := s.Start()
+	prepare()
+	opened, err := node.Open(node.Config{
+		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
+		Engine:    storage.NewMemoryEngine(process.FS()),
+		Directory: "data",
+		Seeds:     c.getSeeds(),
+		Meta:      c.scenario.meta,
+		OnFatal:   func(err error) { c.After(0, func() { c.handleFatalError(s, process, err) }) },
+		TuneHost: func(config *replica.Config) {
+			c.scenario.tuneHost(config)
+			config.OpenMachine = c.replicaMonitor.wrapFactory(process, config.OpenMachine)
+		},
+	})
+	if err != nil {
+		c.handleFatalError(s, process, err)
+		return
+	}
+	s.node = opened
+}
+
+// handleFatalError restarts a server that exits because its disk is full.
+func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error) {
+	if !errors.Is(err, syscall.ENOSPC) {
+		c.failf("%s exits: %v", s.Address(), err)
+	}
+	if process.IsAlive() {
+		s.Kill()
+		c.After(time.Second, func() { c.startServer(s) })
+	}
+}
+
+// startGateway does nothing if the gateway is running.
+func (c *cluster) startGateway(g *gateway) {
+	if g.Process() != nil {
+		return
+	}
+	c.logger.Info("start", "host", g.Address())
+	process := g.Start()
+	g.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: c.getSeeds(), Logger: process.Logger()})
+	oracle := monitoredOracle{
+		Oracle:  tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: g.metaClient.Locator()}),
+		monitor: c.oracleMonitor,
+	}
+	g.coordinator = txn.NewCoordinator(txn.Config{
+		Runtime: process, Network: process, Directory: g.metaClient, Oracle: oracle,
+		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate,
+	})
+	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient})
+	g.requestLoop = process.NewLoop("requests")
+}
+
+func (g *gateway) crash(mode simenv.CrashMode) {
+	g.Crash(mode)
+	for _, call := range g.pendingCalls {
+		call.abort()
+	}
+	g.pendingCalls = nil
+}
+
+func (c *cluster) restartAfterPowerLoss() {
+	c.logger.Info("power loss of every server")
+	for _, each := range c.servers {
+		each.LosePower()
+	}
+	c.startAll()
+}
+
+// getReplicas returns nothing for a server that is down.
+func (s *server) getReplicas() []replica.Status {
+	if s.Process() == nil {
+		return nil
+	}
+	return s.node.Host().GetReplicas()
+}
+
+// leadership is a replica that believes that it leads.
+type leadership struct {
+	replica.Status
+	server *server
+}
+
+func (c *cluster) findLeaders() []leadership {
+	var leaders []leadership
+	for _, each := range c.servers {
+		for _, status := range each.getReplicas() {
+			if status.IsLeader {
+				leaders = append(leaders, leadership{status, each})
+			}
+		}
+	}
+	return leaders
+}

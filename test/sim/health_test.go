@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+const replicationFactor = 3
+
+// commitIndexes holds a commit index for each shard.
+type commitIndexes map[keyspace.ShardID]uint64
+
+// checkReplication returns the leaders' commit indexes if every shard has a
+// leader and enough voters, all running and applied up to their index in minimum.
+func (c *cluster) checkReplication(minimum commitIndexes) (commitIndexes, error) {
+	for _, each := range c.servers {
+		if each.Process() == nil {
+			return nil, fmt.Errorf("%s is down", each.Address())
+		}
+		if err := each.node.Host().CheckReadiness(); err != nil {
+			return nil, fmt.Errorf("%s is not ready: %w", each.Address(), err)
+		}
+	}
+	indexes, uncoveredCount := make(commitIndexes), keyspace.Position(len(order.Tables))<<32
+	for _, leader := range c.findLeaders() {
+		descriptor := leader.Descriptor
+		if _, exists := indexes[descriptor.ID]; exists {
+			return nil, fmt.Errorf("shard %d has two leaders", descriptor.ID)
+		}
+		if err := c.checkVoters(leader, minimum[descriptor.ID]); err != nil {
+			return nil, fmt.Errorf("shard %d, led by %s with %+v: %w", descriptor.ID, leader.server.Address(), descriptor.Replicas, err)
+		}
+		indexes[descriptor.ID] = leader.CommitIndex
+		uncoveredCount -= descriptor.Range.End - descriptor.Range.Start
+	}
+	if _, exists := indexes[keyspace.MetaShardID]; !exists || uncoveredCount != 0 {
+		return nil, fmt.Errorf("only these shards have a leader: %v", indexes)
+	}
+	return indexes, nil
+}
+
+func (c *cluster) checkVoters(leader leadership, minimumIndex uint64) error {
+	voterCount := 0
+	for _, member := range leader.Descriptor.Replicas {
+		if member.IsLearner {
+			continue
+		}
+		voterCount++
+		status, exists := c.findReplica(leader.Descriptor.ID, member)
+		if !exists || status.Term != leader.Term || status.AppliedIndex < minimumIndex || len(status.AwaitedVoters) > 0 {
+			return fmt.Errorf("voter %d has not reached index %d in term %d: %+v", member.ID, minimumIndex, leader.Term, status)
+		}
+	}
+	if voterCount < replicationFactor {
+		return fmt.Errorf("%d voters, expected at least %d", voterCount, replicationFactor)
+	}
+	return nil
+}
+
+func (c *cluster) findReplica(shardID keyspace.ShardID, member keyspace.Replica) (replica.Status, bool) {
+	for _, each := range c.servers {
+		if each.Address() != member.Address {
+			continue
+		}
+		for _, status := range each.getReplicas() {
+			if status.Descriptor.ID == shardID && status.ReplicaID == member.ID {
+				return status, true
+			}
+		}
+	}
+	return replica.Status{}, false
+}
+
+// newCatchUpCheck returns a check that passes once every voter has applied what
+// was committed at some time after the first call.
+func (c *cluster) newCatchUpCheck() func() error {
+	var target commitIndexes
+	return func() (err error) {
+		if target == nil {
+			if target, err = c.checkReplication(nil); err != nil {
+				return err
+			}
+		}
+		_, err = c.checkReplication(target)
+		return err
+	}
+}
+
+func (c *cluster) waitForConvergence() {
+	c.waitUntil("the end of decommissioning", func() error {
+		for _, each := range c.servers {
+			if replicas := each.getReplicas(); each.isDecommissioning && len(replicas) > 0 {
+				return fmt.Errorf("%s still has %+v", each.Address(), replicas)
+			}
+		}
+		return nil
+	})
+	c.waitUntil("full replication", c.newCatchUpCheck())
+	c.waitUntil("readiness", func() error {
+		for _, each := range c.servers {
+			if err := each.node.CheckReady(); err != nil && !each.isDecommissioning {
+				return fmt.Errorf("%s: %w", each.Address(), err)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *cluster) waitForNoLocks() {
+	g := c.gateways[0]
+	c.waitUntil("the release of every lock", func() error {
+		routes, _ := g.metaClient.GetRoutes()
+		if len(routes) < len(order.Tables) {
+			return fmt.Errorf("%s knows only %d shards", g.Address(), len(routes))
+		}
+		for _, route := range routes {
+			statistics, err := waitForResult(c.simulation, func(done func(kv.ShardStatistics, error)) {
+				g.coordinator.GetShardStatistics(route.Range.Start, done)
+			})
+			if err != nil {
+				return fmt.Errorf("shard %d: %w", route.ID, err)
+			}
+			if statistics.LockCount > 0 {
+				return fmt.Errorf("shard %d has %+v", route.ID, statistics)
+			}
+		}
+		return nil
+	})
+}

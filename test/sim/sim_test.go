@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+)
+
+const quickSeedCount = 60
+
+var (
+	firstSeedFlag    = flag.Uint64("seed", 0, "run only this `seed`, or start at it with -seeds")
+	seedCountFlag    = flag.Uint64("seeds", 0, "run `count` consecutive seeds in parallel")
+	failureLimitFlag = flag.Uint64("failures", 10, "stop after `count` failed seeds")
+	logFlag          = flag.Bool("log", false, "print every call, fault and log record; use it with one seed")
+)
+
+// requiredPaths must be reached by the quick seeds, which would otherwise test too little.
+var requiredPaths = []string{}
+
+func TestSeeds(t *testing.T) {
+	firstSeed, seedCount := max(*firstSeedFlag, 1), *seedCountFlag
+	if seedCount == 0 && *firstSeedFlag != 0 {
+		seedCount = 1
+	} else if seedCount == 0 {
+		seedCount = quickSeedCount
+	}
+	var log io.Writer
+	if *logFlag {
+		log = os.Stdout
+	}
+	var startedCount, passedCount, failedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < seedCount && failedCount.Load() < *failureLimitFlag; index = startedCount.Add(1) - 1 {
+				seed := firstSeed + index
+				if _, err := runSeed(seed, log); err != nil {
+					failedCount.Add(1)
+					t.Errorf("seed %d failed: %v\nreplay: go test ./test/sim -run TestSeeds -seed %d -log", seed, err, seed)
+				} else {
+					passedCount.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	counts := coverage.GetCounts()
+	t.Logf("%d seeds passed and %d failed. Paths reached:\n%s", passedCount.Load(), failedCount.Load(), formatCounts(counts))
+	if passedCount.Load() >= quickSeedCount {
+		for _, name := range requiredPaths {
+			require.Positive(t, counts[name], "no seed reached the path %q", name)
+		}
+	}
+}
+
+func formatCounts(counts map[string]uint64) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&text, "%10d  %s\n", counts[name], name)
+	}
+	return text.String()
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	const defaultSeedCount = 4
+	firstSeed := max(*firstSeedFlag, 1)
+	for seed := firstSeed; seed < firstSeed+max(*seedCountFlag, defaultSeedCount); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expected, err := runSeed(seed, nil)
+			require.NoError(t, err)
+			// Logging must not change a run either, or -log could not replay a failure.
+			actual, err := runSeed(seed, io.Discard)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, "two runs of seed %d have different fingerprints", seed)
+		})
+	}
+}
