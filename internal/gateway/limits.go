@@ -33,6 +33,7 @@ func (g *Gateway) admit(count *atomic.Int64, limit int64, limitError error) erro
 	switch {
 	case count.Add(1) > limit:
 		count.Add(-1)
+		refusedCalls.Inc()
 		return limitError
 	case g.draining.Err() != nil:
 		count.Add(-1)

@@ -12,6 +12,11 @@ var refusedConnections = promauto.NewCounter(prometheus.CounterOpts{
 	Help: "Connections closed at once because the listener was at its limit.",
 })
 
+var refusedCalls = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_refused_calls_total",
+	Help: "Calls and streams refused because the gateway was at its limit of either.",
+})
+
 var (
 	ordersDescription = prometheus.NewDesc("jorvik_gateway_orders_total",
 		"Answers to order placements, including repeated ones, by outcome.", []string{"outcome"}, nil)

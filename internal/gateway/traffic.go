@@ -39,7 +39,7 @@ const (
 var resultKindNames = [resultKindCount]string{"committed", "rejected", "aborted", "unknown", "refused", "invalid"}
 
 // latencyBounds are the upper bounds of the latency buckets, in seconds.
-var latencyBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .075, .1, .15, .25, .5, 1, 2.5, 5, 10, 20}
+var latencyBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .06, .08, .1, .15, .2, .3, .5, 1, 2.5, 5, 10, 20}
 
 type trafficCounts struct {
 	results        [resultKindCount]uint64

@@ -112,9 +112,9 @@ async function refreshItems() {
   renderTable("items", items, [
     ["Item", (item) => item.item_id],
     ["Orders per second", (item) => (item.orders_per_second < 1 ? "< 1" : formatCount(item.orders_per_second)), "number"],
-    ["Stock", (item) => formatField(item, "stock"), "number"],
+    ["Stock", (item) => (stockByID.get(item.item_id)?.stock === "0" ? "sold out" : formatField(item, "stock")), "number"],
     ["Supplied", (item) => formatField(item, "total_supplied"), "number"],
-  ], { isBad: (item) => stockByID.get(item.item_id)?.stock === "0", emptyText: "No recent orders." });
+  ], { emptyText: "No recent orders." });
 }
 
 async function refreshCluster() {
