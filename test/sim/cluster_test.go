@@ -24,9 +24,11 @@ type cluster struct {
 	// servers excludes those that are shut down for good.
 	servers          []*server
 	addedServerCount int
-	gateways         []*gateway
-	replicaMonitor   *replicaMonitor
-	oracleMonitor    *oracleMonitor
+	// decommissioned is the one server that the operator is removing, or nil.
+	decommissioned *server
+	gateways       []*gateway
+	replicaMonitor *replicaMonitor
+	oracleMonitor  *oracleMonitor
 }
 
 type server struct {
@@ -34,8 +36,7 @@ type server struct {
 	// node belongs to the latest process.
 	node *node.Node
 	// oldDisks are earlier copies of the disk.
-	oldDisks          []*simenv.Disk
-	isDecommissioning bool
+	oldDisks []*simenv.Disk
 }
 
 type gateway struct {
@@ -159,7 +160,7 @@ func (c *cluster) startGateway(g *gateway) {
 	}
 	g.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: g.metaClient, Oracle: oracle,
-		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate,
+		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate, Timeout: c.scenario.coordinatorTimeout,
 	})
 	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient})
 	g.requestLoop = process.NewLoop("requests")

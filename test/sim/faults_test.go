@@ -20,8 +20,7 @@ type injector struct {
 	// recovered from it. S14 and S15 tolerate no second loss in that time.
 	isDataLost bool
 	// lostAddresses belong to servers that never return.
-	lostAddresses  []keyspace.Address
-	decommissioned *server
+	lostAddresses []keyspace.Address
 }
 
 func startFaults(c *cluster, w *workload) *injector {

@@ -91,18 +91,11 @@ func (c *cluster) newCatchUpCheck() func() error {
 }
 
 func (c *cluster) waitForConvergence() {
-	c.waitUntil("the end of decommissioning", func() error {
-		for _, each := range c.servers {
-			if replicas := each.getReplicas(); each.isDecommissioning && len(replicas) > 0 {
-				return fmt.Errorf("%s still has %+v", each.Address(), replicas)
-			}
-		}
-		return nil
-	})
+	c.finishDecommissioning()
 	c.waitUntil("full replication", c.newCatchUpCheck())
 	c.waitUntil("readiness", func() error {
 		for _, each := range c.servers {
-			if err := each.node.CheckReady(); err != nil && !each.isDecommissioning {
+			if err := each.node.CheckReady(); err != nil {
 				return fmt.Errorf("%s: %w", each.Address(), err)
 			}
 		}

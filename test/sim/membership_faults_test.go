@@ -27,8 +27,26 @@ func (f *injector) decommissionServer() {
 	f.decommissioned = s
 	g.metaClient.Decommission(s.Address(), func(err error) {
 		f.logger.Info("decommission answered", "host", s.Address(), "error", err)
-		s.isDecommissioning = err == nil
 	})
+}
+
+// finishDecommissioning requires the server to drain, and then shuts it down. It
+// repeats the request, which may have been lost, or may predate a new identity.
+func (c *cluster) finishDecommissioning() {
+	s := c.decommissioned
+	if !slices.Contains(c.servers, s) {
+		return
+	}
+	c.waitUntil("the end of decommissioning", func() error {
+		_, err := waitForResult(c.simulation, func(done func(struct{}, error)) {
+			c.gateways[0].metaClient.Decommission(s.Address(), func(err error) { done(struct{}{}, err) })
+		})
+		if replicas := s.getReplicas(); err == nil && len(replicas) > 0 {
+			err = fmt.Errorf("%s still has %+v", s.Address(), replicas)
+		}
+		return err
+	})
+	c.removeServer(s)
 }
 
 // replaceServer loses a server for good, and adds one at a new address.

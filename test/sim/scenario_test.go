@@ -18,6 +18,7 @@ type scenario struct {
 	serverCount, gatewayCount int
 	shardsPerNode             float64
 	coordinatorLoopCount      int
+	coordinatorTimeout        time.Duration
 	abandonRate               float64
 	meta                      meta.Config
 
@@ -53,6 +54,7 @@ func drawScenario(seed uint64) scenario {
 		gatewayCount:         2 + random.IntN(3),
 		shardsPerNode:        drawElement(random, 0.1, 0.1, 0.5),
 		coordinatorLoopCount: 1 + random.IntN(2),
+		coordinatorTimeout:   drawElement(random, 0, 0, 300*millisecond, 2*second),
 		abandonRate:          drawElement(random, 0, 0.02, 0.2),
 		meta:                 drawMetaConfig(random),
 
