@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -115,7 +116,7 @@ func (b *writeBuffer) findHeads(keys [][]byte, hashes []uint32) []recordNumber {
 }
 
 func (b *writeBuffer) updateIndex() {
-	var batch [prefetchCount]uint32
+	var batch [prefetch.GroupSize]uint32
 	for len(b.previous) < len(b.locators) {
 		pending := b.locators[len(b.previous):]
 		pending = pending[:min(len(pending), len(batch))]
@@ -147,11 +148,9 @@ func (b *writeBuffer) findSlot(key []byte, hash uint32) *uint64 {
 }
 
 func (b *writeBuffer) prefetchSlots(hashes []uint32) {
-	var sum uint64
 	for _, hash := range hashes {
-		sum += b.index[hash&uint32(len(b.index)-1)]
+		prefetch.Object(&b.index[hash&uint32(len(b.index)-1)])
 	}
-	keepLoads(sum)
 }
 
 // reserveIndex keeps the index at most three quarters full.
@@ -173,12 +172,3 @@ func (b *writeBuffer) reserveIndex(keyCount int) {
 		b.index[i&mask] = slot
 	}
 }
-
-// prefetchCount is how many independent cache misses a loop starts together.
-// Go has no prefetch instruction, but a tight loop of loads overlaps them.
-const prefetchCount = 64
-
-// keepLoads stops the compiler from removing the loads that produced its argument.
-//
-//go:noinline
-func keepLoads(uint64) {}

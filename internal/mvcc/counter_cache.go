@@ -46,12 +46,19 @@ func (s *cacheSet) find(key []byte) *cachedCounter {
 	return nil
 }
 
-func (c *counterCache) get(key []byte, hash uint64) (counterState, bool) {
+// findSet returns the set of hash, or nil if its segment is empty.
+func (c *counterCache) findSet(hash uint64) *cacheSet {
 	if c.segments == nil || c.segments[hash%cacheSegmentCount] == nil {
-		return counterState{}, false
+		return nil
 	}
-	if entry := getSet(c.segments[hash%cacheSegmentCount], hash).find(key); entry != nil {
-		return entry.state, entry.keySize != 0
+	return getSet(c.segments[hash%cacheSegmentCount], hash)
+}
+
+func (c *counterCache) get(key []byte, hash uint64) (counterState, bool) {
+	if set := c.findSet(hash); set != nil {
+		if entry := set.find(key); entry != nil {
+			return entry.state, entry.keySize != 0
+		}
 	}
 	return counterState{}, false
 }

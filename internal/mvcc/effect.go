@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -54,38 +55,92 @@ func (e *effects) addTimestamp(kind byte, timestamp keyspace.Timestamp) {
 	*e = wire.AppendUint64(append(*e, kind), timestamp)
 }
 
+// effect is one decoded effect. Its kind says which fields are set.
+type effect struct {
+	kind       byte
+	slot       slotIndex
+	key, value []byte
+	// number is a version, a timestamp, or commit_ts - start_ts.
+	number uint64
+	// counterValue and commitAge are the counter after a commit.
+	counterValue int64
+	commitAge    uint64
+}
+
+func (e *effect) decode(reader *wire.Reader) {
+	switch e.kind = reader.Byte(); e.kind {
+	case effectLock:
+		e.slot, e.value = slotIndex(reader.Uvarint()), reader.Bytes()
+	case effectUnlock:
+		e.slot = slotIndex(reader.Uvarint())
+	case effectCommitValue:
+		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
+	case effectCommitCounter:
+		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
+		e.counterValue, e.commitAge = reader.Varint(), reader.Uvarint()
+	case effectWriteCell:
+		e.key, e.number, e.value = reader.Bytes(), reader.Uint64(), reader.Bytes()
+	case effectSetSafePoint, effectCollect:
+		e.number = reader.Uint64()
+	default:
+		reader.Fail()
+	}
+}
+
 // Apply applies one entry made by an Evaluator, and keeps slices of it.
 func (s *State) Apply(entry []byte) {
-	reader := wire.NewReader(entry)
-	for reader.Len() > 0 {
-		switch kind := reader.Byte(); kind {
-		case effectLock:
-			s.setLock(slotIndex(reader.Uvarint()), reader.Bytes())
-		case effectUnlock:
-			s.takeLock(slotIndex(reader.Uvarint()))
-		case effectCommitValue, effectCommitCounter:
-			s.applyCommit(&reader)
-		case effectWriteCell:
-			s.flushDelta()
-			s.active.add(reader.Bytes(), reader.Uint64(), reader.Bytes())
-		case effectSetSafePoint:
-			s.safePoint = keyspace.Timestamp(reader.Uint64())
-		case effectCollect:
-			s.collectPoint = keyspace.Timestamp(reader.Uint64())
-		default:
-			panic(fmt.Sprintf("log entry has an effect of unknown kind %d", kind))
+	var group [2 * prefetch.GroupSize]effect
+	for reader := wire.NewReader(entry); reader.Len() > 0; {
+		count := 0
+		for ; count < len(group) && reader.Len() > 0; count++ {
+			group[count].decode(&reader)
 		}
-	}
-	if err := reader.Err(); err != nil {
-		panic(fmt.Sprintf("log entry of %d bytes: %v", len(entry), err))
+		if err := reader.Err(); err != nil {
+			panic(fmt.Sprintf("log entry of %d bytes for range %v: %v", len(entry), s.keys, err))
+		}
+		s.prefetchLocks(group[:count])
+		for i := range count {
+			s.applyEffect(&group[i])
+		}
 	}
 	s.flushDelta()
 }
 
-func (s *State) applyCommit(reader *wire.Reader) {
+func (s *State) prefetchLocks(group []effect) {
+	for i := range group {
+		if slot := int(group[i].slot); slot < len(s.locks) {
+			prefetch.Object(&s.locks[slot])
+		}
+	}
+	for i := range group {
+		if slot := int(group[i].slot); slot < len(s.locks) && group[i].kind != effectLock {
+			prefetch.Bytes(s.locks[slot])
+		}
+	}
+}
+
+func (s *State) applyEffect(e *effect) {
+	switch e.kind {
+	case effectLock:
+		s.setLock(e.slot, e.value)
+	case effectUnlock:
+		s.takeLock(e.slot)
+	case effectCommitValue, effectCommitCounter:
+		s.applyCommit(e)
+	case effectWriteCell:
+		s.flushDelta()
+		s.active.add(e.key, e.number, e.value)
+	case effectSetSafePoint:
+		s.safePoint = keyspace.Timestamp(e.number)
+	case effectCollect:
+		s.collectPoint = keyspace.Timestamp(e.number)
+	}
+}
+
+func (s *State) applyCommit(e *effect) {
 	var lock kv.Lock
-	mustDecodeLock(&lock, s.takeLock(slotIndex(reader.Uvarint())))
-	commitTS := lock.StartTS + keyspace.Timestamp(reader.Uvarint())
+	mustDecodeLock(&lock, s.takeLock(e.slot))
+	commitTS := lock.StartTS + keyspace.Timestamp(e.number)
 	s.maxCommitTS = max(s.maxCommitTS, commitTS)
 	if !lock.Kind.IsCounter() {
 		s.scratch = appendVersion(s.scratch[:0], lock.StartTS, commitTS, lock.Value)
@@ -97,7 +152,7 @@ func (s *State) applyCommit(reader *wire.Reader) {
 		s.flushDelta()
 		s.pending.key, s.pending.delta = lock.Key, change
 	}
-	s.pending.after = counterState{value: reader.Varint(), maxCommitTS: commitTS + keyspace.Timestamp(reader.Uvarint())}
+	s.pending.after = counterState{value: e.counterValue, maxCommitTS: commitTS + keyspace.Timestamp(e.commitAge)}
 }
 
 // pendingDelta sums consecutive commits on one counter at one commit_ts, so that

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 // Evaluator applies the per-key rules on a leader. Its view is State plus the
@@ -69,6 +70,31 @@ func (e *Evaluator) Pin(key []byte) *Row {
 	}
 	row.pinCount++
 	return row
+}
+
+// Prefetch loads what the evaluation of commands will touch into the CPU cache.
+// It takes up to prefetch.GroupSize of them.
+func (e *Evaluator) Prefetch(commands []*kv.Command) {
+	var buckets [prefetch.GroupSize]**Row
+	for i, command := range commands {
+		hash := hashKey(command.Key)
+		buckets[i] = e.rows.getBucket(hash)
+		prefetch.Object(buckets[i])
+		if command.Kind.IsCounter() {
+			prefetch.Object(e.counters.findSet(hash))
+		}
+	}
+	for _, bucket := range buckets[:len(commands)] {
+		prefetch.Object(*bucket)
+	}
+	for i, command := range commands {
+		if row := *buckets[i]; row != nil {
+			prefetch.Object(row.next)
+			if !command.Op.IsPrewrite() {
+				prefetch.Object(e.FindLock(row, command.StartTS))
+			}
+		}
+	}
 }
 
 // Unpin releases a row.
@@ -170,10 +196,10 @@ func (e *Evaluator) pinUntilApplied(row *Row) {
 // EntrySize returns the size of the entry that TakeEntry would return.
 func (e *Evaluator) EntrySize() int { return len(e.effects) }
 
-// TakeEntry returns the effects since the last call as a log entry. EntrySize
-// must not be zero.
+// TakeEntry returns the effects since the last call as a log entry, which is
+// valid until the next effect. EntrySize must not be zero.
 func (e *Evaluator) TakeEntry() []byte {
-	entry := append([]byte(nil), e.effects...)
+	entry := e.effects
 	e.entryRowCounts = append(e.entryRowCounts, e.openRowCount)
 	e.effects, e.openRowCount = e.effects[:0], 0
 	return entry
@@ -182,7 +208,11 @@ func (e *Evaluator) TakeEntry() []byte {
 // FinishEntry tells the Evaluator that State has applied its oldest entry.
 func (e *Evaluator) FinishEntry() {
 	count := e.entryRowCounts[0]
-	for _, row := range e.writtenRows[:count] {
+	for i, row := range e.writtenRows[:count] {
+		prefetch.Element(e.writtenRows, i+prefetch.GroupSize)
+		if ahead := i + prefetch.GroupSize/2; ahead < count && e.writtenRows[ahead].counter.maxCommitTS != 0 {
+			prefetch.Object(e.counters.findSet(e.writtenRows[ahead].hash))
+		}
 		e.Unpin(row)
 	}
 	e.writtenRows = append(e.writtenRows[:0], e.writtenRows[count:]...)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -62,7 +63,7 @@ func (h *harness) evaluate(command kv.Command) kv.Reply {
 
 func (h *harness) propose() {
 	if h.evaluator.EntrySize() > 0 {
-		h.unapplied = append(h.unapplied, h.evaluator.TakeEntry())
+		h.unapplied = append(h.unapplied, bytes.Clone(h.evaluator.TakeEntry()))
 	}
 }
 

@@ -18,11 +18,9 @@ type Lock struct {
 	// IsSettling belongs to the caller, which asks the primary once per lock.
 	IsSettling bool
 
-	row  *Row
-	slot slotIndex
-	// isShared is set if the lock is in Evaluator.sharedLocks.
-	isShared bool
-	links    [listCount]struct{ previous, next *Lock }
+	row   *Row
+	slot  slotIndex
+	links [listCount]struct{ previous, next *Lock }
 }
 
 // Each lock is in two lists, both ordered by Sequence.
@@ -66,7 +64,7 @@ func (l *lockList) remove(lock *Lock, list int) {
 	}
 }
 
-// lockID finds a lock that is not the first of its row.
+// lockID finds a lock that is not the inlineLock of its row.
 type lockID struct {
 	row     *Row
 	startTS keyspace.Timestamp
@@ -74,9 +72,11 @@ type lockID struct {
 
 // FindLock returns the lock of the attempt startTS on row, or nil.
 func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
-	first := row.locks.first
-	if first == nil || first.StartTS == startTS {
-		return first
+	if row.inlineLock != nil && row.inlineStartTS == startTS {
+		return row.inlineLock
+	}
+	if row.sharedCount == 0 {
+		return nil
 	}
 	return e.sharedLocks[lockID{row, startTS}]
 }
@@ -86,9 +86,11 @@ func (e *Evaluator) addLock(row *Row, lock *Lock, request *kv.Lock, now time.Dur
 	e.lockSequence++
 	e.lockCount++
 	lock.Lock, lock.row, lock.GrantedAt, lock.Sequence = *request, row, now, e.lockSequence
-	if row.locks.first != nil {
+	if row.inlineLock == nil {
+		row.inlineLock, row.inlineStartTS = lock, lock.StartTS
+	} else {
 		e.sharedLocks[lockID{row, lock.StartTS}] = lock
-		lock.isShared = true
+		row.sharedCount++
 	}
 	row.pinCount++
 	row.locks.add(lock, inRow)
@@ -100,9 +102,7 @@ func (e *Evaluator) addLock(row *Row, lock *Lock, request *kv.Lock, now time.Dur
 
 // allocateLock returns an unused lock with a free slot.
 func (e *Evaluator) allocateLock() *Lock {
-	if last := len(e.freeLocks) - 1; last >= 0 {
-		lock := e.freeLocks[last]
-		e.freeLocks = e.freeLocks[:last]
+	if lock := popFree(&e.freeLocks); lock != nil {
 		return lock
 	}
 	e.slotCount++
@@ -112,8 +112,11 @@ func (e *Evaluator) allocateLock() *Lock {
 // removeLock takes a lock out of the view, without an effect.
 func (e *Evaluator) removeLock(lock *Lock) {
 	row := lock.row
-	if lock.isShared {
+	if row.inlineLock == lock {
+		row.inlineLock = nil
+	} else {
 		delete(e.sharedLocks, lockID{row, lock.StartTS})
+		row.sharedCount--
 	}
 	if lock.Kind.IsEscrow() {
 		row.reserve.remove(&lock.Mutation)

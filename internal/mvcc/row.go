@@ -1,6 +1,11 @@
 package mvcc
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
+)
 
 // Row is the leader's view of one key while anything refers to it. It stays in
 // the Evaluator as long as it is pinned.
@@ -15,8 +20,14 @@ type Row struct {
 	// WaiterCount belongs to the caller, which keeps the row's wait queue.
 	WaiterCount int32
 
-	locks   lockList
-	reserve reservation
+	locks lockList
+	// One lock is found without hashing; sharedCount others are in Evaluator.sharedLocks.
+	inlineLock    *Lock
+	inlineStartTS keyspace.Timestamp
+	sharedCount   int32
+	reserve       reservation
+	// inlineKey holds a key of typical size, in the cache lines of its row.
+	inlineKey [64]byte
 }
 
 // Key returns the row's key.
@@ -46,7 +57,7 @@ func (r *Row) SetHistory(loaded *History) {
 type rowTable struct {
 	buckets []*Row
 	count   int
-	free    *Row
+	free    []*Row
 }
 
 func (t *rowTable) getBucket(hash uint64) **Row { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
@@ -63,12 +74,11 @@ func (t *rowTable) add(key []byte, hash uint64) *Row {
 	if t.count++; 2*t.count > len(t.buckets) {
 		t.grow()
 	}
-	row := t.free
+	row := popFree(&t.free)
 	if row == nil {
 		row = &Row{}
 	}
-	t.free = row.next
-	row.key, row.hash = append(row.key, key...), hash
+	row.key, row.hash = append(row.inlineKey[:0], key...), hash
 	t.link(row)
 	return row
 }
@@ -96,7 +106,19 @@ func (t *rowTable) remove(row *Row) {
 		link = &(*link).next
 	}
 	*link = row.next
-	*row = Row{key: row.key[:0], next: t.free}
-	t.free = row
+	*row = Row{}
+	t.free = append(t.free, row)
 	t.count--
+}
+
+// popFree returns the last element of a free list, or nil.
+func popFree[T any](free *[]*T) *T {
+	last := len(*free) - 1
+	if last < 0 {
+		return nil
+	}
+	prefetch.Element(*free, last-prefetch.GroupSize/2)
+	popped := (*free)[last]
+	*free = (*free)[:last]
+	return popped
 }

@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
+
+const typicalRecordSize = 96
 
 // sortCells returns the records in the store's order, with each counter's
 // records merged into one cell at counterVersion.
@@ -16,8 +19,9 @@ func (r *records) sortCells(counterVersion uint64) storage.Cells {
 		var group []storage.Cell
 		var scratch []byte
 		for i, location := range sorted {
-			if i%prefetchCount == 0 {
-				r.prefetchRecords(sorted[i:min(i+prefetchCount, len(sorted))])
+			if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
+				record := r.getRecord(sorted[ahead])
+				prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
 			}
 			group = append(group, r.getCell(location))
 			if i+1 < len(sorted) && sorted[i+1]>>32 == location>>32 {
@@ -64,16 +68,6 @@ func compareCells(a, b storage.Cell) int {
 		return order
 	}
 	return cmp.Compare(b.Version, a.Version)
-}
-
-func (r *records) prefetchRecords(locators []locator) {
-	const cacheLineSize = 64
-	var sum uint64
-	for _, location := range locators {
-		record := r.getRecord(location)
-		sum += uint64(record[0]) + uint64(record[min(cacheLineSize, len(record)-1)])
-	}
-	keepLoads(sum)
 }
 
 // sortByHash returns a copy of locators, stably radix sorted by identifier hash.

@@ -45,7 +45,7 @@ type Group interface {
 	Descriptor() keyspace.Descriptor
 	// Leader returns the leader's address, empty if unknown, and the current term.
 	Leader() (address keyspace.Address, term uint64)
-	// Propose appends non-empty data to the log. It may be called only between
+	// Propose appends a copy of non-empty data to the log. It may be called only between
 	// StartLeading and StopLeading. If the proposal is dropped, so are all later
 	// ones, and StopLeading follows.
 	Propose(data []byte)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/transport"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -20,7 +21,7 @@ type batcher struct {
 	// now is the time given to SetTime.
 	now     time.Duration
 	message []byte
-	command kv.Command
+	group   [prefetch.GroupSize]kv.Command
 }
 
 // SetTime starts a task of the owner at the given time.
@@ -57,24 +58,36 @@ func (r *Router) appendBatches(target *shard) {
 		target.heardAt = r.now
 	}
 	start := r.beginBatch(target.route.ID)
-	for _, id := range target.queue {
-		queued := r.requests.find(id)
-		if queued == nil {
-			continue
-		}
+	for ids := range slices.Chunk(target.queue, len(r.group)) {
 		if len(r.message) >= targetMessageSize {
 			wire.EndSection(r.message, start)
 			r.sendMessage(target.leader)
 			start = r.beginBatch(target.route.ID)
 		}
-		queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
-		target.sentCount++
-		queued.handler.FillCommand(int(queued.tag), &r.command)
-		r.command.ID = id
-		r.message = r.command.Append(r.message)
+		r.appendCommands(target, ids)
 	}
 	wire.EndSection(r.message, start)
 	target.queue = target.queue[:0]
+}
+
+func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
+	r.requests.prefetch(ids)
+	count := 0
+	for _, id := range ids {
+		if queued := r.requests.find(id); queued != nil {
+			queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
+			command := &r.group[count]
+			queued.handler.FillCommand(int(queued.tag), command)
+			command.ID = id
+			prefetch.Bytes(command.Key)
+			prefetch.Bytes(command.Primary)
+			count++
+		}
+	}
+	target.sentCount += count
+	for i := range count {
+		r.message = r.group[i].Append(r.message)
+	}
 }
 
 func (r *Router) beginBatch(id keyspace.ShardID) (start int) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 // request is an unanswered command. It is either in exactly one queue, or sent.
@@ -46,6 +47,7 @@ func (t *requestTable) add() *request {
 		t.slots = append(t.slots, request{id: kv.RequestID(len(t.slots))})
 	}
 	last := len(t.freeSlots) - 1
+	prefetch.Object(&t.slots[t.freeSlots[max(last-prefetch.GroupSize/2, 0)]])
 	added := &t.slots[t.freeSlots[last]]
 	t.freeSlots = t.freeSlots[:last]
 	added.id += 1 << slotBits
@@ -62,4 +64,17 @@ func (t *requestTable) find(id kv.RequestID) *request {
 func (t *requestTable) remove(removed *request) {
 	*removed = request{id: removed.id}
 	t.freeSlots = append(t.freeSlots, uint32(removed.id%(1<<slotBits)))
+}
+
+func (t *requestTable) prefetch(ids []kv.RequestID) {
+	for _, id := range ids {
+		if slot := int(id % (1 << slotBits)); slot < len(t.slots) {
+			prefetch.Object(&t.slots[slot])
+		}
+	}
+	for _, id := range ids {
+		if found := t.find(id); found != nil {
+			found.handler.Prefetch(int(found.tag))
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/transport"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -20,6 +21,8 @@ import (
 type Handler interface {
 	// FillCommand sets every field of command but ID, each time that it is sent.
 	FillCommand(tag int, command *kv.Command)
+	// Prefetch starts loading what the other methods will read for tag.
+	Prefetch(tag int)
 	// HandleReply is called once unless the request is cancelled. The status is
 	// never StatusWrongShard, and is StatusTimeout at the deadline.
 	HandleReply(tag int, reply kv.Reply)
@@ -54,10 +57,10 @@ type Router struct {
 // New returns a Router. Its owner passes it replies and disconnections.
 func New(config Config) *Router { return &Router{config: config} }
 
-// Send queues a command for the shard of key until the next Flush.
-func (r *Router) Send(key []byte, handler Handler, tag int, deadline time.Duration) kv.RequestID {
+// Send queues a command for the shard that holds position until the next Flush.
+func (r *Router) Send(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
 	added := r.requests.add()
-	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), keyspace.GetPosition(key), deadline
+	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), position, deadline
 	r.route(added)
 	return added.id
 }
@@ -103,20 +106,31 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 	if source := r.shardByID[header.Shard]; source != nil {
 		r.observeLeader(source, from, header)
 	}
-	var reply kv.Reply
+	var ids [prefetch.GroupSize]kv.RequestID
+	var group [prefetch.GroupSize]kv.Reply
 	for reader := wire.NewReader(replies); reader.Len() > 0; {
-		id, err := reply.Decode(&reader)
-		if err != nil {
-			return
+		count := 0
+		for ; count < len(group) && reader.Len() > 0; count++ {
+			var err error
+			if ids[count], err = group[count].Decode(&reader); err != nil {
+				return
+			}
 		}
-		switch answered := r.requests.find(id); {
-		case answered == nil:
-		case reply.Status != kv.StatusWrongShard:
-			r.finish(answered, reply)
-		case answered.sentTo != nil:
-			answered.clearSent()
-			r.unrouted = append(r.unrouted, id)
-			r.config.Directory.Refresh()
+		r.requests.prefetch(ids[:count])
+		for i, id := range ids[:count] {
+			r.handleReply(id, group[i])
 		}
+	}
+}
+
+func (r *Router) handleReply(id kv.RequestID, reply kv.Reply) {
+	switch answered := r.requests.find(id); {
+	case answered == nil:
+	case reply.Status != kv.StatusWrongShard:
+		r.finish(answered, reply)
+	case answered.sentTo != nil:
+		answered.clearSent()
+		r.unrouted = append(r.unrouted, id)
+		r.config.Directory.Refresh()
 	}
 }

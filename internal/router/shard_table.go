@@ -88,10 +88,10 @@ func (r *Router) updateRoutes() {
 	}
 }
 
-// IsReachable reports whether a command for key can expect a prompt answer. If
+// IsReachable reports whether a command for position can expect a prompt answer. If
 // not, the router looks for the shard's leader.
-func (r *Router) IsReachable(key []byte) bool {
-	target := r.findShard(keyspace.GetPosition(key))
+func (r *Router) IsReachable(position keyspace.Position) bool {
+	target := r.findShard(position)
 	if target != nil && !target.isSuspect {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type leader struct {
 	now time.Duration
 	// clients holds when each router was last heard, to redirect them at the end.
 	clients map[client]time.Duration
+	// group is the scratch space of handleGroup.
+	group [prefetch.GroupSize]request
 
 	barrier
 	loader
@@ -82,15 +85,31 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		// Even a probe is answered only past the barrier, so that a leader without
 		// a quorum attracts no traffic.
 		l.open.replies.getMessage(l, from)
-		next := request{client: from, receivedAt: l.now}
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
-			if next.Decode(&reader) != nil {
+			if l.handleGroup(from, &reader) != nil {
 				malformedRequests.Inc()
 				return
 			}
-			l.handleRequest(&next)
 		}
 	})
+}
+
+// handleGroup handles the next few commands, whose cache misses then overlap.
+func (l *leader) handleGroup(from client, reader *wire.Reader) error {
+	var commands [prefetch.GroupSize]*kv.Command
+	count := 0
+	for ; count < len(commands) && reader.Len() > 0; count++ {
+		next := &l.group[count]
+		if err := next.Decode(reader); err != nil {
+			return err
+		}
+		next.client, next.receivedAt, commands[count] = from, l.now, &next.Command
+	}
+	l.evaluator.Prefetch(commands[:count])
+	for i := range count {
+		l.handleRequest(&l.group[i])
+	}
+	return nil
 }
 
 func (l *leader) addClient(from client) {

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/jorvik-market/jorvik/internal/mvcc"
+import (
+	"github.com/jorvik-market/jorvik/internal/mvcc"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
+)
 
 // loader reads the histories of rows in the background, one batch at a time so
 // that a key's commands keep their order. A row is pinned before it is read,
@@ -38,6 +41,10 @@ func (l *leader) startLoad() {
 		return err
 	}, func() {
 		for i := range batch {
+			if ahead := i + prefetch.GroupSize/2; ahead < len(batch) {
+				prefetch.Object(batch[ahead].row)
+				prefetch.Bytes(batch[ahead].EncodedLock)
+			}
 			loaded := &batch[i]
 			loaded.row.SetHistory(&histories[i])
 			l.evaluateOrQueue(loaded.row, &loaded.request)

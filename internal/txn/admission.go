@@ -129,8 +129,8 @@ func (w *worker) startOrPark(t *transaction) {
 }
 
 func (w *worker) isReachable(t *transaction) bool {
-	for i := range t.Mutations {
-		if !w.router.IsReachable(t.Mutations[i].Key) {
+	for _, position := range t.positions {
+		if !w.router.IsReachable(position) {
 			return false
 		}
 	}

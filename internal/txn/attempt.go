@@ -18,7 +18,7 @@ var (
 
 // inlineKeyCount is the size of a typical transaction, whose state then needs no
 // allocation of its own.
-const inlineKeyCount = 4
+const inlineKeyCount = 5
 
 // noKey is the firstKey of an attempt that prewrites all keys in parallel.
 const noKey = -1
@@ -33,7 +33,17 @@ type transaction struct {
 	// priority is the start_ts of the first attempt.
 	priority keyspace.Timestamp
 	fence    []byte
-	first    attempt
+	// positions are those of the keys, so that routing does not read the keys.
+	positions       []keyspace.Position
+	inlinePositions [inlineKeyCount]keyspace.Position
+	first           attempt
+}
+
+func (t *transaction) initialize(request Transaction) {
+	t.Transaction, t.positions = request, t.inlinePositions[:0]
+	for i := range t.Mutations {
+		t.positions = append(t.positions, keyspace.GetPosition(t.Mutations[i].Key))
+	}
 }
 
 func (t *transaction) getDeadline() time.Duration { return t.submittedAt + t.worker.config.Timeout }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 // An attempt is the router.Handler of all its commands. A command's tag is the
@@ -18,7 +19,7 @@ func selectOp(index int, primaryOp, secondaryOp kv.Op) kv.Op {
 }
 
 func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID {
-	return a.worker.router.Send(a.Mutations[index].Key, a, index<<opBits|int(op), deadline)
+	return a.worker.router.Send(a.positions[index], a, index<<opBits|int(op), deadline)
 }
 
 // FillCommand implements router.Handler.
@@ -26,7 +27,7 @@ func (a *attempt) FillCommand(tag int, command *kv.Command) {
 	index := tag >> opBits
 	command.Op, command.StartTS, command.CommitTS = kv.Op(tag), a.startTS, a.commitTS
 	if !command.Op.IsPrewrite() {
-		command.Key, command.Value = a.Mutations[index].Key, nil
+		command.Key, command.Value, command.Primary = a.Mutations[index].Key, nil, nil
 		if command.Op == kv.OpFence {
 			command.Value = a.fence
 		}
@@ -36,6 +37,12 @@ func (a *attempt) FillCommand(tag int, command *kv.Command) {
 	if index > 0 {
 		command.Primary = a.Mutations[0].Key
 	}
+}
+
+// Prefetch implements router.Handler.
+func (a *attempt) Prefetch(tag int) {
+	prefetch.Object(a.transaction)
+	prefetch.Object(&a.Mutations[tag>>opBits])
 }
 
 // HandleReply implements router.Handler. A prewrite is cancelled when its

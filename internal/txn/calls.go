@@ -23,9 +23,11 @@ func (c *call) FillCommand(_ int, command *kv.Command) {
 	command.Op, command.Key, command.StartTS, command.Value = c.op, c.key, c.timestamp, c.value
 }
 
+func (c *call) Prefetch(int) {}
+
 func (c *call) HandleReply(_ int, reply kv.Reply) { c.done(newResult(reply)) }
 
-func (w *worker) send(c *call) { w.router.Send(c.key, c, 0, w.getDeadline()) }
+func (w *worker) send(c *call) { w.router.Send(keyspace.GetPosition(c.key), c, 0, w.getDeadline()) }
 
 func (c *Coordinator) send(sent *call) { c.dispatch(func(w *worker) { w.send(sent) }) }
 

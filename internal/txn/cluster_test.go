@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -92,8 +93,12 @@ type delayGroup struct {
 func (g *delayGroup) Loop() loop.Loop                    { return g.loop }
 func (g *delayGroup) Descriptor() keyspace.Descriptor    { return g.descriptor }
 func (g *delayGroup) Leader() (keyspace.Address, uint64) { return g.descriptor.Replicas[0].Address, 1 }
-func (g *delayGroup) Propose(data []byte)                { g.Confirm(func() { g.machine.Apply(data) }) }
 func (g *delayGroup) Fail(err error)                     { g.t.Error(err) }
+
+func (g *delayGroup) Propose(data []byte) {
+	entry := bytes.Clone(data)
+	g.Confirm(func() { g.machine.Apply(entry) })
+}
 
 func (g *delayGroup) Confirm(done func()) {
 	g.pending = append(g.pending, done)

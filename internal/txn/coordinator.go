@@ -82,7 +82,7 @@ func (c *Coordinator) Submit(transactions []Transaction) {
 	for len(transactions) > 0 {
 		chunk := make([]transaction, min(len(transactions), submitChunkSize))
 		for i := range chunk {
-			chunk[i].Transaction = transactions[i]
+			chunk[i].initialize(transactions[i])
 		}
 		transactions = transactions[len(chunk):]
 		c.dispatch(func(w *worker) { w.submit(chunk) })

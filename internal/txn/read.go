@@ -83,7 +83,7 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 		started := shared[string(key)]
 		if started == nil {
 			started = &keyRead{key: key, snapshotTS: snapshotTS}
-			w.router.Send(key, started, 0, w.getDeadline())
+			w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline())
 			if shared != nil {
 				shared[string(key)] = started
 			}
@@ -107,6 +107,8 @@ type rowReceiver struct {
 func (k *keyRead) FillCommand(_ int, command *kv.Command) {
 	command.Op, command.Key, command.StartTS, command.Value = kv.OpRead, k.key, k.snapshotTS, nil
 }
+
+func (k *keyRead) Prefetch(int) {}
 
 func (k *keyRead) HandleReply(_ int, reply kv.Reply) {
 	var row kv.Row

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 const (
@@ -91,7 +92,11 @@ func (w *worker) requestTimestamps() {
 // assignTimestamps gives the batch's commits the first timestamp, and each read
 // and attempt one of its own.
 func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp) {
-	for _, committing := range batch.commits {
+	for i, committing := range batch.commits {
+		prefetch.Element(batch.commits, i+prefetch.GroupSize)
+		if ahead := i + prefetch.GroupSize/2; ahead < len(batch.commits) {
+			prefetch.Object(batch.commits[ahead].transaction)
+		}
 		committing.commitPrimary(first)
 	}
 	w.startReads(batch.reads, first)

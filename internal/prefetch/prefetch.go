@@ -1,0 +1,36 @@
+// Package prefetch starts loading memory into the CPU cache without waiting.
+//
+// The order path touches each transaction's state a few milliseconds apart, by
+// when it has left the cache, and a miss costs as much as evaluating a command.
+// Loops over a batch therefore request what the next elements need, so that
+// their misses overlap (journal/cache-misses.md). No call changes behavior.
+package prefetch
+
+import "unsafe"
+
+// GroupSize is how many elements a loop prefetches together, or how far it looks ahead.
+const GroupSize = 16
+
+// maxBytes is about what the hardware's own prefetcher needs to take over.
+const maxBytes = 256
+
+// Object prefetches *pointer, which may be nil.
+func Object[T any](pointer *T) {
+	if pointer != nil {
+		prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+	}
+}
+
+// Bytes prefetches the start of data.
+func Bytes(data []byte) {
+	if len(data) > 0 {
+		prefetchRange(unsafe.Pointer(&data[0]), uintptr(min(len(data), maxBytes)))
+	}
+}
+
+// Element prefetches *pointers[index], if there is such an index.
+func Element[T any](pointers []*T, index int) {
+	if uint(index) < uint(len(pointers)) {
+		Object(pointers[index])
+	}
+}
