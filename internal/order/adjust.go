@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 
 	"google.golang.org/grpc/codes"
@@ -72,6 +73,8 @@ func (s *Service) startAdjustment(a *adjustment) {
 	primary := keys.buildKey(TableAdjustment, a.requestID)
 	s.Coordinator.Read(0, [][]byte{keys.buildTaggedKey(a.kind.table, a.identifier, tagInitial)}, func(result txn.ReadResult) {
 		switch {
+		case errors.Is(result.Err, txn.ErrSnapshotOutOfRange): // The caller gave no snapshot, and may repeat the call.
+			a.done(0, status.Error(codes.Unavailable, result.Err.Error()))
 		case result.Err != nil:
 			a.done(0, ConvertError(result.Err))
 		case result.Rows[0].Kind != kv.RowValue:
