@@ -46,6 +46,9 @@ func sendCall[Request, Response proto.Message](w *workload, invoke method[Reques
 	call := &pendingCall{w.history.StartCall(request, fmt.Sprintf("%s at %v", g.Address(), startTime.Round(time.Microsecond))), abort}
 	g.pendingCalls = append(g.pendingCalls, call)
 	finish := func(response Response, err error) {
+		if !process.IsAlive() {
+			return // The gateway crashed earlier in this task.
+		}
 		index := slices.Index(g.pendingCalls, call)
 		if index < 0 {
 			w.failf("second answer (%v, %v) to %v", response, err, call)
