@@ -33,8 +33,9 @@ type barrier struct {
 }
 
 type round struct {
-	replies outbox
-	reads   []read
+	replies   outbox
+	reads     []read
+	startedAt time.Duration
 }
 
 func (l *leader) reply(r *request, reply kv.Reply) { l.open.replies.add(l, r, reply) }
@@ -63,6 +64,7 @@ func (l *leader) flush() {
 	l.unblockReads()
 	l.reportLockCount(l.evaluator.LockCount())
 	closed := l.open
+	closed.startedAt = l.now
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
 	l.inFlightCount++
 	l.flushedAt = l.now
@@ -91,6 +93,7 @@ func (l *leader) finishProposal(entrySize int) {
 func (l *leader) release(confirmed round) {
 	l.run(func() {
 		l.inFlightCount--
+		roundDuration.Observe((l.now - confirmed.startedAt).Seconds())
 		confirmed.replies.send(l)
 		l.executeReads(confirmed.reads)
 	})

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// The window admits what the worker recently finished in targetLatency. Under
-	// overload that keeps the cluster busy, and its queues and locks short.
-	targetLatency = 60 * time.Millisecond
-	minWindow     = 2048
+	// The window admits what the worker recently finished in the latency of an
+	// unloaded cluster, doubled, plus targetQueueing. Under overload that keeps the
+	// cluster busy, and its queues and locks short.
+	targetQueueing = 50 * time.Millisecond
+	minWindow      = 2048
 	// A transaction stops counting against the window after cohortCount periods,
 	// so those stuck on a failed shard do not keep out the others.
 	cohortPeriod = 25 * time.Millisecond
@@ -54,6 +55,8 @@ type admission struct {
 	finishedCount int
 	// finishRate is a slowly decaying maximum of finishedCount per period.
 	finishRate float64
+	// baseLatency is a slowly growing minimum of the time from start to commit.
+	baseLatency time.Duration
 }
 
 func (w *worker) submit(transactions []transaction) {
@@ -102,7 +105,7 @@ func (w *worker) admitQueued() {
 }
 
 func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
-	window := max(int(w.finishRate*float64(targetLatency)/float64(cohortPeriod)), minWindow)
+	window := max(int(w.finishRate*float64(2*w.baseLatency+targetQueueing)/float64(cohortPeriod)), minWindow)
 	for ; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
 		switch t := (*queue)[0]; {
 		case w.windowUsed < window && w.activeCount < maxActiveCount:
@@ -121,7 +124,7 @@ func (w *worker) startOrPark(t *transaction) {
 		w.enqueue(&w.parked, t, errUnreachable)
 		return
 	}
-	t.cohort = w.cohort
+	t.startedAt = w.now
 	w.cohorts[w.cohort%cohortCount]++
 	w.windowUsed++
 	w.activeCount++
@@ -164,15 +167,19 @@ func (w *worker) advanceCohort() {
 		w.windowUsed -= w.cohorts[w.cohort%cohortCount]
 		w.cohorts[w.cohort%cohortCount] = 0
 		w.finishRate, w.finishedCount = max(w.finishRate*decayPerPeriod, float64(w.finishedCount)), 0
+		w.baseLatency += w.baseLatency / 256
 	}
 }
 
-func (w *worker) recordFinish(t *transaction) {
+func (w *worker) recordFinish(t *transaction, isCommitted bool) {
 	w.advanceCohort()
+	if latency := w.now - t.startedAt; isCommitted && (w.baseLatency == 0 || latency < w.baseLatency) {
+		w.baseLatency = min(latency, cohortCount*cohortPeriod)
+	}
 	w.activeCount--
 	w.finishedCount++
-	if w.cohort-t.cohort < cohortCount {
-		w.cohorts[t.cohort%cohortCount]--
+	if cohort := int64(t.startedAt / cohortPeriod); w.cohort-cohort < cohortCount {
+		w.cohorts[cohort%cohortCount]--
 		w.windowUsed--
 	}
 }

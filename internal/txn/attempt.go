@@ -28,8 +28,7 @@ type transaction struct {
 	Transaction
 	worker      *worker
 	submittedAt time.Duration
-	// cohort is the admission period in which the transaction started.
-	cohort int64
+	startedAt   time.Duration
 	// priority is the start_ts of the first attempt.
 	priority keyspace.Timestamp
 	fence    []byte
@@ -235,7 +234,7 @@ func (a *attempt) releaseKey(index int) (mayBeLocked bool) {
 }
 
 func (t *transaction) finish(result Result) {
-	t.worker.recordFinish(t)
+	t.worker.recordFinish(t, result.Status == kv.StatusCommitted)
 	t.Handler.Finish(result)
 }
 
