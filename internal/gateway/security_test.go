@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -19,6 +22,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -100,4 +104,42 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 	require.Contains(t, f.sendHTTP("GET", "/", "").header.Values("Www-Authenticate"), `Basic realm="jorvik"`)
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
 	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/healthz", "").statusCode)
+}
+
+func TestBothListenersUseTLS(t *testing.T) {
+	t.Parallel()
+	options := security.Options{CertDirectory: t.TempDir()}
+	require.NoError(t, security.CreateCertificate(security.CertificateRequest{CADirectory: t.TempDir(), Directory: options.CertDirectory, Lifetime: time.Hour}))
+	serverCredentials, err := options.Load()
+	require.NoError(t, err)
+	clientTLS, err := security.LoadClientTLS(filepath.Join(options.CertDirectory, "ca.crt"))
+	require.NoError(t, err)
+	// The seed never answers, so the gateway is not ready.
+	seed := listenOnLoopback(t)
+	defer seed.Close()
+	config := Config{
+		Listener: listenOnLoopback(t), HTTPListener: listenOnLoopback(t), Seeds: []keyspace.Address{keyspace.Address(seed.Addr().String())},
+		Credentials: serverCredentials, Authenticator: new(security.Authenticator), Logger: testLogger,
+	}
+	defer Start(config).Close()
+
+	checkHealth := func(transport credentials.TransportCredentials) (*healthpb.HealthCheckResponse, error) {
+		connection, err := grpc.NewClient(config.Listener.Addr().String(), grpc.WithTransportCredentials(transport))
+		require.NoError(t, err)
+		defer connection.Close()
+		return healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{})
+	}
+	health, err := checkHealth(credentials.NewTLS(clientTLS))
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_NOT_SERVING, health.Status)
+	_, err = checkHealth(insecure.NewCredentials())
+	require.Equal(t, codes.Unavailable, status.Code(err))
+
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}}
+	for scheme, expected := range map[string]int{"https": http.StatusServiceUnavailable, "http": http.StatusBadRequest} {
+		response, err := client.Get(scheme + "://" + config.HTTPListener.Addr().String() + "/readyz")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, scheme)
+	}
 }
