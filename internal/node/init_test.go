@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -72,14 +71,15 @@ func TestConcurrentInitializationsCreateOneCluster(t *testing.T) {
 
 func TestRepeatCompletesInterruptedInitialization(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{1, 2, 3, 5, 10, 30, 110, 150} {
-		t.Run(fmt.Sprint(delay*time.Millisecond), func(t *testing.T) {
+	for _, milliseconds := range []int{1, 2, 3, 5, 10, 30, 110, 150} {
+		delay := time.Duration(milliseconds) * time.Millisecond
+		t.Run(delay.String(), func(t *testing.T) {
 			runSeeds(t, func(t *testing.T, c *cluster) {
 				c.addServers(4)
 				c.RunFor(2 * time.Second)
 				client, host := c.newClient(c.seeds...)
 				client.Initialize(testTables, func(meta.InitResult, error) {})
-				c.RunFor(delay * time.Millisecond)
+				c.RunFor(delay)
 				host.Kill()
 				for _, s := range c.servers {
 					s.LosePower()

@@ -36,13 +36,13 @@ func PlanMemory(budget int64) MemoryPlan {
 		WriteBufferBytes:    int(budget / 4),
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
-		RowCacheSize:        int(budget / 8 / rowCacheBytesPerRow),
-		StoreCacheBytes:     budget / 8,
+		RowCacheSize:        int(budget / 16 / rowCacheBytesPerRow),
+		StoreCacheBytes:     budget * 3 / 16,
 		PeerQueueBytes:      int(getShare(16, 8, 32)),
 		Log: raftlog.Config{
 			SegmentSize: getShare(64, 1, 32) / mebibyte * mebibyte,
 			SizeBudget:  getShare(4, 16, 2048),
-			CacheSize:   getShare(64, 1, 64),
+			CacheSize:   getShare(32, 1, 256),
 		},
 	}
 }
