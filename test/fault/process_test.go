@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,20 @@ func TestLoseMajority(t *testing.T) {
 		s.pause(followers...)
 		s.runTraffic()
 		s.resume(followers...)
+		s.waitUntilAvailable()
+	})
+}
+
+// The gateways time out on commits that succeeded, and must not roll back their secondaries.
+func TestOutageLongerThanGatewayTimeout(t *testing.T) {
+	const outage = 17 * time.Second
+	network := newNetwork(t)
+	runScenario(t, localcluster.Config{NodeCount: 3, Advertise: network.startProxy}, 2, func(s *scenario) {
+		// Requests from gateways arrive and are applied, but the replies are held.
+		s.logf("partition: no reply reaches a gateway")
+		network.partition(func(_, to string) bool { return to == anyGateway })
+		time.Sleep(outage)
+		network.heal()
 		s.waitUntilAvailable()
 	})
 }
