@@ -70,6 +70,9 @@ type generator struct {
 	saleID       string
 	itemIDs      []string
 	cumulative   []float64 // cumulative[i] is the probability of an item at or below i.
+	// guide[k] is the first item whose cumulative probability reaches k/len(guide). A scan from there
+	// takes one step on average; a binary search took a tenth of the generator's CPU time.
+	guide []int32
 }
 
 func newGenerator(config Config) *generator {
@@ -93,6 +96,11 @@ func newGenerator(config Config) *generator {
 	}
 	for item := range g.cumulative {
 		g.cumulative[item] /= total
+	}
+	g.guide = make([]int32, g.Spec.Items)
+	for slot := range g.guide {
+		item, _ := slices.BinarySearch(g.cumulative, float64(slot)/float64(len(g.guide)))
+		g.guide[slot] = int32(item)
 	}
 	return g
 }
@@ -130,7 +138,11 @@ func (o *order) findLine(item int) int {
 
 func (g *generator) pickItem(source *random, due time.Duration, phase *scheduledPhase) int {
 	if source.nextFraction() >= phase.HotFraction {
-		item, _ := slices.BinarySearch(g.cumulative, source.nextFraction())
+		fraction := source.nextFraction()
+		item := int(g.guide[int(fraction*float64(len(g.guide)))])
+		for g.cumulative[item] < fraction {
+			item++
+		}
 		return item
 	}
 	if g.Spec.HotItemSeconds == 0 {

@@ -18,7 +18,7 @@ const (
 	// drainTimeout is how long after the end of the schedule orders may be answered or retried.
 	drainTimeout = 45 * time.Second
 	// Rates per lane at which its sender, its receiver and its connection are mostly idle.
-	streamLaneRate = 75_000
+	streamLaneRate = 100_000
 	callLaneRate   = 15_000
 )
 

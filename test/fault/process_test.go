@@ -67,17 +67,28 @@ func TestLoseMajority(t *testing.T) {
 	})
 }
 
-// The gateways time out on commits that succeeded, and must not roll back their secondaries.
+// The gateways time out on commits that may have succeeded, and must not roll back their secondaries.
+// Every server is paused, so that none settles those locks in the meantime.
 func TestOutageLongerThanGatewayTimeout(t *testing.T) {
 	const outage = 17 * time.Second
-	network := newNetwork(t)
-	runScenario(t, localcluster.Config{NodeCount: 3, Advertise: network.startProxy}, 2, func(s *scenario) {
-		// Requests from gateways arrive and are applied, but the replies are held.
-		s.logf("partition: no reply reaches a gateway")
-		network.partition(func(_, to string) bool { return to == anyGateway })
+	runScenario(t, localcluster.Config{NodeCount: 3}, 2, func(s *scenario) {
+		// Closed-loop clients keep some orders in each step of the protocol.
+		bursting, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() {
+				for bursting.Err() == nil {
+					assert.NoError(t, s.recording.WaitUntilAvailable(t.Context()))
+				}
+			})
+		}
+		defer group.Wait()
+		defer cancel()
+		s.runTraffic()
+		s.pause(s.listServers()...)
+		cancel()
 		time.Sleep(outage)
-		network.heal()
-		s.waitUntilAvailable()
+		s.resume(s.listServers()...)
 	})
 }
 
