@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
-	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/tso"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
@@ -36,7 +36,10 @@ type server struct {
 	// node belongs to the latest process.
 	node *node.Node
 	// oldDisks are earlier copies of the disk.
-	oldDisks []*simenv.Disk
+	oldDisks     []*simenv.Disk
+	wasCorrupted bool
+	// drainingProcess is the last process that began a graceful shutdown.
+	drainingProcess *simenv.Process
 }
 
 type gateway struct {
@@ -62,6 +65,9 @@ func startCluster(s *simulation) *cluster {
 	}
 	for index := range s.scenario.gatewayCount {
 		c.gateways = append(c.gateways, &gateway{Host: s.AddHost(keyspace.Address(formatID("gateway", index+1)))})
+	}
+	if s.scenario.initializesUnderFaults {
+		s.SetNetworkConditions(s.scenario.network)
 	}
 	c.startAll()
 	var tables []meta.TableSpec
@@ -118,11 +124,12 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
-		Engine:    storage.NewMemoryEngine(process.FS()),
-		Directory: "data",
-		Seeds:     c.getSeeds(),
-		Meta:      c.scenario.meta,
-		OnFatal:   func(err error) { c.After(0, func() { c.handleFatalError(s, process, err) }) },
+		Engine:       c.newEngine(process),
+		Directory:    "data",
+		Seeds:        c.getSeeds(),
+		MemoryBudget: c.scenario.memoryBudget,
+		Meta:         c.scenario.meta,
+		OnFatal:      func(err error) { c.After(0, func() { c.handleFatalError(s, process, err) }) },
 		TuneHost: func(config *replica.Config) {
 			c.scenario.tuneHost(config)
 			config.OpenMachine = c.replicaMonitor.wrapFactory(process, config.OpenMachine)
@@ -135,15 +142,22 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	s.node = opened
 }
 
-// handleFatalError restarts a server that exits because its disk is full.
+// handleFatalError does what an operator would. It restarts a server whose disk
+// was full, and erases a disk that is reported as corrupt.
 func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error) {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !process.IsAlive() {
+		return
+	}
+	c.logger.Info("exit", "host", s.Address(), "error", err)
+	s.Kill()
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+	case s.wasCorrupted && strings.Contains(err.Error(), "corrupt"):
+		s.ReplaceDisk(simenv.NewDisk())
+	default:
 		c.failf("%s exits: %v", s.Address(), err)
 	}
-	if process.IsAlive() {
-		s.Kill()
-		c.After(time.Second, func() { c.startServer(s) })
-	}
+	c.After(c.DrawDuration(0, time.Second), func() { c.startServer(s) })
 }
 
 // startGateway does nothing if the gateway is running.
@@ -194,6 +208,12 @@ func (s *server) getReplicas() []replica.Status {
 type leadership struct {
 	replica.Status
 	server *server
+}
+
+// requestTransfer ignores the result, since a fault or the balancer may interfere.
+func (l leadership) requestTransfer(target keyspace.Replica) {
+	change := replica.Change{Kind: replica.TransferLeadership, ShardID: l.Descriptor.ID, Epoch: l.Descriptor.Epoch, NodeID: target.NodeID}
+	l.server.node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
 }
 
 func (c *cluster) findLeaders() []leadership {

@@ -1,16 +1,20 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
 var (
-	pathOldDisk   = coverage.NewPath("sim_old_disk")
-	pathEmptyDisk = coverage.NewPath("sim_empty_disk")
+	pathOldDisk     = coverage.NewPath("sim_old_disk")
+	pathCorruptDisk = coverage.NewPath("sim_corrupt_disk")
+	pathEmptyDisk   = coverage.NewPath("sim_empty_disk")
 )
 
 func (f *injector) stallDisk() {
@@ -35,7 +39,7 @@ func (f *injector) copyDisk() {
 // beginDataLoss reports whether the cluster can tolerate the loss of one
 // server's data now. If so, it refuses further losses until the cluster has recovered.
 func (f *injector) beginDataLoss() bool {
-	if f.isDataLost {
+	if f.isDataLost || f.hasLatentCorruption {
 		return false
 	}
 	f.isDataLost = true
@@ -72,6 +76,50 @@ func (f *injector) restoreOldDisk() {
 		f.logFault("restore old disk", "host", s.Address(), "index", index)
 		f.replaceDisk(s, s.oldDisks[index].Clone())
 	}
+}
+
+// corruptDisk flips one bit in one file of a server that is down.
+func (f *injector) corruptDisk() {
+	if !f.beginDataLoss() {
+		return
+	}
+	s := f.drawServer()
+	f.crashAndRestart(s, simenv.CrashMode{LosesPower: true})
+	fileSystem := s.Disk().FS()
+	names := listFiles(fileSystem, "/")
+	if len(names) == 0 {
+		return
+	}
+	name := drawElement(f.Random(), names...)
+	file := requireValue(fileSystem.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+	content := requireValue(io.ReadAll(file))
+	offset := f.Random().IntN(len(content))
+	pathCorruptDisk.Record()
+	f.logFault("corrupt disk", "host", s.Address(), "file", name, "offset", offset)
+	requireValue(file.WriteAt([]byte{content[offset] ^ 1<<f.Random().IntN(8)}, int64(offset)))
+	requireValue(0, file.Sync())
+	s.wasCorrupted, f.hasLatentCorruption = true, !f.scenario.usesMemoryEngine
+}
+
+// listFiles returns the non-empty files at or below name.
+func listFiles(fileSystem vfs.FS, name string) (names []string) {
+	if info := requireValue(fileSystem.Stat(name)); !info.IsDir() {
+		if info.Size() == 0 {
+			return nil
+		}
+		return []string{name}
+	}
+	for _, child := range requireValue(fileSystem.List(name)) {
+		names = append(names, listFiles(fileSystem, fileSystem.PathJoin(name, child))...)
+	}
+	return names
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }
 
 // rollBackRecentAcknowledgements is the case that S15 exists for. While one

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -19,6 +18,8 @@ type injector struct {
 	// isDataLost is true from the loss of one server's data until every shard has
 	// recovered from it. S14 and S15 tolerate no second loss in that time.
 	isDataLost bool
+	// hasLatentCorruption means that a damaged block may not have been read yet.
+	hasLatentCorruption bool
 	// lostAddresses belong to servers that never return.
 	lostAddresses []keyspace.Address
 }
@@ -47,6 +48,7 @@ func startFaults(c *cluster, w *workload) *injector {
 		{2, f.restoreOldDisk},
 		{1, f.rollBackRecentAcknowledgements},
 		{1, f.eraseDisk},
+		{1, f.corruptDisk},
 
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},
@@ -81,6 +83,11 @@ func (f *injector) heal() {
 	for _, host := range f.getHosts() {
 		host.Resume()
 	}
+	for _, each := range f.servers {
+		if each.Process() == each.drainingProcess {
+			each.Kill()
+		}
+	}
 	f.startAll()
 	f.declareLostServers()
 }
@@ -101,8 +108,12 @@ func (f *injector) drawShortDelay() time.Duration {
 	return f.DrawDuration(0, drawElement(f.Random(), 2*time.Millisecond, 10*time.Millisecond, 50*time.Millisecond))
 }
 
-// drawFaultDuration spans the lock timeout, the failure timeout and the sweep of old locks.
+// drawFaultDuration spans the lock timeout, the failure timeout, the sweep of old
+// locks and, rarely, the default timeouts of calls.
 func (f *injector) drawFaultDuration() time.Duration {
+	if f.DrawBool(0.02) {
+		return f.DrawDuration(10*time.Second, 15*time.Second)
+	}
 	return f.DrawDuration(0, drawElement(f.Random(), 50*time.Millisecond, 500*time.Millisecond, 2*time.Second, 5*time.Second))
 }
 
@@ -185,9 +196,10 @@ func (f *injector) armCrash(s *server) {
 func (f *injector) restartServerGracefully() {
 	s := f.drawServer()
 	process := s.Process()
-	if process == nil {
+	if process == nil || process == s.drainingProcess {
 		return
 	}
+	s.drainingProcess = process
 	f.logFault("drain", "host", s.Address())
 	stop := func() {
 		if process.IsAlive() {
@@ -195,7 +207,8 @@ func (f *injector) restartServerGracefully() {
 			f.After(f.drawShortDelay(), func() { f.startServer(s) })
 		}
 	}
-	s.node.Drain(func() { f.After(0, stop) })
+	draining := s.node
+	draining.Drain(func() { draining.Close(func() { f.After(0, stop) }) })
 	f.After(2*time.Second, stop)
 }
 
@@ -232,10 +245,8 @@ func (f *injector) transferLeadership() {
 		if f.DrawBool(0.5) {
 			continue
 		}
-		descriptor := leader.Descriptor
-		target := drawElement(f.Random(), descriptor.Replicas...)
-		f.logFault("transfer leadership", "shard", descriptor.ID, "to", target.Address)
-		change := replica.Change{Kind: replica.TransferLeadership, ShardID: descriptor.ID, Epoch: descriptor.Epoch, NodeID: target.NodeID}
-		leader.server.node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
+		target := drawElement(f.Random(), leader.Descriptor.Replicas...)
+		f.logFault("transfer leadership", "shard", leader.Descriptor.ID, "to", target.Address)
+		leader.requestTransfer(target)
 	}
 }

@@ -59,13 +59,19 @@ func (f *injector) partitionRandomly() {
 // isolateLeader leaves a server, and one gateway, believing in its leadership
 // while the other servers replace it at once. Only S5 keeps its answers right.
 func (f *injector) isolateLeader() {
-	isolated := []*simenv.Host{f.drawServer().Host, drawElement(f.Random(), f.gateways...).Host}
-	others := slices.DeleteFunc(f.getHosts(), func(host *simenv.Host) bool { return slices.Contains(isolated, host) })
+	stale, g := f.drawServer().Host, drawElement(f.Random(), f.gateways...).Host
+	others := slices.DeleteFunc(f.getHosts(), func(host *simenv.Host) bool { return host == stale || host == g })
+	// The gateway reaches other servers on every channel but one, so it can pair
+	// a fresh timestamp with a stale shard, or the reverse.
+	channel := drawElement(f.Random(), transport.ChannelShardRequest, transport.ChannelShardRequest, transport.ChannelMetaRequest)
 	duration := f.DrawDuration(200*time.Millisecond, 2*time.Second)
-	f.logFault("isolate", "hosts", getAddresses(isolated), "duration", duration)
-	f.Partition(isolated, others)
+	f.logFault("isolate", "host", stale.Address(), "gateway", g.Address(), "channel", channel, "duration", duration)
+	f.Partition([]*simenv.Host{stale}, others)
+	f.addMessageFilter(duration, func(message simenv.Message) bool {
+		return message.From != g.Address() || message.To == stale.Address() || message.Channel != channel
+	})
 	for _, host := range others {
-		host.ReportDisconnect(isolated[0].Address())
+		host.ReportDisconnect(stale.Address())
 	}
 	for range 3 {
 		f.runWhileActive(f.DrawDuration(0, duration), f.workload.startBurst)

@@ -121,6 +121,19 @@ func (w *workload) listEverything() {
 	listUntilComplete(w, (*order.Service).ListCoupons, &jorvikv1.ListCouponsRequest{})
 }
 
+// listOnEveryReplica has each replica lead in turn, so that the checker sees
+// the state of followers too.
+func (w *workload) listOnEveryReplica() {
+	for index := range replicationFactor {
+		for _, leader := range w.cluster.findLeaders() {
+			leader.requestTransfer(leader.Descriptor.Replicas[index%len(leader.Descriptor.Replicas)])
+		}
+		w.RunFor(pollInterval)
+		w.listEverything()
+		w.waitForCalls()
+	}
+}
+
 // listUntilComplete starts again if a short retention expires the snapshot between pages.
 func listUntilComplete[Request proto.Message, Response pageResponse](w *workload, listPage method[Request, Response], request Request) {
 	sendUntilFinal(w, concatenatePages(listPage), request, func(_ Response, err error) {

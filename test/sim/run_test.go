@@ -26,6 +26,7 @@ type simulation struct {
 	*simenv.Simulator
 	scenario scenario
 	logger   *slog.Logger
+	exports  []io.Closer
 }
 
 // failure is the panic value that ends a run.
@@ -38,6 +39,7 @@ func runSeed(seed uint64, log io.Writer) (fingerprint uint64, err error) {
 	config.Log, config.LogLevel = log, slog.LevelDebug
 	s.Simulator = simenv.New(seed, config)
 	s.logger = s.NewLogger("test")
+	defer s.closeExports()
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
@@ -73,6 +75,9 @@ func (s *simulation) runScenario() {
 	c.waitForNoLocks()
 	w.resolveEverything()
 	c.waitForConvergence()
+	if s.scenario.readsEveryReplica {
+		w.listOnEveryReplica()
+	}
 	if s.scenario.restartsAtEnd {
 		c.restartAfterPowerLoss()
 		w.resolveEverything()

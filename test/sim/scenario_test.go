@@ -22,6 +22,11 @@ type scenario struct {
 	abandonRate               float64
 	meta                      meta.Config
 
+	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
+	usesMemoryEngine bool
+	// memoryBudget sizes only the row cache, since tuneHost sets the other limits.
+	memoryBudget                                          int64
+	maxUncommittedBytes                                   int
 	checkpointBytes, writeBufferBytes, snapshotChunkBytes int
 	idleCheckpointDelay                                   time.Duration
 	segmentSize, logSizeBudget, logCacheSize              int64
@@ -36,8 +41,8 @@ type scenario struct {
 	faultDuration time.Duration
 	faultCount    int
 	// network applies while faults are injected.
-	network       simenv.NetworkConditions
-	restartsAtEnd bool
+	network                                                  simenv.NetworkConditions
+	initializesUnderFaults, restartsAtEnd, readsEveryReplica bool
 }
 
 func drawScenario(seed uint64) scenario {
@@ -58,6 +63,9 @@ func drawScenario(seed uint64) scenario {
 		abandonRate:          drawElement(random, 0, 0.02, 0.2),
 		meta:                 drawMetaConfig(random),
 
+		usesMemoryEngine:    random.IntN(2) == 0,
+		memoryBudget:        drawElement[int64](random, 8<<10, 1<<20),
+		maxUncommittedBytes: drawElement(random, 0, 0, 0, 2<<10),
 		checkpointBytes:     drawElement(random, 0, 512, 4<<10),
 		writeBufferBytes:    drawElement(random, 0, 0, 16<<10),
 		snapshotChunkBytes:  drawElement(random, 0, 300),
@@ -88,7 +96,9 @@ func drawScenario(seed uint64) scenario {
 			DuplicateRate:     drawElement(random, 0, 0.02, 0.2),
 			MaxDuplicateDelay: drawElement(random, 5*millisecond, 200*millisecond, 8*second),
 		},
-		restartsAtEnd: random.IntN(3) == 0,
+		initializesUnderFaults: random.IntN(3) == 0,
+		readsEveryReplica:      random.IntN(3) == 0,
+		restartsAtEnd:          random.IntN(3) == 0,
 	}
 }
 
@@ -107,6 +117,7 @@ func drawMetaConfig(random *rand.Rand) meta.Config {
 func (s scenario) expiresSnapshots() bool { return s.meta.Retention != 0 }
 
 func (s scenario) tuneHost(config *replica.Config) {
+	config.MaxUncommittedBytes = s.maxUncommittedBytes
 	config.CheckpointBytes = s.checkpointBytes
 	config.WriteBufferBytes = s.writeBufferBytes
 	config.SnapshotChunkBytes = s.snapshotChunkBytes

@@ -18,8 +18,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/coverage"
 )
 
-const quickSeedCount = 60
-
 var (
 	firstSeedFlag    = flag.Uint64("seed", 0, "run only this `seed`, or start at it with -seeds")
 	seedCountFlag    = flag.Uint64("seeds", 0, "run `count` consecutive seeds in parallel")
@@ -27,8 +25,18 @@ var (
 	logFlag          = flag.Bool("log", false, "print every call, fault and log record; use it with one seed")
 )
 
-// requiredPaths must be reached by the quick seeds, which would otherwise test too little.
-var requiredPaths = []string{}
+// coverageSeedCount seeds must reach every path in requiredPaths. A simulation
+// that no longer does has stopped testing what it claims to.
+const coverageSeedCount = 100
+
+var requiredPaths = []string{
+	"roll_forward", "rollback_before_prewrite", "prewrite_after_rollback", "commit_after_rollback", "fence_race",
+	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "lock_swept",
+	"rejoin_old_disk", "rejoin_lost_voter", "rejoin_newer_membership",
+	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
+	"sim_order_committed", "sim_order_rejected", "sim_order_aborted", "sim_order_unknown",
+	"sim_snapshot_read", "sim_snapshot_out_of_range",
+}
 
 func TestSeeds(t *testing.T) {
 	firstSeed, seedCount := max(*firstSeedFlag, 1), *seedCountFlag
@@ -59,7 +67,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	counts := coverage.GetCounts()
 	t.Logf("%d seeds passed and %d failed. Paths reached:\n%s", passedCount.Load(), failedCount.Load(), formatCounts(counts))
-	if passedCount.Load() >= quickSeedCount {
+	if passedCount.Load() >= coverageSeedCount {
 		for _, name := range requiredPaths {
 			require.Positive(t, counts[name], "no seed reached the path %q", name)
 		}

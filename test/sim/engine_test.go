@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"io"
+
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+func (s *simulation) newEngine(process *simenv.Process) storage.Engine {
+	if s.scenario.usesMemoryEngine {
+		return trackedEngine{storage.NewMemoryEngine(process.FS()), s}
+	}
+	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), Logger: process.Logger(), IsSynchronous: true}), s}
+}
+
+// trackedEngine records exports. One that a crashed process left open has a
+// parked coroutine, which would keep the whole run in memory.
+type trackedEngine struct {
+	storage.Engine
+	simulation *simulation
+}
+
+type trackedStore struct {
+	storage.Store
+	simulation *simulation
+}
+
+func (e trackedEngine) Open(directory string) (storage.Store, error) {
+	store, err := e.Engine.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	return trackedStore{store, e.simulation}, nil
+}
+
+func (s trackedStore) Export() (io.ReadCloser, error) {
+	export, err := s.Store.Export()
+	if err == nil {
+		s.simulation.exports = append(s.simulation.exports, export)
+	}
+	return export, err
+}
+
+func (s *simulation) closeExports() {
+	for _, export := range s.exports {
+		_ = export.Close()
+	}
+}
