@@ -28,7 +28,7 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Run a stateless gateway that serves gRPC, HTTP/JSON and the status page",
 		Long: `Run a stateless gateway that serves gRPC, HTTP/JSON and the status page.
 
-On SIGTERM or SIGINT it refuses new calls, answers the accepted ones, and exits.`,
+On SIGTERM or SIGINT it closes its listeners, answers the calls in progress, and exits.`,
 		Example: `  jorvik gateway --join 127.0.0.1:7402
   jorvik gateway --listen :7400 --http-listen :7401 --join db1:7402,db2:7402,db3:7402 \
       --cert-dir /etc/jorvik/certs --token-file /etc/jorvik/tokens`,

@@ -45,8 +45,8 @@ func invokeMethod[Request, Response any](ctx context.Context, g *Gateway, role s
 	if err := g.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
-	if err := g.admit(&g.callCount, maxCallCount, errTooManyCalls); err != nil {
-		return nil, err
+	if !admitCall(&g.callCount, maxCallCount) {
+		return nil, errTooManyCalls
 	}
 	type result struct {
 		response *Response

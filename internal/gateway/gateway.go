@@ -127,23 +127,27 @@ func (g *Gateway) runPeriodicTasks() {
 	}
 }
 
-// Close refuses new calls, answers the accepted ones, and stops the gateway.
+// Close closes the listeners, answers the calls that have arrived and the orders
+// that streams have accepted, and stops the gateway.
 func (g *Gateway) Close() error {
 	g.startDrain()
+	flushing, endFlush := context.WithCancel(context.Background())
+	defer endFlush()
 	g.goroutines.Go(g.grpcServer.GracefulStop)
-	g.httpServer.SetKeepAlivesEnabled(false)
+	g.goroutines.Go(func() {
+		if g.httpServer.Shutdown(flushing) != nil {
+			_ = g.httpServer.Close() // Shutdown has closed the listener, whose error this returns.
+		}
+	})
 	deadline := time.Now().Add(drainTimeout)
 	for g.callCount.Load()+g.streamCount.Load() > 0 && time.Now().Before(deadline) {
 		time.Sleep(pollInterval)
 	}
-
 	// A health watch, or a client that does not read, never lets GracefulStop return.
-	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	context.AfterFunc(ctx, g.grpcServer.Stop)
-	if g.httpServer.Shutdown(ctx) != nil {
-		_ = g.httpServer.Close() // Shutdown has closed the listener, whose error this returns.
-	}
+	defer time.AfterFunc(flushTimeout, func() {
+		endFlush()
+		g.grpcServer.Stop()
+	}).Stop()
 	g.goroutines.Wait()
 
 	g.orders.Close()

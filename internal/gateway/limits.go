@@ -27,19 +27,14 @@ var (
 	errTooManyStreams = status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", maxStreamCount)
 )
 
-// admit increments count, which the caller decrements later, unless it returns
-// an error. It counts first, so Close cannot miss a call that it admits.
-func (g *Gateway) admit(count *atomic.Int64, limit int64, limitError error) error {
-	switch {
-	case count.Add(1) > limit:
-		count.Add(-1)
-		refusedCalls.Inc()
-		return limitError
-	case g.draining.Err() != nil:
-		count.Add(-1)
-		return errDraining
+// admitCall increments count, which the caller decrements later, unless it is at limit.
+func admitCall(count *atomic.Int64, limit int64) bool {
+	if count.Add(1) <= limit {
+		return true
 	}
-	return nil
+	count.Add(-1)
+	refusedCalls.Inc()
+	return false
 }
 
 // limitedListener closes the connections above its limit at once, so that their

@@ -62,8 +62,8 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 	if err := s.authorizeContext(stream.Context(), security.RoleOrder); err != nil {
 		return err
 	}
-	if err := s.admit(&s.streamCount, maxStreamCount, errTooManyStreams); err != nil {
-		return err
+	if !admitCall(&s.streamCount, maxStreamCount) {
+		return errTooManyStreams
 	}
 	defer s.streamCount.Add(-1)
 	orders := newOrderStream(s.Gateway, stream)
