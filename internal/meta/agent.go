@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// changeDelay gathers the changes that happen together into one report.
+	changeDelay = 2 * time.Millisecond
 	// activePollInterval is the period at which the agent looks for changes to
 	// report, during activeHeartbeats intervals after something has happened.
 	activePollInterval = 100 * time.Millisecond
@@ -34,7 +36,7 @@ type agent struct {
 	incarnation, challenge             uint64
 	report                             nodeReport
 	reportVersion, acknowledgedVersion uint64
-	isSending                          bool
+	isSending, hasChange               bool
 	answeredAt, nextHeartbeatAt        time.Duration
 	activeUntil                        time.Duration
 	timer                              loop.Timer
@@ -87,27 +89,21 @@ func (a *agent) start() {
 }
 
 func (a *agent) activate() {
-	if a.incarnation == 0 {
-		return
-	}
 	config := &a.server.config
-	now := config.Runtime.Now()
-	wasActive := now < a.activeUntil
-	a.activeUntil = now + activeHeartbeats*config.HeartbeatInterval
-	if !wasActive || a.nextHeartbeatAt == 0 {
-		a.poll()
+	a.activeUntil = config.Runtime.Now() + activeHeartbeats*config.HeartbeatInterval
+	if a.incarnation != 0 && !a.hasChange {
+		a.hasChange = true
+		a.schedulePoll()
 	}
 }
 
 // poll sends a heartbeat if one is due or the report has changed.
 func (a *agent) poll() {
 	s := a.server
-	if a.timer != nil {
-		a.timer.Stop()
-	}
 	if a.isSending {
 		return
 	}
+	a.hasChange = false
 	if report := a.buildReport(); !reflect.DeepEqual(report, a.report) || a.reportVersion == 0 {
 		a.report = report
 		a.reportVersion++
@@ -138,8 +134,13 @@ func (a *agent) poll() {
 func (a *agent) schedulePoll() {
 	now := a.server.config.Runtime.Now()
 	delay := max(a.nextHeartbeatAt-now, 0)
-	if now < a.activeUntil {
+	if a.hasChange {
+		delay = min(delay, changeDelay)
+	} else if now < a.activeUntil {
 		delay = min(delay, activePollInterval)
+	}
+	if a.timer != nil {
+		a.timer.Stop()
 	}
 	a.timer = a.server.client.loop.After(delay, a.poll)
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	directoryPollInterval = time.Second
-	minRefreshInterval    = 50 * time.Millisecond
+	minRefreshInterval    = 10 * time.Millisecond
 )
 
 // directoryCache is a client's copy of the directory, kept current by fetching

@@ -9,10 +9,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
-// Plan returns the next steps, at most one per shard. Repairs come first.
+// Plan returns the next steps, at most one per shard. Repairs come first, then
+// leadership transfers, which would otherwise wait behind minutes of moves.
 func Plan(cluster Cluster) []Step {
 	p := newPlanner(cluster)
-	for _, plan := range []func(*shardState){p.planRepair, p.planSplit, p.planMove, p.planTransfer} {
+	for _, plan := range []func(*shardState){p.planRepair, p.planTransfer, p.planSplit, p.planMove} {
 		for _, shard := range p.shards {
 			if shard.Leader != "" && !shard.IsChanging {
 				plan(shard)
