@@ -177,7 +177,7 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 }
 
 func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
-	err := r.node.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(member)), Context: c.encode()})
+	err := r.node.ProposeConfChange(newConfChange(c, changeType, member))
 	if err != nil {
 		// Raft has already counted the command as pending, and would turn the next one into an empty entry.
 		r.stepDown("a command was dropped")
@@ -185,6 +185,6 @@ func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, me
 	}
 	l := r.leadership
 	l.lastIndex++
-	l.urgentIndex = l.lastIndex
+	l.urgentIndex, l.proposed = l.lastIndex, c.membership.Descriptor
 	return nil
 }

@@ -152,3 +152,20 @@ func TestSingleVoterGrowsAndRestarts(t *testing.T) {
 	c.writeMany(positionCount)
 	require.Same(t, c.nodes[1], c.waitForLeader(0).node)
 }
+
+func TestLeaderCommitsItsOwnRemoval(t *testing.T) {
+	c := newCluster(t, clusterOptions{voterCount: 4})
+	// The entry reaches the member that is being removed but does not commit, and that member wins the next election.
+	c.Intercept(func(message simenv.Message) bool {
+		m := decodeRaftMessage(message)
+		return m.GetType() != raftpb.MsgAppResp || m.GetReject() || message.From == c.nodes[2].Address()
+	})
+	c.nodes[0].host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
+	c.waitUntil("the entry", func() bool { return c.nodes[1].getLog().getLastIndex() > c.nodes[1].getStatus(firstShard).CommitIndex })
+	c.nodes[0].Kill()
+	c.Intercept(func(message simenv.Message) bool {
+		return decodeRaftMessage(message).GetType() != raftpb.MsgPreVote || message.From == c.nodes[1].Address() || len(c.nodes[1].machines) == 0
+	})
+	c.waitUntil("the deletion", func() bool { return len(c.nodes[1].host.listReplicas()) == 0 })
+	require.True(t, c.tryWrite(0, 300*time.Millisecond))
+}

@@ -17,7 +17,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
@@ -62,20 +61,6 @@ type diskImage struct {
 	disk *simenv.Disk
 }
 
-// diskRuntime subjects the Raft log's loop, which writes in its tasks, to the disk's latency and stalls.
-type diskRuntime struct{ *simenv.Process }
-
-func (r diskRuntime) NewLoop(name string) loop.Loop {
-	if name == "raftlog" {
-		return diskLoop{r.Process.NewLoop(name)}
-	}
-	return r.Process.NewLoop(name)
-}
-
-type diskLoop struct{ loop.Loop }
-
-func (l diskLoop) Post(task func()) { l.Background(func() {}, task) }
-
 type clusterOptions struct {
 	seed       uint64
 	nodeCount  int // default 3
@@ -112,7 +97,7 @@ func (n *testNode) start() {
 	process := n.Start()
 	n.machines = map[keyspace.ShardID]*listMachine{}
 	config := Config{
-		Runtime: diskRuntime{process}, Network: process, Logger: process.Logger(), FS: process.FS(), Directory: "/data",
+		Runtime: process, Network: process, Logger: process.Logger(), FS: process.FS(), Directory: "/data",
 		Engine: storage.NewMemoryEngine(process.FS()), NodeID: n.id,
 		Log: raftlog.Config{SegmentSize: 64 << 10},
 		OpenMachine: func(group Group, state []byte, view storage.View) (StateMachine, error) {

@@ -78,9 +78,11 @@ func (r *replica) handleElectionTimeout() {
 	isEligible := r.host.getCondition().canLead() || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
-	if r.canCampaign() && isEligible {
+	switch {
+	case r.replaceLostPartner():
+	case r.canCampaign() && isEligible:
 		r.callWithDiskReads(func() { r.stepLocal(raftpb.MsgHup) })
-	} else {
+	default:
 		// The answers tell a replica that was removed in its absence.
 		r.askMembers(r.membership.Replicas)
 	}
@@ -140,6 +142,7 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 			continue
 		}
 		delete(r.goneReplicas, member.ID)
+		delete(r.handshake.answers, member.ID)
 		if f := r.findFollower(member.ID); f != nil {
 			r.cancelSnapshot(f)
 		}

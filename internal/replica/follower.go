@@ -72,20 +72,29 @@ func (r *replica) refreshFollowers() {
 // admitAppend drops the empty appends with which Raft announces each new commit
 // index. The next entry or node heartbeat carries it instead, which halves the
 // messages per proposal.
-//
-// It also keeps entries from a learner while a command may be uncommitted. A
-// learner that has an entry beyond its promotion then knows that it is a voter,
-// and says so in the handshake.
 func (f *follower) admitAppend(message *raftpb.Message, urgentIndex uint64) bool {
-	if f.IsLearner && len(message.Entries) > 0 && message.GetCommit() < urgentIndex {
-		return false
-	}
 	isUrgent := f.sentCommit < urgentIndex && urgentIndex <= message.GetCommit()
 	if len(message.Entries) == 0 && f.isReplicating && !f.needsProbe && !isUrgent {
 		return false
 	}
 	f.sentCommit, f.needsProbe = message.GetCommit(), false
 	return true
+}
+
+// isWithheld keeps entries from two kinds of member while a command may be
+// uncommitted. Retransmission delivers them afterwards.
+//
+// A learner waits for the commit, so one that has an entry beyond its promotion
+// knows that it is a voter, and says so in the handshake. A voter that is being
+// demoted or removed waits until a majority of the remaining voters has the
+// command, so that no committed entry depends on its copy.
+func (r *replica) isWithheld(f *follower, message *raftpb.Message) bool {
+	l := r.leadership
+	if len(message.Entries) == 0 || message.GetCommit() >= l.urgentIndex {
+		return false
+	}
+	isLeaving := l.proposed.Epoch > r.appliedMembership.Epoch && !slices.Contains(l.proposed.Replicas, f.Replica)
+	return f.IsLearner || isLeaving && !r.hasFollowerQuorum(l.proposed, func(f *follower) bool { return f.match >= l.urgentIndex || r.isLost(f.Replica) })
 }
 
 // isCaughtUp reports that f has what was committed one or two retry intervals ago.

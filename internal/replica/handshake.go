@@ -58,7 +58,8 @@ func (r *replica) askMembers(members []keyspace.Replica) {
 	r.handshake.sequence++
 	for _, member := range members {
 		if member.ID != r.id {
-			r.host.send(member, wire.AppendUvarint(r.newMessage(kindQuestion, member.ID, 0), r.handshake.sequence))
+			// A new identity at the address answers too: it may know a newer membership.
+			r.host.send(keyspace.Replica{Address: member.Address}, wire.AppendUvarint(r.newMessage(kindQuestion, member.ID, 0), r.handshake.sequence))
 		}
 	}
 }
@@ -156,10 +157,14 @@ func (r *replica) evaluateAnswers() {
 	}
 	h := &r.handshake
 	required := r.listRequiredVoters(pending)
-	voters := slices.DeleteFunc(slices.Clone(required), r.isLost)
-	unanswered := slices.DeleteFunc(slices.Clone(voters), func(voter keyspace.Replica) bool { return h.answers[voter.ID].sequence > 0 })
+	voters, unanswered := r.classifyVoters(required)
+	if len(voters) == 0 {
+		// With no other voter left, only a learner can say that this membership is obsolete.
+		required = slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return member.ID == r.id })
+		voters, unanswered = r.classifyVoters(required)
+	}
 	floor := r.computeFloor(voters)
-	if h.voters, h.awaited = voters, voters; !h.isComplete {
+	if h.voters, h.awaited = required, voters; !h.isComplete {
 		h.awaited = unanswered
 	}
 	switch {
@@ -178,14 +183,36 @@ func (r *replica) evaluateAnswers() {
 	r.checkFloor()
 }
 
+// classifyVoters applies rule 5. It returns the required voters that are not
+// lost, and those that hold up the handshake.
+func (r *replica) classifyVoters(required []keyspace.Replica) (voters, unanswered []keyspace.Replica) {
+	var replaced []keyspace.Replica
+	for _, voter := range required {
+		switch status := r.host.getPeerStatus(voter); {
+		case status.isDeclaredLost || r.goneReplicas[voter.ID]:
+		case r.handshake.answers[voter.ID].sequence == 0:
+			voters, unanswered = append(voters, voter), append(unanswered, voter)
+		case status.isReplaced:
+			replaced = append(replaced, voter)
+		default:
+			voters = append(voters, voter)
+		}
+	}
+	// Without a majority of its voters, nobody may be left to say that this membership is obsolete.
+	if !r.handshake.isComplete && !hasQuorum(r.membership.Descriptor, func(voter keyspace.Replica) bool { return !slices.Contains(replaced, voter) }) {
+		unanswered = append(unanswered, replaced...)
+	}
+	return voters, unanswered
+}
+
 // computeFloor applies rule 2. It leaves out a learner whose promotion is not
 // known to be committed: that one cannot campaign, so an entry that only it has
-// would block every election. No quorum has relied on it (see admitAppend).
+// would block every election. No quorum has relied on it (see isWithheld).
 func (r *replica) computeFloor(voters []keyspace.Replica) entryID {
 	floor := r.membership.entry
 	for _, voter := range voters {
 		lastEntry := r.handshake.answers[voter.ID].lastEntry
-		if slices.Contains(r.membership.Replicas, voter) && compareEntries(lastEntry, floor) > 0 {
+		if !voter.IsLearner && slices.Contains(r.membership.Replicas, voter) && compareEntries(lastEntry, floor) > 0 {
 			floor = lastEntry
 		}
 	}

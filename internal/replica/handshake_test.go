@@ -243,16 +243,32 @@ func TestNewLearnerAndSplitChildDoNotWaitForDeadVoter(t *testing.T) {
 }
 
 func TestReplayedSplitChildAsks(t *testing.T) {
+	const child = 3
 	c := newCluster(t, clusterOptions{})
-	getAskCount := watchPath("rejoin_split_child_asks")
 	image := c.nodes[1].copyDisk()
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
-	c.writeMany(positionCount)
-	require.Zero(t, getAskCount())
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: child}))
+	c.waitUntil("the child on node 2", func() bool { return c.nodes[2].machines[child] != nil })
+	c.Intercept(func(message simenv.Message) bool {
+		e, _ := decode(message.Data, readEnvelope)
+		return e.shard != child || message.To != c.nodes[2].Address()
+	})
+	c.write(4)
+
+	// Node 1 replays the split, and cannot learn of that write from node 0.
+	c.Intercept(func(message simenv.Message) bool {
+		e, _ := decode(message.Data, readEnvelope)
+		return e.shard != child || message.From != c.nodes[0].Address()
+	})
+	getAskCount := watchPath("rejoin_split_child_asks")
 	c.nodes[1].restoreDisk(image)
 	c.nodes[1].start()
-	c.waitForConvergence()
+	c.waitUntil("the child on node 1", func() bool { return c.nodes[1].machines[child] != nil })
 	require.EqualValues(t, 1, getAskCount())
+	c.nodes[0].Kill()
+	c.Intercept(nil)
+	require.False(t, c.tryWrite(4, 5*time.Second))
+	c.nodes[0].start()
+	c.waitForConvergence()
 }
 
 func TestMessagesOfEarlierProcessAreDropped(t *testing.T) {
@@ -343,4 +359,27 @@ func TestFailureOfEveryReplicaDeletesNoData(t *testing.T) {
 		n.start()
 	}
 	c.waitForConvergence()
+}
+
+// A learner cannot campaign, so its log must not become the floor.
+func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 3, voterCount: 2})
+	leader, learner := c.nodes[0], c.nodes[2]
+	c.changeMember(AddLearner, learner)
+	c.waitForConvergence()
+	promotionIndex := leader.getLog().getLastIndex() + 1
+	c.Intercept(func(message simenv.Message) bool {
+		m := decodeRaftMessage(message)
+		return m.GetType() != raftpb.MsgAppResp && (message.To == learner.Address() || m.GetIndex() < promotionIndex)
+	})
+	leader.host.ApplyChange(Change{Kind: Promote, ShardID: firstShard, Epoch: 2, NodeID: learner.id}, ignoreResult)
+	c.RunFor(10 * time.Millisecond)
+	leader.StallDisk(20 * time.Millisecond)
+	leader.machines[firstShard].write(0, 0, func() {})
+	c.RunFor(10 * time.Millisecond)
+	leader.LosePower()
+	c.Intercept(nil)
+	leader.start()
+	require.Equal(t, promotionIndex, leader.getLog().getLastIndex())
+	c.write(0)
 }

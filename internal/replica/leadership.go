@@ -20,6 +20,8 @@ type leadership struct {
 	firstIndex, lastIndex uint64
 	// urgentIndex is the last entry whose commit the followers must learn at once.
 	urgentIndex uint64
+	// proposed is the descriptor of the last command that this leader proposed.
+	proposed keyspace.Descriptor
 	// isServing is true between StartLeading and StopLeading.
 	isServing          bool
 	hasDroppedProposal bool

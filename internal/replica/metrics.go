@@ -47,6 +47,7 @@ var (
 	pathNewReplicaAsks       = coverage.NewPath("rejoin_new_replica_asks") // rule 6
 	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks") // rule 6
 	pathUnverifiedCommit     = coverage.NewPath("rejoin_unverified_commit")
+	pathLostPartnerReplaced  = coverage.NewPath("replica_lost_partner_replaced")
 	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
 	pathDeclareLost          = coverage.NewPath("rejoin_declare_lost")
 	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
@@ -45,24 +44,28 @@ type peerStatus struct {
 	condition   nodeCondition
 	// isSilent reports a heartbeat timeout; isLive also excludes a broken connection.
 	isSilent, isLive bool
-	// isLost reports a new identity at the member's address (S15 rule 5), or DeclareLost.
-	isLost bool
+	// isReplaced reports a new identity at the member's address (S15 rule 5).
+	isReplaced     bool
+	isDeclaredLost bool
 }
+
+func (s peerStatus) isLost() bool { return s.isReplaced || s.isDeclaredLost }
 
 func (s peerStatus) canLead() bool { return s.isLive && s.condition.canLead() }
 
 func (h *Host) getPeerStatus(member keyspace.Replica) peerStatus {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	status := peerStatus{isSilent: true, isLost: slices.Contains(h.declaredLost, member.Address)}
+	status := peerStatus{isSilent: true, isDeclaredLost: slices.Contains(h.declaredLost, member.Address)}
 	switch p := h.peers[member.Address]; {
 	case p == nil || p.incarnation == 0:
 	case p.node != member.NodeID:
-		status.isLost = true
+		status.isReplaced = true
 	default:
 		status.incarnation, status.condition = p.incarnation, p.condition
 		status.isSilent = h.hasTimedOut(p.lastHeardTick.Load())
 		status.isLive = !status.isSilent && !p.isSuspected
+		status.isDeclaredLost = status.isDeclaredLost && p.isSuspected
 	}
 	return status
 }
@@ -81,11 +84,12 @@ func (h *Host) getPeerLocked(address keyspace.Address) *peer {
 func (h *Host) drawToken() uint64 { return h.config.Runtime.Uint64() | 1 }
 
 // send sends a message built by newMessage to the current process of member's
-// node. Without a session it drops the message and starts one.
+// node, or of any node at its address if NodeID is zero. Without a session it
+// drops the message and starts one.
 func (h *Host) send(member keyspace.Replica, message []byte) {
 	header := sessionHeader{fromNode: h.config.NodeID, fromIncarnation: h.incarnation}
 	h.mutex.RLock()
-	if p := h.peers[member.Address]; p != nil && p.node == member.NodeID {
+	if p := h.peers[member.Address]; p != nil && (p.node == member.NodeID || member.NodeID == 0) {
 		header.toIncarnation = p.incarnation
 	}
 	h.mutex.RUnlock()
@@ -162,7 +166,7 @@ func (h *Host) acceptHeartbeat(e envelope, beat heartbeat) (reply []byte) {
 		p.wasSilent, p.condition = false, beat.condition
 		if isProof {
 			p.isSuspected = false
-			h.revokeDeclarationLocked(e.address)
+			h.revokeDeclarationLocked(e.address, p.node)
 		}
 		if hasChanged {
 			h.notifyReplicasLocked((*replica).checkLiveness)
@@ -212,34 +216,4 @@ func (h *Host) detectFailures() {
 			r.loop.Post(r.checkLiveness)
 		}
 	}
-}
-
-// DeclareLost durably stops this node's replicas from waiting for the members
-// at address (S15), until a process answers there again. It needs no quorum.
-func (h *Host) DeclareLost(address keyspace.Address, done func(error)) {
-	h.mutex.Lock()
-	if h.isClosed {
-		h.mutex.Unlock()
-		done(ErrClosed)
-		return
-	}
-	defer h.mutex.Unlock()
-	pathDeclareLost.Record()
-	h.config.Logger.Warn("node declared lost; trusting the remaining disks", "address", address)
-	if !slices.Contains(h.declaredLost, address) {
-		h.declaredLost = append(h.declaredLost, address)
-	}
-	h.saveDeclarationsLocked(func() { h.loop.Post(func() { done(nil) }) })
-	h.suspectPeerLocked(h.getPeerLocked(address))
-}
-
-func (h *Host) revokeDeclarationLocked(address keyspace.Address) {
-	if index := slices.Index(h.declaredLost, address); index >= 0 {
-		h.declaredLost = slices.Delete(h.declaredLost, index, index+1)
-		h.saveDeclarationsLocked(nil)
-	}
-}
-
-func (h *Host) saveDeclarationsLocked(done func()) {
-	h.log.OpenGroup(nodeGroupID).Append(raftlog.Write{Metadata: encodeAddresses(h.declaredLost)}, done)
 }

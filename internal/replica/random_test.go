@@ -34,6 +34,8 @@ type faultRun struct {
 	images      map[*testNode][]diskImage
 	// mayLoseData allows one erased, old or corrupt disk until the next repair.
 	mayLoseData bool
+	// erased is the node whose identity this round has replaced, if any.
+	erased *testNode
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -82,7 +84,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 }
 
 func (r *faultRun) injectFaults() {
-	r.mayLoseData = true
+	r.mayLoseData, r.erased = true, nil
 	if r.DrawBool(0.6) {
 		r.SetNetworkConditions(simenv.NetworkConditions{
 			DropRate: r.Random().Float64() * 0.1, ReorderRate: r.Random().Float64() * 0.1, DuplicateRate: r.Random().Float64() * 0.1,
@@ -98,7 +100,10 @@ func (r *faultRun) injectFaults() {
 }
 
 func (r *faultRun) injectFault(n *testNode) {
-	r.images[n] = append(r.images[n], n.copyDisk())
+	// An old copy of a group's last surviving member has nobody to correct it.
+	if n.Process() != nil && !slices.ContainsFunc(n.host.listReplicas(), func(r *replica) bool { return len(r.membership.Replicas) < 3 }) {
+		r.images[n] = append(r.images[n], n.copyDisk())
+	}
 	other := r.nodes[r.Random().IntN(len(r.nodes))]
 	mode := simenv.CrashMode{LosesPower: r.DrawBool(0.5), IsSilent: r.DrawBool(0.3)}
 	if n.Process() == nil {
@@ -147,6 +152,7 @@ func (r *faultRun) loseData(n *testNode) {
 		return
 	}
 	r.mayLoseData = false
+	formerID := n.id
 	switch images, choice := r.images[n], r.Random().IntN(5); {
 	case choice == 0 && n.Process() != nil:
 		for _, shard := range slices.Sorted(maps.Keys(n.machines)) {
@@ -158,6 +164,9 @@ func (r *faultRun) loseData(n *testNode) {
 		n.eraseDisk()
 	default:
 		n.restoreDisk(images[max(r.Random().IntN(len(images)), r.Random().IntN(len(images)))])
+	}
+	if n.id != formerID {
+		r.erased = n
 	}
 	n.start()
 }
@@ -182,6 +191,8 @@ func (r *faultRun) repair() {
 	}
 	r.heal()
 	r.SetNetworkConditions(simenv.NetworkConditions{})
+	// A group that is left with one of two voters may need the operator.
+	defer r.repeat(5*time.Second, r.declareErasedNodeLost)()
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
 		r.write(position)
@@ -190,6 +201,16 @@ func (r *faultRun) repair() {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
+}
+
+func (r *faultRun) declareErasedNodeLost() {
+	for _, n := range r.nodes {
+		for _, status := range n.host.GetReplicas() {
+			if r.erased != nil && len(status.AwaitedVoters) == 1 && status.AwaitedVoters[0].Address == r.erased.Address() {
+				n.host.DeclareLost(r.erased.Address(), func(error) {})
+			}
+		}
+	}
 }
 
 // isFullyReplicated also requires that no removed replica remains.
@@ -264,7 +285,7 @@ func (r *faultRun) drawChange(descriptor keyspace.Descriptor) Change {
 	case 1, 2:
 		return Change{Kind: TransferLeadership, NodeID: n.id}
 	case 3:
-		if len(listVoters(descriptor)) > r.voterCount {
+		if len(listVoters(descriptor)) >= 3 {
 			return Change{Kind: Demote, NodeID: n.id}
 		}
 	case 4, 5:

@@ -69,6 +69,9 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 		r.sendMembership(sender)
 		return
 	case r.node == nil:
+		if r.needsAnswers() && sender.ID >= r.membership.NextReplicaID {
+			r.askMembers([]keyspace.Replica{sender})
+		}
 		return
 	case sender.ID >= r.membership.NextReplicaID:
 		r.contacts[sender.ID] = sender
@@ -231,7 +234,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if f := r.findFollower(member.ID); f != nil && !f.admitAppend(message, r.leadership.urgentIndex) {
+		if f := r.findFollower(member.ID); f != nil && (r.isWithheld(f, message) || !f.admitAppend(message, r.leadership.urgentIndex)) {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -108,6 +108,10 @@ func readCommand(reader *wire.Reader) command {
 	return command{commandKind(reader.Byte()), readMembership(reader), ReadDescriptor(reader)}
 }
 
+func newConfChange(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(member)), Context: c.encode()}
+}
+
 func decodeCommand(entry *raftpb.Entry) (command, *raftpb.ConfChange, error) {
 	change := &raftpb.ConfChange{}
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {

@@ -136,7 +136,7 @@ func (r *replica) newMessage(kind messageKind, to keyspace.ReplicaID, bodySize i
 
 // isLost reports whether member will never answer again.
 func (r *replica) isLost(member keyspace.Replica) bool {
-	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isLost
+	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isLost()
 }
 
 // step passes Raft a message. It only refuses replies from non-members, which need no handling.

@@ -142,7 +142,7 @@ func (h *Host) GetReplicas() []Status {
 			peer := h.getPeerStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{
 				Replica: f.Replica, LagEntries: state.commitIndex - min(f.match, state.commitIndex),
-				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isLost,
+				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isLost(),
 			})
 		}
 		statuses = append(statuses, status)
