@@ -40,13 +40,17 @@ func TestPauseLeaders(t *testing.T) {
 }
 
 // The gateway resumes with requests in its sockets that are newer than the failover, and with routes
-// that are older. It sends them to a leader that does not yet know that it was deposed.
+// that are older. It sends them to a leader that cannot learn that it was deposed.
 func TestPauseLeaderWithGateway(t *testing.T) {
-	runScenario(t, localcluster.Config{}, 2, func(s *scenario) {
+	network := newNetwork(t)
+	runScenario(t, localcluster.Config{Advertise: network.startProxy}, 2, func(s *scenario) {
 		s.forEachLeader(func(name string) {
 			s.pause(name, "gateway-2")
+			network.partition(func(from, to string) bool { return partitionKinds["reachable_only_by_gateways"](name, from, to) })
 			s.waitUntilAvailable()
 			s.resume("gateway-2", name)
+			s.waitUntilAvailable()
+			network.heal()
 			s.waitUntilAvailable()
 		})
 	})
