@@ -137,14 +137,18 @@ func TestIOErrorAtEveryOperationLosesNothing(t *testing.T) {
 			wasInjected = injector.countdown <= 0
 			require.True(t, wasInjected || err == nil)
 
-			// The process may restart with or without a power loss.
-			for _, disk := range []vfs.FS{disk.CrashClone(vfs.CrashCloneCfg{}), disk} {
-				engine := newEngine(disk)
-				actual, err := readDirectory(engine, "/store")
-				require.NoError(t, err, "operation %d", ordinal)
-				require.True(t, slices.ContainsFunc(outcomes, actual.isEqual), "operation %d: state %q", ordinal, actual.state)
-				require.NoError(t, engine.Close())
-			}
+			// What a restart without a power loss has returned must survive one.
+			requireRecovery(t, newEngine(disk.CrashClone(vfs.CrashCloneCfg{})), outcomes...)
+			recovered := requireRecovery(t, newEngine(disk), outcomes...)
+			requireRecovery(t, newEngine(disk.CrashClone(vfs.CrashCloneCfg{})), recovered)
 		}
 	})
+}
+
+func requireRecovery(t *testing.T, engine Engine, outcomes ...contents) contents {
+	t.Helper()
+	actual, err := readDirectory(engine, "/store")
+	require.NoError(t, errors.Join(err, engine.Close()))
+	require.True(t, slices.ContainsFunc(outcomes, actual.isEqual), "state %q is not an allowed outcome", actual.state)
+	return actual
 }

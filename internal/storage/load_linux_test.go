@@ -91,7 +91,7 @@ type orderLoad struct {
 	lookupLatencies, logLatencies               []time.Duration
 }
 
-// generateCells yields count of a table's keys: a different subset in each round.
+// generateLoadCells yields count of a table's keys: a different subset in each round.
 func generateLoadCells(keys keyGenerator, count, round int, version uint64, valueSize int, hasHolds bool) Cells {
 	return func(yield func(Cell) bool) {
 		var key, value []byte
@@ -188,10 +188,30 @@ func (l *orderLoad) lookUpOrders(shard *shardLoad, start time.Time) {
 		}
 		latencies = append(latencies, time.Since(batchStart))
 		l.lookupOrders.Add(lookupOrderCount)
+		if tenth := batchCount / 10; testing.Verbose() && len(latencies)%max(tenth, 1) == 0 {
+			l.logProgress(shard, latencies[len(latencies)-tenth:])
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lookupLatencies = append(l.lookupLatencies, latencies...)
+}
+
+// logProgress shows whether merges keep up: the run count and the lookup time must level off.
+func (l *orderLoad) logProgress(shard *shardLoad, latencies []time.Duration) {
+	var total time.Duration
+	for _, latency := range latencies {
+		total += latency
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	var runCounts []int
+	for _, view := range shard.views {
+		if view, isRunView := view.(*runView); isRunView {
+			runCounts = append(runCounts, len(view.runs))
+		}
+	}
+	l.b.Logf("runs per store %v, lookups %v per order", runCounts, total/time.Duration(len(latencies)*lookupOrderCount))
 }
 
 // writeLog overwrites a file with direct writes and syncs, as the Raft log does.
@@ -227,7 +247,7 @@ func getCPUTime(who int) time.Duration {
 func getWrittenBytes() int64 {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return int64(usage.Oublock) * 512
+	return usage.Oublock * 512
 }
 
 // measureThread adds the goroutine's CPU time to total when the returned function is called.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -64,8 +65,10 @@ func (e *memoryEngine) Destroy(directory string) error {
 func (e *memoryEngine) Close() error { return nil }
 
 func encodeMemoryStore(state []byte, cells memoryView) (contents []byte) {
-	// A memoryView never fails, so no frame carries an error.
-	for frame := range generateFrames(state, cells) {
+	for frame, err := range generateFrames(state, cells) {
+		if err != nil {
+			panic(fmt.Sprintf("storage: scan of a memoryView failed: %v", err))
+		}
 		contents = append(contents, frame...)
 	}
 	return contents

@@ -36,7 +36,8 @@ var (
 func generateFrames(state []byte, view View) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		var checksum uint32
-		frame := make([]byte, frameHeaderSize)
+		var header [frameHeaderSize]byte
+		frame := header[:]
 		finishFrame := func(nextType byte) bool {
 			payload := frame[frameHeaderSize:]
 			checksum = crc32.Update(checksum, crcTable, payload)
