@@ -28,8 +28,6 @@ var (
 	loadCheckpoint = flag.Int("load.checkpoint", 250_000, "orders in a checkpoint")
 	loadCacheBytes = flag.Int64("load.cache", 512<<20, "Config.CacheBytes of each node")
 	loadLogBytes   = flag.Int("load.log", 0, "bytes per second that each node writes to a simulated Raft log")
-
-	newLoadEngine = NewEngine
 )
 
 const (
@@ -207,9 +205,7 @@ func (l *orderLoad) logProgress(shard *shardLoad, latencies []time.Duration) {
 	defer shard.mutex.Unlock()
 	var runCounts []int
 	for _, view := range shard.views {
-		if view, isRunView := view.(*runView); isRunView {
-			runCounts = append(runCounts, len(view.runs))
-		}
+		runCounts = append(runCounts, len(view.(*runView).runs))
 	}
 	l.b.Logf("runs per store %v, lookups %v per order", runCounts, total/time.Duration(len(latencies)*lookupOrderCount))
 }
@@ -280,7 +276,7 @@ func BenchmarkOrderLoad(b *testing.B) {
 	shards := make([]*shardLoad, *loadNodeCount*replicaCount)
 	var workers, logWriters sync.WaitGroup
 	for node := range *loadNodeCount {
-		engine := newLoadEngine(Config{CacheBytes: *loadCacheBytes})
+		engine := NewEngine(Config{CacheBytes: *loadCacheBytes})
 		defer func() { require.NoError(b, engine.Close()) }()
 		for index := node * replicaCount; index < (node+1)*replicaCount; index++ {
 			workers.Go(func() {
