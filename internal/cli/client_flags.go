@@ -83,7 +83,11 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 	defer cancel()
 	if err := store.Ping(ctx); err != nil {
 		store.Close()
-		return nil, fmt.Errorf("no gateway is reachable at %s, and nothing was sent: %w", strings.Join(config.Addresses, ","), err)
+		transport := "over TLS"
+		if config.TLS == nil {
+			transport = "without TLS"
+		}
+		return nil, fmt.Errorf("no gateway is reachable at %s %s, and nothing was sent: %w", strings.Join(config.Addresses, ","), transport, err)
 	}
 	return store, nil
 }
