@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -332,17 +333,27 @@ func TestRestrictAbandonsRunningMerge(t *testing.T) {
 }
 
 func TestCommitWaitsForMergeBacklog(t *testing.T) {
-	store, merge, _ := startBlockedMerge(t, vfs.NewMem())
-	for version := range uint64(stallFactor * 3) {
-		commitCells(t, store, nil, generateRows(20, 3+version))
-	}
-	var isReleased atomic.Bool
-	time.AfterFunc(50*time.Millisecond, func() {
-		isReleased.Store(true)
+	synctest.Test(t, func(t *testing.T) {
+		store, merge, _ := startBlockedMerge(t, vfs.NewMem())
+		const checkpointCount = 100
+		var commitCount atomic.Int64
+		go func() {
+			for version := range uint64(checkpointCount) {
+				view, err := store.Commit(newCheckpoint(nil, generateRows(20, 3+version)))
+				if !assert.NoError(t, err) {
+					return
+				}
+				view.Release()
+				commitCount.Add(1)
+			}
+		}()
+		synctest.Wait()
+		// Each lane may have taken runs out of the backlog before it blocked.
+		assert.GreaterOrEqual(t, commitCount.Load(), int64(stallFactor*3))
+		assert.LessOrEqual(t, commitCount.Load(), int64(2*stallFactor*3))
 		close(merge.released)
+		waitUntil(t, func() bool { return commitCount.Load() == checkpointCount })
 	})
-	commitCells(t, store, nil, generateRows(20, 100))
-	require.True(t, isReleased.Load())
 }
 
 func TestOpenDeletesWhatACrashLeft(t *testing.T) {

@@ -33,8 +33,8 @@ type Checkpoint struct {
 	CellCount int
 	// NewFilter, if not nil, returns a Filter for garbage collection. The store
 	// may call it at any later time, from any goroutine, and eventually drops
-	// the cells that it rejects. FilterVersion increases whenever it would
-	// reject more.
+	// the cells that it rejects, at the latest when they are a quarter of its
+	// size. FilterVersion increases whenever it would reject more.
 	NewFilter     func() Filter
 	FilterVersion uint64
 }
@@ -56,7 +56,7 @@ type Store interface {
 	// Engine.Import. The stream stays valid during later calls, and uses
 	// bounded memory.
 	Export() (io.ReadCloser, error)
-	// Size returns the bytes on disk, without blocking.
+	// Size estimates the bytes on disk within the store's range, without blocking.
 	Size() int64
 	// Close releases the store once its last view is released.
 	Close() error
