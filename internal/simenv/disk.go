@@ -1,16 +1,12 @@
 package simenv
 
 import (
-	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// sectorSize is the unit that a power loss keeps or discards as a whole.
-const sectorSize = 512
 
 // Disk is a file tree that knows which of its content is durable. File data is
 // durable after the file's Sync, and a name after its directory's Sync.
@@ -24,11 +20,8 @@ type inode struct {
 	// entries and syncedEntries are nil for a regular file.
 	entries, syncedEntries map[string]*inode
 
-	data, syncedData []byte
-	unsyncedExtents  []extent
+	data, syncedData content
 }
-
-type extent struct{ start, end int }
 
 // directoryOperation is atomic under power loss. A rename has two changes.
 type directoryOperation []entryChange
@@ -138,43 +131,13 @@ func newDirectory() *inode {
 
 func (n *inode) isDirectory() bool { return n.entries != nil }
 
-func (n *inode) write(data []byte, offset int) {
-	n.data = writeExtending(n.data, data, offset)
-	n.unsyncedExtents = append(n.unsyncedExtents, extent{offset, offset + len(data)})
-}
-
-func (n *inode) syncData() {
-	for _, written := range n.unsyncedExtents {
-		n.syncedData = writeExtending(n.syncedData, n.data[written.start:written.end], written.start)
-	}
-	n.unsyncedExtents = n.unsyncedExtents[:0]
-}
-
 func (n *inode) discardUnsynced(survives func() bool) {
-	for _, written := range n.unsyncedExtents {
-		for start := written.start; start < written.end; {
-			end := min(written.end, start-start%sectorSize+sectorSize)
-			if survives() {
-				n.syncedData = writeExtending(n.syncedData, n.data[start:end], start)
-			}
-			start = end
-		}
-	}
-	n.unsyncedExtents = nil
-	n.data = append(n.data[:0], n.syncedData...)
+	n.syncedData.copySectors(n.data, survives)
+	n.data = n.syncedData.clone()
 	n.entries = maps.Clone(n.syncedEntries)
 	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
 		n.entries[name].discardUnsynced(survives)
 	}
-}
-
-// writeExtending copies data into content at offset, and fills any gap with zeros.
-func writeExtending(content, data []byte, offset int) []byte {
-	if missingCount := offset + len(data) - len(content); missingCount > 0 {
-		content = append(content, make([]byte, missingCount)...)
-	}
-	copy(content[offset:], data)
-	return content
 }
 
 // inodeCopies maps originals to their copies, which preserves hard links.
@@ -184,11 +147,7 @@ func (c inodeCopies) copyInode(original *inode) *inode {
 	if original == nil || c[original] != nil {
 		return c[original]
 	}
-	clone := &inode{
-		data:            bytes.Clone(original.data),
-		syncedData:      bytes.Clone(original.syncedData),
-		unsyncedExtents: slices.Clone(original.unsyncedExtents),
-	}
+	clone := &inode{data: original.data.clone(), syncedData: original.syncedData.clone()}
 	c[original] = clone
 	clone.entries, clone.syncedEntries = c.copyEntries(original.entries), c.copyEntries(original.syncedEntries)
 	return clone

@@ -41,7 +41,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.isClosed {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
 	}
-	count := copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
+	count := f.inode.data.read(buffer, int(offset))
 	if count < len(buffer) {
 		return count, io.EOF
 	}
@@ -60,11 +60,11 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, newPathError("write", f.name, fs.ErrClosed)
 	case !f.isWritable:
 		return 0, newPathError("write", f.name, syscall.EBADF)
-	case f.fileSystem.isFull() && int(offset)+len(data) > len(f.inode.data):
+	case f.fileSystem.isFull() && int(offset)+len(data) > f.inode.data.size:
 		return 0, newPathError("write", f.name, syscall.ENOSPC)
 	}
 	f.fileSystem.countOperation()
-	f.inode.write(data, int(offset))
+	f.inode.data.write(data, int(offset))
 	return len(data), nil
 }
 
@@ -76,7 +76,7 @@ func (f *file) Sync() error {
 	if f.inode.isDirectory() {
 		f.fileSystem.disk.syncDirectory(f.inode)
 	} else {
-		f.inode.syncData()
+		f.inode.syncedData = f.inode.data.clone()
 	}
 	return nil
 }
@@ -92,7 +92,7 @@ func (*file) Prefetch(_, _ int64) error    { return nil }
 func (*file) Fd() uintptr                  { return vfs.InvalidFd }
 
 func (f *file) Stat() (vfs.FileInfo, error) {
-	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.isDirectory()}, nil
+	return fileInfo{path.Base(f.name), int64(f.inode.data.size), f.inode.isDirectory()}, nil
 }
 
 type fileInfo struct {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -87,14 +86,8 @@ func (s *simulation) runScenario() {
 }
 
 func (s *simulation) checkHistory(recorded *history.History) {
-	const maxReportedCount = 3
-	var errs []error
-	violations := recorded.Check()
-	for _, violation := range violations[:min(len(violations), maxReportedCount)] {
-		errs = append(errs, violation)
-	}
-	if len(errs) > 0 {
-		s.failf("%w", errors.Join(errs...))
+	if violations := recorded.Check(); len(violations) > 0 {
+		s.failf("%v (%d violations in all)", violations[0], len(violations))
 	}
 }
 

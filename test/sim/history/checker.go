@@ -32,7 +32,7 @@ type Violation struct {
 	Detail  string
 }
 
-func (v Violation) Error() string { return fmt.Sprintf("violated %q: %s", v.Promise, v.Detail) }
+func (v Violation) String() string { return fmt.Sprintf("violated %q: %s", v.Promise, v.Detail) }
 
 type checker struct {
 	history     *History

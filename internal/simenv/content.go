@@ -1,0 +1,60 @@
+package simenv
+
+import "slices"
+
+const (
+	pageSize = 4096
+	// sectorSize is the unit that a power loss keeps or discards as a whole.
+	sectorSize = 512
+)
+
+type page [pageSize]byte
+
+var zeroPage page
+
+// content is the data of a file. Pages are immutable, so copies of a disk share them.
+type content struct {
+	pages []*page
+	size  int
+}
+
+func (c content) clone() content { return content{slices.Clone(c.pages), c.size} }
+
+func (c content) read(buffer []byte, offset int) (count int) {
+	buffer = buffer[:max(0, min(len(buffer), c.size-offset))]
+	for count < len(buffer) {
+		position := offset + count
+		count += copy(buffer[count:], c.pages[position/pageSize][position%pageSize:])
+	}
+	return count
+}
+
+// write fills any gap before offset with zeros.
+func (c *content) write(data []byte, offset int) {
+	c.size = max(c.size, offset+len(data))
+	for len(c.pages)*pageSize < c.size {
+		c.pages = append(c.pages, &zeroPage)
+	}
+	for len(data) > 0 {
+		written := *c.pages[offset/pageSize]
+		count := copy(written[offset%pageSize:], data)
+		c.pages[offset/pageSize] = &written
+		data, offset = data[count:], offset+count
+	}
+}
+
+// copySectors copies the sectors for which survives returns true, from the
+// pages of newer that c does not share.
+func (c *content) copySectors(newer content, survives func() bool) {
+	for index, source := range newer.pages {
+		if index < len(c.pages) && c.pages[index] == source {
+			continue
+		}
+		for start := 0; start < pageSize && index*pageSize+start < newer.size; start += sectorSize {
+			if survives() {
+				end := min(start+sectorSize, newer.size-index*pageSize)
+				c.write(source[start:end], index*pageSize+start)
+			}
+		}
+	}
+}
