@@ -153,7 +153,7 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 	}
 	next.Replicas, next.NextReplicaID, next.learnerIncarnation = append(next.Replicas, learner), learner.ID+1, status.incarnation
 	c.stage = stageProposed
-	return r.proposeCommand(command{membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
+	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
 }
 
 func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
@@ -173,7 +173,7 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
 	c.stage = stageProposed
-	return r.proposeCommand(command{membership: next}, changeType, f.ID)
+	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
 }
 
 func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {

@@ -61,7 +61,7 @@ func (r *replica) appendReplacement(partner keyspace.Replica) {
 		next.Replicas = slices.DeleteFunc(next.Replicas, func(member keyspace.Replica) bool { return member == partner })
 	}
 	// A message without required fields always marshals.
-	data, _ := proto.Marshal(newConfChange(command{membership: next}, changeType, changedID))
+	data, _ := proto.Marshal(newConfChange(command{kind: commandChangeMembers, membership: next}, changeType, changedID))
 	last, term := r.log.getLastEntry(), r.term+1
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Term: &term, Index: &last.Index, LogTerm: &last.Term,

@@ -159,7 +159,7 @@ func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
 func readUpTo(stream io.Reader, size int) (data []byte, isLast bool, err error) {
 	data = make([]byte, size)
 	count, err := io.ReadFull(stream, data)
-	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // A wrapped one comes from the store.
+	if err == io.EOF || err == io.ErrUnexpectedEOF { // A wrapped one comes from the store.
 		return data[:count], true, nil
 	}
 	return data, false, err
