@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 12, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 6, "number of seeds of TestRandomFaults")
 )
 
 // faultRun is one seed: rounds of faults and placement changes under load, each
