@@ -42,6 +42,16 @@ func TestStorageBounds(t *testing.T) {
 	require.Panics(t, func() { g.Append(newEntryWrite(14, 1), nil) }, "a gap")
 }
 
+func TestMemoryOnlyReads(t *testing.T) {
+	g := newNodeWithEntries(t, 6).log.OpenGroup(newGroupID(1))
+	require.Equal(t, []uint64{2, 4, 5}, g.ListConfChanges(1))
+	for lo, expectedCount := range map[uint64]int{1: 0, 5: 2} {
+		entries, err := g.CachedEntries(lo, 7, math.MaxUint64)
+		require.NoError(t, err)
+		require.Len(t, entries, expectedCount)
+	}
+}
+
 func TestRoundHasOneSyncOrNone(t *testing.T) {
 	n := newTestNode(t, 1)
 	n.appendAndWait(newGroupID(0), newEntryWrite(1, 10))
