@@ -1,0 +1,73 @@
+# The node's Raft log
+
+## Problem
+
+An order waits for two log fsyncs in sequence. A busy node writes about 100 MB/s, and six such nodes
+may share one disk; 1,000 idle ones may share it too. A log per group would need an fsync per group
+and round, and an LSM would write every entry again in compactions.
+
+## Design
+
+One log per node, one frame and one fsync per round, in files that are overwritten in turn.
+
+- **Writes that need no fsync are not written** until the next round that does. At most one frame is
+  then unsynced, which makes the rule for recovery exact: an invalid frame before a valid one is
+  corruption. Frames are padded to 4 KiB, so no write touches a block that holds synced data.
+- **The sequence number is in the frame, not in the file name.** Recycling needs no rename and no
+  directory fsync.
+- **A failed write or fsync ends the segment**, and the round is written again from memory into
+  another one. The same path serves a full disk.
+- **Segments grow from 512 KiB to 32 MiB** with the write rate. An idle cluster of 1,000 servers used
+  132 MB of disk in all, shortly after its start.
+- **A group that cannot truncate is copied forward.** Naming the groups that pin old segments is not
+  enough: one without a quorum cannot checkpoint its uncommitted entries, and its neighbours would
+  fill the disk behind it.
+
+## Measurements
+
+`go test ./internal/raftlog -run '^$' -bench Append -benchtime 2500x` (3000x for the second table).
+32 vCPUs, virtio disk, ext4, with other work on the machine. Each log starts empty and gets 100 KB per
+millisecond, open loop. Latency counts from the scheduled time, so it includes about 0.5 ms of timer
+delay. Ranges cover three alternating runs. "Growing" never truncates; "recycling" keeps 50 MB.
+
+### Zeroing the next file in advance: a wrong guess
+
+An fsync after an append also commits the file system's journal, and one after an overwrite does not.
+So the first version (8fc6a2b) filled the next file with zeros in the background, to avoid a latency
+cliff while the log grows. That caused the cliff: it doubles the bytes written, and six logs then need
+1.2 GB/s, all that the disk has.
+
+| Direct I/O, ms | Zeroed, p50 | p99 | Not zeroed, p50 | p99 |
+|---|---|---|---|---|
+| 1 log, growing | 0.8-0.9 | 3.9-4.8 | 1.0 | 5.1-22 |
+| 1 log, recycling | 0.8-1.0 | 2.5-17 | 1.0-1.3 | 3.6-6.3 |
+| 6 logs, growing | 12-18 | 58-88 | 1.4-2.7 | 6.1-12 |
+| 6 logs, recycling | 1.3-2.6 | 42-132 | 1.4-2.4 | 6.2-23 |
+
+Zeroing helps a little when the disk has bandwidth to spare, and hurts badly when it does not. 67580a1
+removed it; only the empty file and the directory fsync are still prepared in the background.
+
+These runs are too short to show a gain from recycling itself. It stays because it needs no deletions,
+which stall this disk, and no free space.
+
+### Direct I/O
+
+Measured on the version that zeroed files, recycling:
+
+| ms | Direct, p99 | max | Buffered, p99 | max |
+|---|---|---|---|---|
+| 1 log | 2.3-2.5 | 3.5-4.8 | 3.6-6.4 | 15-16 |
+| 6 logs | 29-60 | 45-88 | 37-61 | 60-88 |
+
+The second row shows only the zeroing. Direct I/O has a cost: entries that left the cache, and all
+entries after a restart, come from the disk without read-ahead. Reads of nearby entries are merged.
+Reopening a three-node cluster after 50,000 orders took 14 and 19 s when the rejoin handshake read
+entries one by one to find membership changes, so the index in memory answers that query.
+
+## Tests
+
+The crash test stops the process at a random disk operation, with torn sectors, failed fsyncs and a
+full disk, and compares recovery with a model. 5,000 seeds of 12 crashes each passed (`-seeds 5000`,
+before zeroing was removed). It caught four of five deliberate faults: no rewrite of the last frame in
+recovery, no fsync for metadata, no directory fsync, and freeing a segment too early. The fifth,
+rewriting a failed frame in place, loses nothing on the simulated disk.
