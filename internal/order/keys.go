@@ -72,7 +72,7 @@ func (a *arena) buildTaggedKey(table keyspace.Table, identifier string, tag keyT
 
 func (a *arena) buildHoldKey(shopperID, orderID string) []byte {
 	key := append(appendKey(a.buffer, TableShopper, shopperID), byte(tagHold))
-	return a.commit(append(key, orderID...))
+	return a.commit(appendOrderID(key, orderID))
 }
 
 func (a *arena) buildPurchasedKey(shopperID, saleID, itemID string) []byte {
@@ -82,12 +82,20 @@ func (a *arena) buildPurchasedKey(shopperID, saleID, itemID string) []byte {
 }
 
 func appendKey(buffer []byte, table keyspace.Table, identifier string) []byte {
-	return append(keyspace.AppendPrefix(buffer, table, identifier), identifier...)
+	buffer = keyspace.AppendPrefix(buffer, table, identifier)
+	if table == TableOrder {
+		return appendOrderID(buffer, identifier)
+	}
+	return append(buffer, identifier...)
 }
 
-// splitKey returns a key's identifier, its tag and what follows the tag.
+// splitKey returns a key's identifier, its tag and what follows the tag. Order IDs
+// remain in their stored form.
 func splitKey(key []byte) (identifier []byte, tag keyTag, suffix []byte) {
 	identifier = key[keyspace.PrefixSize:]
+	if keyspace.Table(key[0]) == TableOrder {
+		return identifier, tagNone, nil
+	}
 	for index, character := range identifier {
 		if keyTag(character) <= tagPurchased {
 			return identifier[:index], keyTag(character), identifier[index+1:]

@@ -83,7 +83,7 @@ func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 
 func decodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
 	orderID, _, _ := splitKey(row.Key)
-	return decodeOrder(string(orderID), row.Value, row.CommitTS)
+	return decodeOrder(decodeOrderID(orderID), row.Value, row.CommitTS)
 }
 
 // hasSameContents reports whether request would have placed order. The order of
@@ -107,7 +107,7 @@ func appendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
 func decodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
 	shopperID, _, orderID := splitKey(row.Key)
 	reader := wire.NewReader(row.Value)
-	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: string(orderID), State: readState(&reader), Amount: int64(reader.Uvarint())}
+	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: decodeOrderID(orderID), State: readState(&reader), Amount: int64(reader.Uvarint())}
 	if reader.Err() != nil {
 		return nil, newCorruptionError("hold of order", hold.OrderId)
 	}
@@ -116,7 +116,7 @@ func decodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
 
 func decodeCouponRow(row kv.Row) (*jorvikv1.Coupon, error) {
 	code, _, _ := splitKey(row.Key)
-	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: string(row.Value)}, nil
+	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: decodeOrderID(row.Value)}, nil
 }
 
 func readState(reader *wire.Reader) jorvikv1.OrderState {
