@@ -13,6 +13,9 @@ const (
 	// maxHeapHeadroom bounds the garbage that a small heap may accumulate. More
 	// would save little CPU, and every fresh page costs a fault.
 	maxHeapHeadroom = 512 * MiB
+	// Huge pages would inflate a heap whose budget is below minHugePageHeap.
+	minHugePageHeap = 1 * GiB
+	maxHugePageHeap = 8 * GiB
 	minGCPercent    = 50
 	// runtimeMinHeap is the heap goal that the runtime enforces at GOGC=100. It
 	// scales with GOGC.
@@ -36,6 +39,7 @@ func tuneGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	requestHugePages(min(budget, maxHugePageHeap, GetMachineMemory()/2))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var adjust func(struct{})
 	adjust = func(struct{}) {
