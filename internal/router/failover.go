@@ -152,7 +152,7 @@ func (r *Router) scanRequests() {
 		case scanned.handler == nil:
 		case r.now >= scanned.deadline:
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && r.now-scanned.sentAt >= resendInterval:
+		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && !scanned.sentTo.isCongested() && r.now-scanned.sentAt >= resendInterval:
 			pathResend.Record()
 			scanned.clearSent()
 			r.route(scanned)

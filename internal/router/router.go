@@ -6,6 +6,7 @@
 package router
 
 import (
+	"math"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -103,8 +104,15 @@ func (r *Router) finish(finished *request, reply kv.Reply) {
 
 // HandleReplies processes a reply message that was addressed to this session.
 func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) {
-	if source := r.shardByID[header.Shard]; source != nil {
-		r.observeLeader(source, from, header)
+	source := r.shardByID[header.Shard]
+	if source == nil {
+		return
+	}
+	r.observeLeader(source, from, header)
+	// The answer to a probe has passed the whole backlog, and carries no replies.
+	source.lag = 0
+	if len(replies) > 0 {
+		source.lag = math.MaxInt64
 	}
 	var ids [prefetch.GroupSize]kv.RequestID
 	var group [prefetch.GroupSize]kv.Reply
@@ -118,15 +126,16 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		}
 		r.requests.prefetch(ids[:count])
 		for i, id := range ids[:count] {
-			r.handleReply(id, group[i])
+			r.handleReply(source, id, group[i])
 		}
 	}
 }
 
-func (r *Router) handleReply(id kv.RequestID, reply kv.Reply) {
+func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 	switch answered := r.requests.find(id); {
 	case answered == nil:
 	case reply.Status != kv.StatusWrongShard:
+		source.lag = min(source.lag, r.now-answered.sentAt)
 		r.finish(answered, reply)
 	case answered.sentTo != nil:
 		answered.clearSent()

@@ -26,9 +26,20 @@ type shard struct {
 	isSuspect     bool
 	probedAt      time.Duration
 	probeInterval time.Duration
+	// lag is how long the most recently sent command in the last reply took.
+	lag time.Duration
 	// neededAt is when a caller last found the shard suspect.
 	neededAt time.Duration
 }
+
+const (
+	congestedLag       = 200 * time.Millisecond
+	congestedSentCount = 256
+)
+
+// isCongested reports that the leader works through a backlog. More commands, or
+// repeated ones, would only lengthen it.
+func (s *shard) isCongested() bool { return s.lag > congestedLag && s.sentCount > congestedSentCount }
 
 // shardTable is the router's copy of the directory. It creates a shard's state
 // on first use, because a server's router uses few of a large cluster's shards.
@@ -92,7 +103,7 @@ func (r *Router) updateRoutes() {
 // not, the router looks for the shard's leader.
 func (r *Router) IsReachable(position keyspace.Position) bool {
 	target := r.findShard(position)
-	if target != nil && !target.isSuspect {
+	if target != nil && !target.isSuspect && !target.isCongested() {
 		return true
 	}
 	if target == nil {

@@ -18,7 +18,7 @@ const (
 	cohortPeriod = 25 * time.Millisecond
 	cohortCount  = 16
 	// maxActiveCount bounds all started transactions, stuck ones included.
-	maxActiveCount = 1 << 17
+	maxActiveCount = 1 << 16
 
 	maxQueueLength = 1 << 16
 	// A burst may queue for burstQueueTimeout. Once the queue has not been empty
@@ -31,7 +31,7 @@ const (
 
 var (
 	errQueueFull   = fmt.Errorf("%w: the gateway's admission queue is full", ErrOverloaded)
-	errUnreachable = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
+	errUnreachable = fmt.Errorf("%w: a shard that the request needs is overloaded or has no leader", ErrOverloaded)
 
 	pathRefused = coverage.NewPath("admission_refused")
 	pathParked  = coverage.NewPath("admission_awaited_leader")
@@ -41,8 +41,8 @@ var (
 // prewrite, and never delays the commits and rollbacks of those that started.
 type admission struct {
 	interactive, bulk []*transaction
-	// parked transactions need a shard that has no known leader. They lock
-	// nothing elsewhere until it has one.
+	// parked transactions need a shard that has a backlog or no known leader. They
+	// lock nothing elsewhere until it has recovered.
 	parked       []*transaction
 	queueEmptyAt time.Duration
 	isTicking    bool
