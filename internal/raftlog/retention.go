@@ -17,6 +17,13 @@ type Pin struct {
 	Index uint64
 }
 
+// WrittenSize returns a count that grows by the size of every record.
+func (l *Log) WrittenSize() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int64(l.pending.start)
+}
+
 // ListPins returns nil while the segments that hold retained entries fit
 // Config.SizeBudget. Otherwise it returns the truncations that would bring them
 // down to half of it.

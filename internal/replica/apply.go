@@ -49,7 +49,6 @@ func (r *replica) applyEntry(entry *raftpb.Entry) bool {
 		r.machine.Apply(entry.Data)
 		r.proposalCount++
 		r.proposalBytes += uint64(len(entry.Data))
-		r.checkpoint.replayBytes += len(entry.Data)
 	}
 	r.applied = getEntryID(entry)
 	return true

@@ -12,8 +12,6 @@ import (
 type checkpointState struct {
 	index      uint64
 	descriptor keyspace.Descriptor
-	// replayBytes is the size of the entries applied since the last checkpoint began.
-	replayBytes int
 	// frozenBytes is the part of the write buffer that is being written, if the
 	// machine no longer counts it.
 	frozenBytes int
@@ -60,7 +58,7 @@ func (r *replica) writeCheckpoint(done func()) {
 	startTime, formerBytes := r.config.Runtime.Now(), r.machine.BufferedBytes()
 	checkpoint := r.machine.BeginCheckpoint(r.applied.Index)
 	record := stateRecord{applied: r.applied, membership: r.appliedMembership, machineState: checkpoint.State}
-	r.checkpoint.frozenBytes, r.checkpoint.replayBytes = max(0, formerBytes-r.machine.BufferedBytes()), 0
+	r.checkpoint.frozenBytes = max(0, formerBytes-r.machine.BufferedBytes())
 	var view storage.View
 	var size int64
 	r.runInBackground(func() (err error) {

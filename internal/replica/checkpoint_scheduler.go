@@ -7,8 +7,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// maxReplayFactor times the checkpoint threshold bounds the log that a restart replays.
-const maxReplayFactor = 4
+// A replica checkpoints before the node's log has grown by 1/logTargetDivisor of its
+// budget since the replica's last checkpoint. That bounds the replay after a restart,
+// and keeps the log in a few files, which are cheaper to overwrite than to extend.
+// The rest of the budget is for followers that lag.
+const logTargetDivisor = 4
 
 // checkpointSchedule is the host loop's state for one replica.
 type checkpointSchedule struct {
@@ -16,6 +19,8 @@ type checkpointSchedule struct {
 	// threshold is drawn anew for every checkpoint, so that replicas that fill at
 	// the same rate do not stay in step.
 	threshold int
+	// logOffset is the size of all log writes when the replica last had nothing to checkpoint.
+	logOffset int64
 	// appliedIndex has been unchanged since idleTick.
 	appliedIndex uint64
 	idleTick     int64
@@ -50,6 +55,8 @@ func (h *Host) scheduleCheckpoints() {
 			isDue := h.isCheckpointDue(&r.schedule, state) || pinnedIndex > state.checkpointIndex
 			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, isDue})
 			waitingBytes += state.bufferedBytes
+		} else {
+			r.schedule.logOffset = h.log.WrittenSize()
 		}
 	}
 	writeBufferBytes.Set(float64(h.bufferedBytes.Load()))
@@ -71,12 +78,12 @@ func (h *Host) isCheckpointDue(schedule *checkpointSchedule, state publishedStat
 	if schedule.threshold == 0 {
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
 	}
-	return state.bufferedBytes >= schedule.threshold || state.replayBytes >= maxReplayFactor*schedule.threshold ||
+	return state.bufferedBytes >= schedule.threshold || h.log.WrittenSize()-schedule.logOffset >= h.config.Log.SizeBudget/logTargetDivisor ||
 		state.isApplyPaused || h.tickCount.Load()-schedule.idleTick > h.countTicks(h.config.IdleCheckpointDelay)
 }
 
 func (h *Host) startCheckpoint(r *replica) {
-	r.schedule.isRunning, r.schedule.threshold = true, 0
+	r.schedule.isRunning, r.schedule.threshold, r.schedule.logOffset = true, 0, h.log.WrittenSize()
 	r.loop.Post(func() {
 		r.requestCheckpoint(func() {
 			h.loop.Post(func() {

@@ -60,7 +60,7 @@ type publishedState struct {
 
 	term, commitIndex, appliedIndex, checkpointIndex uint64
 	proposalCount, proposalBytes                     uint64
-	bufferedBytes, replayBytes                       int
+	bufferedBytes                                    int
 	storeSize                                        int64
 }
 
@@ -83,7 +83,7 @@ func (r *replica) publishState() {
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
-		bufferedBytes: r.bufferedBytes, replayBytes: r.checkpoint.replayBytes, storeSize: r.storeSize,
+		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
 	}
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
