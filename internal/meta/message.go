@@ -87,6 +87,8 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
+	// Awaited are the voters that this server's replicas wait for (S15).
+	Awaited []keyspace.Replica
 }
 
 type heartbeat struct {

@@ -165,9 +165,13 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 		}
 	}
 	slices.Sort(peers)
+	var awaited []keyspace.Replica
+	for _, status := range s.host.GetReplicas() {
+		awaited = append(awaited, status.AwaitedVoters...)
+	}
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), Awaited: awaited,
 	}}
 }
 

@@ -84,7 +84,7 @@ func (c *Client) CountServers(done func(count int)) {
 
 // DeclareLost tells every reachable server that the node at address will not
 // return, so that no replica waits for it (S15). It needs no quorum, and refuses
-// a node that is running.
+// a node that is running, unless a replica waits for its former identity.
 func (c *Client) DeclareLost(address keyspace.Address, done func(acknowledged []keyspace.Address, err error)) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
@@ -101,15 +101,23 @@ func (s survey) checkLost(address keyspace.Address) error {
 	if _, err := s.getMembership(); err != nil {
 		return err
 	}
+	runningIndex := slices.IndexFunc(s.servers, func(server probeReply) bool { return server.Node.Address == address })
 	switch {
 	case len(s.servers) == 0:
 		return fmt.Errorf("%w: no answer from %v", ErrUnavailable, s.silent)
-	case slices.ContainsFunc(s.servers, func(server probeReply) bool { return server.Node.Address == address }):
+	case runningIndex >= 0 && s.isPredecessorAwaited(s.servers[runningIndex].Node):
+	case runningIndex >= 0:
 		return fmt.Errorf("%w: the node at %s is running", ErrRefused, address)
 	case !slices.Contains(s.silent, address):
 		return fmt.Errorf("%w: no server knows a stopped node at %s; the nodes that do not answer are %v", ErrRefused, address, s.silent)
 	}
 	return nil
+}
+
+// isPredecessorAwaited reports whether a replica waits for an earlier identity at node's address.
+func (s survey) isPredecessorAwaited(node nodeRecord) bool {
+	isPredecessor := func(voter keyspace.Replica) bool { return voter.Address == node.Address && voter.NodeID != node.ID }
+	return slices.ContainsFunc(s.servers, func(server probeReply) bool { return slices.ContainsFunc(server.Awaited, isPredecessor) })
 }
 
 func (c *Client) broadcastLost(address keyspace.Address, servers []probeReply, done func([]keyspace.Address, error)) {
