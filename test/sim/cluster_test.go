@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/tso"
@@ -143,7 +144,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 }
 
 // handleFatalError does what an operator would. It restarts a server whose disk
-// was full, and erases a disk that is reported as corrupt.
+// was full, and erases a disk that is refused after its corruption.
 func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error) {
 	if !process.IsAlive() {
 		return
@@ -152,7 +153,7 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	s.Kill()
 	switch {
 	case errors.Is(err, syscall.ENOSPC):
-	case s.wasCorrupted && strings.Contains(err.Error(), "corrupt"):
+	case s.wasCorrupted && (strings.Contains(err.Error(), "corrupt") || errors.Is(err, raftlog.ErrFormat)):
 		s.ReplaceDisk(simenv.NewDisk())
 	default:
 		c.failf("%s exits: %v", s.Address(), err)

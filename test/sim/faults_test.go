@@ -20,8 +20,6 @@ type injector struct {
 	isDataLost bool
 	// hasLatentCorruption means that a damaged block may not have been read yet.
 	hasLatentCorruption bool
-	// lostAddresses belong to servers that never return.
-	lostAddresses []keyspace.Address
 }
 
 func startFaults(c *cluster, w *workload) *injector {

@@ -44,21 +44,28 @@ func (c *cluster) checkReplication(minimum commitIndexes) (commitIndexes, error)
 }
 
 func (c *cluster) checkVoters(leader leadership, minimumIndex uint64) error {
-	voterCount := 0
 	for _, member := range leader.Descriptor.Replicas {
 		if member.IsLearner {
 			continue
 		}
-		voterCount++
 		status, exists := c.findReplica(leader.Descriptor.ID, member)
 		if !exists || status.Term != leader.Term || status.AppliedIndex < minimumIndex || len(status.AwaitedVoters) > 0 {
 			return fmt.Errorf("voter %d has not reached index %d in term %d: %+v", member.ID, minimumIndex, leader.Term, status)
 		}
 	}
-	if voterCount < replicationFactor {
+	if voterCount := countVoters(leader.Descriptor); voterCount < replicationFactor {
 		return fmt.Errorf("%d voters, expected at least %d", voterCount, replicationFactor)
 	}
 	return nil
+}
+
+func countVoters(descriptor keyspace.Descriptor) (count int) {
+	for _, member := range descriptor.Replicas {
+		if !member.IsLearner {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *cluster) findReplica(shardID keyspace.ShardID, member keyspace.Replica) (replica.Status, bool) {

@@ -58,21 +58,14 @@ func (f *injector) replaceServer() {
 	f.logFault("lose server", "host", s.Address())
 	s.Crash(f.drawCrashMode())
 	f.removeServer(s)
-	f.lostAddresses = append(f.lostAddresses, s.Address())
 	f.startServer(f.addServer())
 }
 
-// declareLostServers does what the log asks an operator to do: it declares a
-// lost server lost, but only once a replica is waiting for it (S15).
+// declareLostServers is the operator, who acts only in the documented cases, so
+// that every other recovery must be automatic.
 func (f *injector) declareLostServers() {
-	if len(f.lostAddresses) == 0 {
-		return
-	}
 	f.repeatWhile(func() bool { return true }, 3*time.Second, func() {
-		for _, address := range f.lostAddresses {
-			if !f.isAwaited(address) {
-				continue
-			}
+		for _, address := range f.findAddressesToDeclare() {
 			f.logger.Info("declare lost", "host", address)
 			f.gateways[0].metaClient.DeclareLost(address, func(acknowledged []keyspace.Address, err error) {
 				f.logger.Info("declared lost", "host", address, "acknowledged", fmt.Sprint(acknowledged), "error", err)
@@ -81,13 +74,24 @@ func (f *injector) declareLostServers() {
 	})
 }
 
-func (f *injector) isAwaited(address keyspace.Address) bool {
+// findAddressesToDeclare returns the awaited voters (S15) whose server is gone,
+// or whose data is gone while the shard has only one other voter.
+func (f *injector) findAddressesToDeclare() (addresses []keyspace.Address) {
 	for _, each := range f.servers {
 		for _, status := range each.getReplicas() {
-			if slices.ContainsFunc(status.AwaitedVoters, func(voter keyspace.Replica) bool { return voter.Address == address }) {
-				return true
+			for _, awaited := range status.AwaitedVoters {
+				index := slices.IndexFunc(f.servers, func(s *server) bool { return s.Address() == awaited.Address })
+				voterCount := countVoters(f.replicaMonitor.findNewestDescriptor(status.Descriptor.ID))
+				if index < 0 || voterCount == 2 && f.servers[index].hasLostData(awaited) {
+					addresses = append(addresses, awaited.Address)
+				}
 			}
 		}
 	}
-	return false
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (s *server) hasLostData(member keyspace.Replica) bool {
+	return s.Process() != nil && (s.wasCorrupted || s.node.ID() != member.NodeID)
 }

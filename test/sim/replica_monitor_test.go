@@ -17,6 +17,8 @@ import (
 type replicaMonitor struct {
 	*simulation
 	applied map[logPosition]appliedProposal
+	// groups includes those of crashed processes.
+	groups []replica.Group
 }
 
 type logPosition struct {
@@ -41,6 +43,7 @@ type monitoredMachine struct {
 
 func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replica.MachineFactory) replica.MachineFactory {
 	return func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
+		m.groups = append(m.groups, group)
 		position := logPosition{shardID: group.Descriptor().ID}
 		if len(state) > 0 {
 			reader := wire.NewReader(state)
@@ -52,6 +55,16 @@ func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replic
 		}
 		return &monitoredMachine{StateMachine: machine, monitor: m, process: process, position: position}, nil
 	}
+}
+
+// findNewestDescriptor returns the newest descriptor that any replica has ever applied.
+func (m *replicaMonitor) findNewestDescriptor(id keyspace.ShardID) (newest keyspace.Descriptor) {
+	for _, group := range m.groups {
+		if descriptor := group.Descriptor(); descriptor.ID == id && descriptor.Epoch > newest.Epoch {
+			newest = descriptor
+		}
+	}
+	return newest
 }
 
 func (m *monitoredMachine) Apply(data []byte) {
