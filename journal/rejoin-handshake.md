@@ -41,7 +41,9 @@ The last fix took three attempts, and I had wrongly filed the case under "inhere
    have lost acknowledged writes, since a removed replica deletes itself. The leader now withholds the
    command from the leaving voter until a majority of the remaining voters has it.
 3. That blocked the log for good if a remaining voter was lost meanwhile, so a lost voter counts as
-   having the command.
+   having the command. Two of 5,600 further seeds still had no leader. I blamed a command inherited from
+   an earlier leader and closed that gap, but the cause was that the leader counted its own copy before
+   the fsync.
 
 Reasoning about the first attempt also showed a gap in rule 5: an old disk whose former peers have all
 been erased since would finish its handshake with no answer at all. It now needs answers from a majority

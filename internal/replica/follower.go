@@ -63,7 +63,9 @@ func (r *replica) updateFollowerList() {
 
 func (r *replica) refreshFollowers() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if f := r.findFollower(keyspace.ReplicaID(id)); f != nil {
+		if id == uint64(r.id) {
+			r.leadership.durableIndex = progress.Match
+		} else if f := r.findFollower(keyspace.ReplicaID(id)); f != nil {
 			f.match, f.next, f.isReplicating = progress.Match, progress.Next, progress.State == tracker.StateReplicate
 		}
 	})
@@ -94,7 +96,8 @@ func (r *replica) isWithheld(f *follower, message *raftpb.Message) bool {
 		return false
 	}
 	isLeaving := l.proposed.Epoch > r.appliedMembership.Epoch && !slices.Contains(l.proposed.Replicas, f.Replica)
-	return f.IsLearner || isLeaving && !r.hasFollowerQuorum(l.proposed, func(f *follower) bool { return f.match >= l.urgentIndex || r.isLost(f.Replica) })
+	hasCommand := func(f *follower) bool { return f.match >= l.urgentIndex || r.isLost(f.Replica) }
+	return f.IsLearner || isLeaving && (l.durableIndex < l.urgentIndex || !r.hasFollowerQuorum(l.proposed, hasCommand))
 }
 
 // isCaughtUp reports that f has what was committed one or two retry intervals ago.

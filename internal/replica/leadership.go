@@ -18,9 +18,11 @@ type leadership struct {
 	// firstIndex is the term's first entry. lastIndex includes the proposals
 	// that are not in r.log yet, and so have not been sent.
 	firstIndex, lastIndex uint64
+	// durableIndex is the last entry on this node's disk.
+	durableIndex uint64
 	// urgentIndex is the last entry whose commit the followers must learn at once.
 	urgentIndex uint64
-	// proposed is the descriptor of the last command that this leader proposed.
+	// proposed is the descriptor of the last command that this leader proposed or inherited.
 	proposed keyspace.Descriptor
 	// isServing is true between StartLeading and StopLeading.
 	isServing          bool
@@ -52,10 +54,18 @@ type confirmation struct {
 }
 
 func (r *replica) beginLeadership() {
+	pending, err := r.log.listMemberships(r.applied.Index)
+	if err != nil {
+		r.handleStoreFailure(err)
+		return
+	}
 	lastIndex := r.log.getLastIndex()
 	r.leadership = &leadership{
 		firstIndex: lastIndex, lastIndex: lastIndex, urgentIndex: lastIndex,
 		recentCommit: lastIndex, settledCommit: lastIndex,
+	}
+	if len(pending) > 0 {
+		r.leadership.proposed = pending[len(pending)-1].Descriptor
 	}
 	r.updateFollowerList()
 	electionsWon.Inc()

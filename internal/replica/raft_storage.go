@@ -24,11 +24,6 @@ type raftStorage struct {
 	// missedIndex is the first entry of the last miss, or zero.
 	missedIndex uint64
 	fetched     []*raftpb.Entry
-
-	// commandIndexes lists the commands in (scanStartIndex, scanned.Index].
-	scanStartIndex uint64
-	scanned        entryID
-	commandIndexes []uint64
 }
 
 // logReadFailure unwinds Raft, which would otherwise panic with a string.
