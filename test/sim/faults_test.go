@@ -22,8 +22,7 @@ type injector struct {
 	hasLatentCorruption bool
 }
 
-func startFaults(c *cluster, w *workload) *injector {
-	f := &injector{cluster: c, workload: w, isActive: true}
+func (f *injector) injectRandomFaults() {
 	mix := drawMix(f.Random(), []weightedAction{
 		{3, f.crashServer},
 		{2, f.crashServerAtDiskOperation},
@@ -58,10 +57,10 @@ func startFaults(c *cluster, w *workload) *injector {
 	f.repeatWhile(isActive, f.scenario.faultDuration/6, f.copyDisk)
 	// A burst precedes each fault, so that the fault finds transactions at every step.
 	f.repeatWhile(isActive, f.scenario.faultDuration/time.Duration(f.scenario.faultCount), func() {
-		w.startBurst()
+		f.workload.startBurst()
 		f.runWhileActive(f.drawShortDelay(), drawElement(f.Random(), mix...))
 	})
-	return f
+	f.RunFor(f.scenario.faultDuration)
 }
 
 // heal ends every fault. Messages that are held or duplicated may still arrive.

@@ -33,7 +33,12 @@ type failure struct{ error }
 
 // runSeed runs one seed and returns the simulator's fingerprint.
 func runSeed(seed uint64, log io.Writer) (fingerprint uint64, err error) {
-	s := &simulation{scenario: drawScenario(seed)}
+	return runSimulation(seed, drawScenario(seed), log, (*injector).injectRandomFaults)
+}
+
+// runSimulation runs injectFaults under traffic, and then every check.
+func runSimulation(seed uint64, settings scenario, log io.Writer, injectFaults func(*injector)) (fingerprint uint64, err error) {
+	s := &simulation{scenario: settings}
 	config := s.scenario.timing
 	config.Log, config.LogLevel = log, slog.LevelDebug
 	s.Simulator = simenv.New(seed, config)
@@ -48,11 +53,11 @@ func runSeed(seed uint64, log io.Writer) (fingerprint uint64, err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now(), recovered, debug.Stack())
 		}
 	}()
-	s.runScenario()
+	s.runScenario(injectFaults)
 	return s.Fingerprint(), nil
 }
 
-func (s *simulation) runScenario() {
+func (s *simulation) runScenario(injectFaults func(*injector)) {
 	s.logger.Info("scenario", "settings", fmt.Sprintf("%+v", s.scenario))
 	s.repeatWhile(func() bool { return true }, time.Second, func() {
 		if s.EventCount() > maxEventCount {
@@ -63,9 +68,9 @@ func (s *simulation) runScenario() {
 	w := newWorkload(c)
 	w.loadCatalog()
 
-	faults := startFaults(c, w)
+	faults := &injector{cluster: c, workload: w, isActive: true}
 	w.startTraffic()
-	s.RunFor(s.scenario.faultDuration)
+	injectFaults(faults)
 	w.stopTraffic()
 	faults.heal()
 
