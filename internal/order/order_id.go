@@ -23,8 +23,9 @@ func appendOrderID(buffer []byte, orderID string) []byte {
 	}
 	var text [uuidTextSize]byte
 	copy(text[:], orderID)
-	packed, err := append(buffer, packedMarker), error(nil)
+	packed := append(buffer, packedMarker)
 	for _, group := range uuidGroups {
+		var err error
 		if packed, err = hex.AppendDecode(packed, text[group.start:group.end]); err != nil || group.end < len(text) && text[group.end] != '-' {
 			return append(buffer, orderID...)
 		}
