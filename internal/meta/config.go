@@ -22,8 +22,8 @@ type Config struct {
 	DeadNodeDelay time.Duration
 	// StableNodeDelay is how long a node is ready before balancing uses it. Default 3 s.
 	StableNodeDelay time.Duration
-	// BalanceInterval is the shortest time between two splits, moves or leadership
-	// transfers that involve one node. Repairs are not paced. Default 1 s.
+	// BalanceInterval is how long a node is left out of balancing after a split, and a
+	// quarter of it after a move or a transfer. Repairs are not paced. Default 1 s.
 	BalanceInterval time.Duration
 	// SplitSizeBytes is the size above which a shard splits. Default 8 GiB.
 	SplitSizeBytes int64

@@ -66,7 +66,7 @@ func (l *leader) describeCluster() placement.Cluster {
 	for i, node := range l.state.Nodes {
 		cluster.Nodes[i] = node.toPlacement()
 		cluster.Nodes[i].Health = l.getHealth(node)
-		cluster.Nodes[i].IsRateLimited = now-l.getSession(node.Address).balancedAt < l.config.BalanceInterval
+		cluster.Nodes[i].IsRateLimited = now < l.getSession(node.Address).nextBalancingAt
 	}
 	for i := range l.state.Shards {
 		record, shard := &l.state.Shards[i], &cluster.Shards[i]
@@ -96,7 +96,7 @@ func (l *leader) executeSteps(steps []placement.Step) {
 			l.propose(command{NextShardID: e.nextShardID})
 		}
 		if step.IsBalancing {
-			l.recordBalancing(step, now)
+			l.limitRate(step, now)
 		}
 		previous := e.sent[step.ShardID]
 		if previous.Kind != step.Kind || previous.Epoch != step.Epoch || previous.Address != step.Address {
@@ -114,11 +114,16 @@ func (l *leader) executeSteps(steps []placement.Step) {
 	})
 }
 
-func (l *leader) recordBalancing(step *placement.Step, now time.Duration) {
+// limitRate keeps the step's nodes out of balancing for a while. A split pauses its
+// shard, so it counts for more than a transfer, or a move, whose copying has its own limit.
+func (l *leader) limitRate(step *placement.Step, now time.Duration) {
+	delay := l.config.BalanceInterval
+	if step.Kind != replica.Split {
+		delay /= 4
+		l.getSession(step.Address).nextBalancingAt = now + delay
+	}
 	for _, member := range l.state.findShard(step.ShardID).Replicas {
-		l.getSession(member.Address).balancedAt = now
+		l.getSession(member.Address).nextBalancingAt = now + delay
 	}
-	if step.Address != "" {
-		l.getSession(step.Address).balancedAt = now
-	}
+	l.group.Loop().After(delay, l.whileLeading(l.requestPlan))
 }

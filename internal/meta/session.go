@@ -21,8 +21,8 @@ type session struct {
 	reportVersion uint64
 	report        nodeReport
 	readySince    time.Duration
-	// balancedAt is the start of the last balancing step that involved the node.
-	balancedAt time.Duration
+	// nextBalancingAt is the earliest time of another balancing step on the node.
+	nextBalancingAt time.Duration
 }
 
 func (l *leader) getSession(address keyspace.Address) *session {

@@ -1,0 +1,40 @@
+# Placement
+
+## Problem
+
+Replicas must be rebuilt, split, moved and led evenly without an operator, by a metadata leader that
+can itself fail in the middle of a move.
+
+## Choice: a pure planner without memory
+
+`Plan` derives one step per shard from the descriptors and the latest reports. A caught-up learner is
+promoted, and a fourth voter causes the least useful one to be removed. A move is therefore only its
+first step; the rest is repair. Replicated move records were the alternative (not built): they need
+their own timeouts and clean-up, and can disagree with the shard's log.
+
+The same function gives the initial layout. `init` builds copysets of three and then applies plans in
+memory until none is left, so a new cluster starts at a fixed point for any node count and zones.
+
+Load is the summed range width per table. Counting shards fails after growth, when halving leaves
+shards of different widths. Each balancing step lowers a sum of squares, so balancing ends; a
+property test checks that over random growth, deaths, erased disks and decommissions.
+
+## What went wrong
+
+| First version | Measured | Change |
+|---|---|---|
+| Every shard searched every node for a better target. | 137 ms per plan on a balanced cluster of 1,000 nodes, once a second (`BenchmarkPlanIdle1000Nodes`). | Compare with a lower bound of all loads first: 3.8 ms. It runs off the oracle's loop. |
+| Splits and moves came before leadership transfers. | Growing from 3 to 6 nodes after a restart, the three old nodes led 17, 0 and 8 shards, and the second led none for over 50 s. Moves took each node's one slot per second. | Transfers come first. |
+| Every step took a slot of one second. | With transfers first, 14 of 37 moves were done after 53 s. | A move or a transfer takes a quarter of the slot: @@. |
+| A node looked for changes to report every 100 ms, and clients refreshed at most every 50 ms. | The slowest order in a second with a split took about 200 ms, against 50 ms. | A new leadership is reported after 2 ms, and refreshes are 10 ms apart. |
+
+## Result on real processes
+
+At 2,000 orders/s on a shared machine: a rolling restart of three servers (each ready in 0.4 s), a
+kill of the metadata leader, an erased disk (rebuilt in 2 s), growth to six nodes and a decommission.
+All 180,000 orders committed, none was refused or unknown, and the audit was clean.
+
+## Not done
+
+Load is not measured, so a node that leads the one hot item gets no relief. Shards never merge.
+Copysets are exact only at `init`; later moves merely prefer nodes that are already peers.
