@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/experiment"
+)
 
 const (
 	minLockTimeout = 20 * time.Millisecond
@@ -27,6 +31,9 @@ type lockTimeout struct {
 // getMinimumTimeout doubles with each retry. Otherwise a jump in latency would
 // roll back every lock, and leave no healthy sample to raise the timeout.
 func getMinimumTimeout(retryCount uint8) time.Duration {
+	if experiment.UsesFixedTTL {
+		return maxLockTimeout
+	}
 	return min(minLockTimeout<<min(retryCount, 16), maxLockTimeout)
 }
 

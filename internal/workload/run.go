@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
@@ -174,7 +175,11 @@ func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
-	defer time.AfterFunc(r.schedule.duration+drainTimeout, cancel).Stop()
+	timeout := drainTimeout
+	if experiment.IsActive() {
+		timeout = 2 * time.Second
+	}
+	defer time.AfterFunc(r.schedule.duration+timeout, cancel).Stop()
 	var senders sync.WaitGroup
 	for _, l := range r.lanes {
 		senders.Go(l.sendScheduled)
