@@ -123,9 +123,6 @@ func (s *State) applyEffect(e *effect) {
 	switch e.kind {
 	case effectLock:
 		s.setLock(e.slot, e.value)
-		if s.Lookups != nil {
-			s.Lookups.addLock(e.value)
-		}
 	case effectUnlock:
 		s.takeLock(e.slot)
 	case effectCommitValue, effectCommitCounter:
@@ -170,9 +167,6 @@ func (s *State) flushDelta() {
 	if pending := &s.pending; pending.key != nil {
 		s.scratch = pending.after.appendDelta(pending.after.appendHeader(s.scratch[:0]), pending.delta)
 		s.active.add(pending.key, 0, s.scratch)
-		if s.Lookups != nil {
-			s.Lookups.counters.put(pending.key, hashKey(pending.key), pending.after)
-		}
 		pending.key = nil
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -82,10 +81,6 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return kv.StatusConflict
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
-	case isFeasible && experiment.IsOptimistic && experiment.IsStockKey(row.key) && (first != nil || row.counter.maxCommitTS > request.StartTS):
-		return kv.StatusConflict
-	case isFeasible && experiment.UsesQueue && experiment.IsStockKey(row.key) && first != nil:
-		return MustWait
 	case isGrantable:
 		return kv.StatusOK
 	case isFeasible:

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -43,11 +42,7 @@ func locateCommit(row *Row, startTS keyspace.Timestamp) (entry, bit uint64) {
 
 func (c *recentCommits) add(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) {
 	current := &c.generations[0]
-	duration := generationDuration
-	if experiment.UsesQueue {
-		duration = 15 * time.Second // A queued prewrite must not fall below the floor.
-	}
-	if now-c.rotatedAt >= duration || len(current.bitmaps) >= generationSize {
+	if now-c.rotatedAt >= generationDuration || len(current.bitmaps) >= generationSize {
 		expired := c.generations[1]
 		clear(expired.bitmaps)
 		c.floor, c.rotatedAt = max(c.floor, expired.maxCommitTS), now

@@ -31,9 +31,6 @@ type State struct {
 	active, frozen *writeBuffer
 	view           storage.View
 
-	// Lookups is set while a follower repeats the leader's lookups.
-	Lookups *FollowerLookups
-
 	pending pendingDelta
 	scratch []byte
 }

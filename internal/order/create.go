@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -88,12 +87,9 @@ func (s *Service) createLedgers(kind ledgerKind, field string, rowCount int, get
 	for index := range identifiers {
 		identifier, initial := getRow(index)
 		value := a.commit(wire.AppendUvarint(a.buffer, uint64(initial)))
-		mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: a.buildTaggedKey(kind.table, identifier, tagInitial), Value: value})
-		if experiment.UsesBuckets && kind.table == TableStock {
-			mutations = appendBucketCreations(mutations, a, identifier, initial)
-			continue
-		}
-		mutations = append(mutations, kv.Mutation{Kind: kv.CreateCounter, Key: a.buildKey(kind.table, identifier), Delta: initial})
+		mutations = append(mutations,
+			kv.Mutation{Kind: kv.Insert, Key: a.buildTaggedKey(kind.table, identifier, tagInitial), Value: value},
+			kv.Mutation{Kind: kv.CreateCounter, Key: a.buildKey(kind.table, identifier), Delta: initial})
 	}
 	s.createRows(identifiers, mutations, done)
 }

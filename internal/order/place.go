@@ -103,7 +103,7 @@ func appendPlacementMutations(mutations []kv.Mutation, a *arena, request *jorvik
 	hold := a.commit(appendHold(a.buffer, stateHeld, request.Amount))
 	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: record})
 	for _, line := range request.Lines {
-		stock := newAddition(a.buildBucketKey(line.ItemId, selectBucket(request.OrderId, 0)), -line.Quantity)
+		stock := newAddition(a.buildKey(TableStock, line.ItemId), -line.Quantity)
 		stock.MayExhaust = true
 		mutations = append(mutations, stock)
 	}
@@ -136,10 +136,9 @@ func newAddition(key []byte, delta int64) kv.Mutation {
 
 // placement is the txn.Handler of one order.
 type placement struct {
-	request    *jorvikv1.PlaceOrderRequest
-	handler    PlacementHandler
-	index      int
-	probeCount int
+	request *jorvikv1.PlaceOrderRequest
+	handler PlacementHandler
+	index   int
 }
 
 func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {

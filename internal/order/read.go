@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -112,17 +111,11 @@ func buildReadKeys(request *jorvikv1.ReadSnapshotRequest) [][]byte {
 	for _, holdKey := range request.HoldKeys {
 		keys = append(keys, a.buildHoldKey(holdKey.ShopperId, holdKey.OrderId))
 	}
-	if experiment.UsesBuckets {
-		keys = appendBucketKeys(keys, &a, request.ItemIds)
-	}
 	return keys
 }
 
 // decodeReadResult decodes rows that are in the order of buildReadKeys.
 func decodeReadResult(request *jorvikv1.ReadSnapshotRequest, result txn.ReadResult) (*jorvikv1.ReadSnapshotResponse, error) {
-	if experiment.UsesBuckets {
-		sumBuckets(result.Rows, len(request.ItemIds))
-	}
 	takeRows := func(count int) (rows []kv.Row) {
 		rows, result.Rows = result.Rows[:count], result.Rows[count:]
 		return rows

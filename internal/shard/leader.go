@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
@@ -164,9 +163,6 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 		return false
 	}
 	l.reply(r, reply)
-	if experiment.IsOptimistic && reply.Status == kv.StatusConflict {
-		l.settleIfExpired(row.OldestLock())
-	}
 	if row.WaiterCount > 0 {
 		if r.Op == kv.OpRollbackPrimary || r.Op == kv.OpRollbackSecondary {
 			l.removePrewrites(row, r.StartTS)

@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"time"
-
-	"github.com/jorvik-market/jorvik/internal/experiment"
-)
+import "time"
 
 const (
 	minLockTimeout = 20 * time.Millisecond
@@ -31,9 +27,6 @@ type lockTimeout struct {
 // getMinimumTimeout doubles with each retry. Otherwise a jump in latency would
 // roll back every lock, and leave no healthy sample to raise the timeout.
 func getMinimumTimeout(retryCount uint8) time.Duration {
-	if experiment.UsesFixedTTL {
-		return maxLockTimeout
-	}
 	return min(minLockTimeout<<min(retryCount, 16), maxLockTimeout)
 }
 

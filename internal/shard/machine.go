@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
@@ -17,20 +16,11 @@ type machine struct {
 	id      keyspace.ShardID
 	keys    keyspace.Range
 	// leader is nil on a follower.
-	leader    *leader
-	isLoading bool
+	leader *leader
 }
 
 func (m *machine) Apply(entry []byte) {
-	if m.leader != nil {
-		m.Lookups = nil
-	} else if experiment.UsesFollowerLookups && m.Lookups == nil {
-		m.Lookups = mvcc.NewFollowerLookups(m.service.config.RowCacheSize)
-	}
 	m.State.Apply(entry)
-	if m.Lookups != nil {
-		m.startFollowerLoad()
-	}
 	if m.leader != nil {
 		m.leader.finishProposal(len(entry))
 	}

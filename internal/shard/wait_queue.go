@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
@@ -22,7 +21,6 @@ type waitQueues struct {
 	queueByRow map[*mvcc.Row]*waitQueue
 	// settledQueues have had a lock settle since their waiters were evaluated.
 	settledQueues []*waitQueue
-	prunedAt      time.Duration
 }
 
 type waitQueue struct {
@@ -92,10 +90,6 @@ func (l *leader) wakeWaiters() {
 
 // evaluateWaiters evaluates every waiter, so one that fits passes one that does not.
 func (l *leader) evaluateWaiters(queue *waitQueue) {
-	if experiment.UsesQueue && experiment.IsStockKey(queue.row.Key()) {
-		l.grantExclusiveLock(queue)
-		return
-	}
 	queue.removeWaiters(func(w *request) bool {
 		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
 		if reply.Status != mvcc.MustWait {
@@ -107,10 +101,6 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 
 // pruneQueues drops expired waiters and reads, and empty queues.
 func (l *leader) pruneQueues() {
-	if experiment.UsesQueue && l.now-l.prunedAt < sweepInterval {
-		return
-	}
-	l.prunedAt = l.now
 	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r read) bool { return l.now-r.receivedAt > waiterTimeout })
 	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })

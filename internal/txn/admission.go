@@ -108,7 +108,7 @@ func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
 	window := max(int(w.finishRate*float64(2*w.baseLatency+targetQueueing)/float64(cohortPeriod)), minWindow)
 	for ; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
 		switch t := (*queue)[0]; {
-		case w.windowUsed < window && w.activeCount < w.getActiveLimit(t):
+		case w.windowUsed < window && w.activeCount < maxActiveCount:
 			w.startOrPark(t)
 		case w.now-t.submittedAt > timeout:
 			t.refuse(errQueueFull)

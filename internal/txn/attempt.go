@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -76,7 +75,7 @@ func (t *transaction) start() {
 	}
 	if t.StartTS != 0 {
 		a.prewrite(t.StartTS)
-	} else if startTS, isAvailable := t.worker.takePrefetched(); isAvailable && !experiment.IsOptimistic {
+	} else if startTS, isAvailable := t.worker.takePrefetched(); isAvailable {
 		a.prewrite(startTS)
 	} else {
 		t.worker.waiting.starts = append(t.worker.waiting.starts, a)
@@ -95,9 +94,6 @@ func (a *attempt) initialize(t *transaction, retryCount uint8, firstKey int) {
 
 func (a *attempt) prewrite(startTS keyspace.Timestamp) {
 	a.startTS = startTS
-	if a.Class == ClassFaultInjected {
-		pathOrderAttempt.Record()
-	}
 	if a.priority == 0 {
 		a.priority = startTS
 	}
@@ -156,9 +152,6 @@ func (a *attempt) handleLock(index int) {
 func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
 	if reply.Status == kv.StatusOutOfBounds {
 		a.worker.exhausted.add(&a.Mutations[index])
-		if a.tryFallback(index) {
-			return
-		}
 	}
 	if isDecided := index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced); !isDecided {
 		a.fence = a.Handler.BuildFence(index, reply.Status)
@@ -186,9 +179,6 @@ func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
 func (a *attempt) handlePrimaryCommit(reply kv.Reply) {
 	switch reply.Status {
 	case kv.StatusCommitted:
-		if a.Class == ClassFaultInjected {
-			pathOrderCommit.Record()
-		}
 		if a.abandonAt(stepCommitSecondaries) {
 			return
 		}
@@ -218,7 +208,7 @@ func (a *attempt) retry(firstKey int) {
 		a.rollBack()
 		next := &attempt{}
 		next.initialize(a.transaction, max(a.retryCount, a.retryCount+1), firstKey)
-		a.worker.scheduleRetry(next)
+		a.worker.waiting.starts = append(a.worker.waiting.starts, next)
 	}
 }
 

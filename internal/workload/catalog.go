@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
@@ -84,9 +83,6 @@ func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, cr
 func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, visit func(ctx context.Context, start, end int64) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(callsPerGateway*len(g.Connection.Addresses), maxConcurrentCalls))
-	if experiment.IsActive() && chunkSize == 1 {
-		group.SetLimit(1024)
-	}
 	for start := int64(0); start < total && groupContext.Err() == nil; start += chunkSize {
 		group.Go(func() error { return visit(groupContext, start, min(start+chunkSize, total)) })
 	}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/experiment"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
@@ -175,11 +174,7 @@ func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
-	timeout := drainTimeout
-	if experiment.IsActive() {
-		timeout = 2 * time.Second
-	}
-	defer time.AfterFunc(r.schedule.duration+timeout, cancel).Stop()
+	defer time.AfterFunc(r.schedule.duration+drainTimeout, cancel).Stop()
 	var senders sync.WaitGroup
 	for _, l := range r.lanes {
 		senders.Go(l.sendScheduled)
