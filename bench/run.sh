@@ -10,6 +10,7 @@ usage: $0 --binary FILE [options] -- BENCH_ARGUMENTS...
   --nodes COUNT         storage nodes (default $node_count)
   --gateways COUNT      gateways (default $gateway_count)
   --base-port PORT      first loopback port (default $base_port)
+  --tls                 uses TLS on every connection, and a token on every call
   --cluster-flag FLAG   passed to "cluster up", such as --gateway-flag=--fault-abandon-rate=0.01; repeatable
   --output DIRECTORY    keeps report.json, cost.json, logs, metrics and profiles there
   --profile SECONDS     takes a CPU profile of every process from the third second on; needs --output
@@ -22,7 +23,7 @@ USAGE
 }
 
 binary="" bench_binary="" node_count=6 gateway_count=2 base_port=7400 cluster_flags=()
-output_directory="" profile_seconds=0 fault="" run_audit=false
+output_directory="" profile_seconds=0 fault="" run_audit=false use_tls=false
 while (($#)); do
   case $1 in
     --binary) binary=$2; shift ;;
@@ -34,6 +35,7 @@ while (($#)); do
     --output) output_directory=$2; shift ;;
     --profile) profile_seconds=$2; shift ;;
     --fault) fault=$2; shift ;;
+    --tls) use_tls=true ;;
     --audit) run_audit=true ;;
     --) shift; break ;;
     *) print_usage >&2; exit 2 ;;
@@ -52,7 +54,7 @@ data_directory=$work_directory/cluster
 manifest=$data_directory/cluster.json
 output_directory=${output_directory:-$work_directory/output}
 mkdir -p "$output_directory"
-cluster_pid="" bench_pid="" profiler_pids=()
+cluster_pid="" bench_pid="" profiler_pids=() scheme=http
 
 # list_processes JQ_FORMAT prints one line for each process of the cluster.
 list_processes() { jq -r ".processes[] | \"$1\"" "$manifest"; }
@@ -69,6 +71,14 @@ clean_up() {
 } 2>/dev/null
 trap clean_up EXIT
 trap 'exit 130' INT TERM
+
+enable_tls() {
+  "$binary" cert create --ca-dir "$work_directory/ca" --cert-dir "$work_directory/certs" >/dev/null
+  JORVIK_TOKEN=$("$binary" token create --token-file "$work_directory/tokens" --name bench --role admin)
+  export JORVIK_TOKEN JORVIK_CA_FILE=$work_directory/ca/ca.crt CURL_CA_BUNDLE=$work_directory/ca/ca.crt
+  cluster_flags+=(--cert-dir "$work_directory/certs" "--gateway-flag=--token-file=$work_directory/tokens")
+  scheme=https
+}
 
 start_cluster() {
   "$binary" cluster up --dir "$data_directory" --nodes "$node_count" --gateways "$gateway_count" \
@@ -107,7 +117,7 @@ take_sample() {
 
 # fetch_from_processes PATH SUFFIX saves PATH of every process, concurrently.
 fetch_from_processes() {
-  list_processes "http://\\(.http_address)$1 -o \\(.name)$2" | (cd "$output_directory" && xargs -P0 -L1 curl -sf --max-time $((profile_seconds + 5))) || true
+  list_processes "$scheme://\\(.http_address)$1 -o \\(.name)$2" | (cd "$output_directory" && xargs -P0 -L1 curl -sf --max-time $((profile_seconds + 5))) || true
 }
 
 inject_fault() {
@@ -181,6 +191,7 @@ while (($#)); do
   shift
 done
 
+if $use_tls; then enable_tls; fi
 start_cluster
 mkfifo "$work_directory/progress"
 "$bench_binary" bench --json --prefix bench --http-address "$http_addresses" "${bench_arguments[@]}" \

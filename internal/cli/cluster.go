@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +17,7 @@ func newClusterCommand() *cobra.Command {
 
 func newClusterUpCommand() *cobra.Command {
 	var config localcluster.Config
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Run a local cluster of real processes until interrupted",
@@ -32,7 +35,7 @@ addresses and the command that restarts it, and DIR/NAME.log has its log.`,
 				return newUsageError("--nodes and --gateways must be at least 1")
 			}
 			config.ServerFlags, config.GatewayFlags = splitFlagValues(config.ServerFlags), splitFlagValues(config.GatewayFlags)
-			return runCluster(cmd, config)
+			return runCluster(cmd, config, timeout)
 		},
 	}
 	flags := command.Flags()
@@ -40,20 +43,24 @@ addresses and the command that restarts it, and DIR/NAME.log has its log.`,
 	flags.IntVar(&config.NodeCount, "nodes", 0, "`count` of servers (default 3, or as many as the directory holds)")
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "`count` of gateways")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "gRPC `port` of the first gateway; each process takes two; 0 selects free ports")
+	flags.StringVar(&config.CertDirectory, "cert-dir", "", "`directory` from 'jorvik cert create'; enables TLS on every process")
+	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "timeout for every process to become ready")
 	flags.StringArrayVar(&config.GatewayFlags, "gateway-flag", nil, "`flag` to pass to each gateway; repeatable")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "`flag` to pass to each server; repeatable")
 	return command
 }
 
-func runCluster(cmd *cobra.Command, config localcluster.Config) error {
+func runCluster(cmd *cobra.Command, config localcluster.Config, timeout time.Duration) error {
 	config.Progress = cmd.ErrOrStderr()
-	cluster, err := localcluster.Start(cmd.Context(), config)
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
-	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d servers, gRPC at %s, status page at http://%s/\n",
-		len(cluster.Servers()), strings.Join(cluster.GatewayAddresses(), ","), cluster.Gateways()[0].HTTPAddress)
+	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d servers, gRPC at %s, status page at %s\n",
+		len(cluster.Servers()), strings.Join(cluster.GatewayAddresses(), ","), cluster.GetURL(cluster.Gateways()[0], "/"))
 	<-cmd.Context().Done()
 	fmt.Fprintln(cmd.ErrOrStderr(), "stopping")
 	return nil

@@ -37,6 +37,8 @@ type Config struct {
 	GatewayCount int
 	// BasePort is the first gateway's gRPC port. Zero selects free ports.
 	BasePort int
+	// CertDirectory, if set, is the --cert-dir of every process.
+	CertDirectory string
 	// ServerFlags and GatewayFlags end each command, so they override its defaults.
 	ServerFlags, GatewayFlags []string
 	// Advertise, if set, returns the address under which peers reach a server,
@@ -44,6 +46,13 @@ type Config struct {
 	Advertise func(name, listenAddress string) string
 	// Progress receives a line per step. It may be nil.
 	Progress io.Writer
+}
+
+func (c Config) getTLSFlags() []string {
+	if c.CertDirectory == "" {
+		return nil
+	}
+	return []string{"--cert-dir", c.CertDirectory}
 }
 
 // Process is an entry of cluster.json.
@@ -64,6 +73,7 @@ type Process struct {
 type Cluster struct {
 	config Config
 	lock   io.Closer
+	prober *prober
 
 	mutex     sync.Mutex
 	processes []Process
@@ -78,11 +88,15 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	prober, err := newProber(config.CertDirectory)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := vfs.Default.Lock(filepath.Join(config.Directory, "cluster.lock"))
 	if err != nil {
 		return nil, fmt.Errorf("directory %s is in use by another local cluster: %w", config.Directory, err)
 	}
-	c := &Cluster{config: config, lock: lock, children: map[string]*child{}}
+	c := &Cluster{config: config, lock: lock, prober: prober, children: map[string]*child{}}
 	if err := c.start(ctx); err != nil {
 		c.Stop()
 		return nil, err
@@ -110,6 +124,11 @@ func resolveConfig(config Config) (_ Config, err error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return config, err
 	}
+	if config.CertDirectory != "" {
+		if config.CertDirectory, err = filepath.Abs(config.CertDirectory); err != nil {
+			return config, err
+		}
+	}
 	return config, os.MkdirAll(config.Directory, 0o700)
 }
 
@@ -132,6 +151,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	// Repeating init changes nothing, and completes a first start that was interrupted.
 	initialize := exec.CommandContext(ctx, c.config.Binary, "init", "--join", formatSeeds(servers), "--nodes", strconv.Itoa(len(servers)))
+	initialize.Args = append(initialize.Args, c.config.getTLSFlags()...)
 	if output, err := initialize.CombinedOutput(); err != nil {
 		return fmt.Errorf("jorvik init: %w: %s", cmp.Or(ctx.Err(), err), output)
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/security"
 )
 
 func newTestContext(t *testing.T) context.Context {
@@ -75,6 +77,14 @@ func TestClusterOfRealProcesses(t *testing.T) {
 		reopened := startCluster(t, config)
 		require.Equal(t, getAddresses(servers), getAddresses(reopened.Servers()))
 		require.Contains(t, runClientCommand(t, reopened, "item", "get", "--item-id", "lamp"), "4711")
+	})
+
+	t.Run("uses TLS", func(t *testing.T) {
+		request := security.CertificateRequest{CADirectory: t.TempDir(), Directory: t.TempDir(), Lifetime: time.Hour}
+		require.NoError(t, security.CreateCertificate(request))
+		cluster := startCluster(t, Config{Directory: t.TempDir(), Binary: binary, NodeCount: 1, CertDirectory: request.Directory})
+		caFile := filepath.Join(request.Directory, security.CACertificateFile)
+		require.Contains(t, runClientCommand(t, cluster, "status", "--ca-file", caFile), cluster.Servers()[0].Address)
 	})
 
 	t.Run("reports the log of a process that fails to start", func(t *testing.T) {

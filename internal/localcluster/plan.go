@@ -139,6 +139,7 @@ func computeSharedFlags(servers []Process, processCount int) []string {
 
 func buildCommand(config Config, p Process, sharedFlags []string) []string {
 	command := []string{config.Binary, p.Role, "--listen", p.ListenAddress, "--http-listen", p.HTTPAddress}
+	command = append(command, config.getTLSFlags()...)
 	if p.Role == RoleGateway {
 		return slices.Concat(command, sharedFlags, config.GatewayFlags)
 	}

@@ -7,9 +7,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/security"
 )
 
 const (
@@ -18,7 +21,26 @@ const (
 	logTailSize      = 2000
 )
 
-var probeClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+// prober requests the health endpoints of processes.
+type prober struct {
+	client *http.Client
+	scheme string
+}
+
+func newProber(certDirectory string) (_ *prober, err error) {
+	transport := &http.Transport{DisableKeepAlives: true}
+	p := &prober{client: &http.Client{Timeout: 2 * time.Second, Transport: transport}, scheme: "http"}
+	if certDirectory != "" {
+		p.scheme = "https"
+		transport.TLSClientConfig, err = security.LoadClientTLS(filepath.Join(certDirectory, security.CACertificateFile))
+	}
+	return p, err
+}
+
+// GetURL returns the URL of path on the HTTP address of p.
+func (c *Cluster) GetURL(p Process, path string) string {
+	return c.prober.scheme + "://" + p.HTTPAddress + path
+}
 
 // WaitUntilReady waits until each named process, or every process if there are
 // no names, has answered /readyz with 200. It fails as soon as one has exited.
@@ -37,7 +59,7 @@ func (c *Cluster) waitForEndpoint(ctx context.Context, path string, processes []
 	progress := time.NewTicker(progressInterval)
 	defer progress.Stop()
 	for i := 0; i < len(processes); {
-		err := probe(ctx, "http://"+processes[i].HTTPAddress+path)
+		err := c.prober.probe(ctx, c.GetURL(processes[i], path))
 		if err == nil {
 			i++
 			continue
@@ -56,13 +78,13 @@ func (c *Cluster) waitForEndpoint(ctx context.Context, path string, processes []
 	return nil
 }
 
-func probe(ctx context.Context, url string) error {
+func (p *prober) probe(ctx context.Context, url string) error {
 	// The client's timeout bounds the request. Cancelling it would hide the reason for the wait.
 	request, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	response, err := probeClient.Do(request)
+	response, err := p.client.Do(request)
 	if err != nil {
 		return err
 	}
