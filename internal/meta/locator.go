@@ -79,8 +79,15 @@ func (l *Locator) setCluster(id ClusterID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.hint.ClusterID != id {
-		l.hint = leaderHint{ClusterID: id}
+		l.adoptClusterLocked(id)
 	}
+}
+
+// adoptClusterLocked also binds the network, so that cached routes never reach
+// another cluster at the same addresses.
+func (l *Locator) adoptClusterLocked(id ClusterID) {
+	l.hint = leaderHint{ClusterID: id}
+	l.network.SetClusterID(uint64(id))
 }
 
 // observe merges what is newer in hint. A locator without a cluster adopts that
@@ -89,7 +96,7 @@ func (l *Locator) observe(hint leaderHint) {
 	var callbacks []func()
 	l.mutex.Lock()
 	if l.hint.ClusterID == 0 && hint.Leader != "" {
-		l.hint.ClusterID = hint.ClusterID
+		l.adoptClusterLocked(hint.ClusterID)
 	}
 	if hint.ClusterID != 0 && hint.ClusterID == l.hint.ClusterID {
 		if hint.Epoch > l.hint.Epoch {

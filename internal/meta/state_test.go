@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta/placement"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 func newInitialization(nodeCount int) *initialization {
@@ -131,7 +132,9 @@ func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 }
 
 func TestLocatorKeepsTheNewestHintOfItsCluster(t *testing.T) {
-	var locator Locator
+	network := transport.NewTCP(transport.Config{})
+	defer network.Close()
+	locator := Locator{network: network}
 	changeCount := 0
 	locator.OnLeaderChange(func() { changeCount++ })
 	locator.observe(leaderHint{ClusterID: 1, Leader: "b", Term: 5, Members: []keyspace.Address{"a", "b"}, Epoch: 1})

@@ -17,12 +17,14 @@ import (
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
 const (
 	waitTimeout  = time.Minute
 	pollInterval = 20 * time.Millisecond
 	anyPort      = "127.0.0.1:0"
+	testTable    = 1
 )
 
 func listen(t *testing.T, address string) net.Listener {
@@ -66,38 +68,76 @@ func waitForReadiness(t *testing.T, config Config, expectedBody string) {
 	}, waitTimeout, pollInterval)
 }
 
-func TestServersInitializeRestartAndRejoin(t *testing.T) {
-	var configs []Config
-	var seeds []keyspace.Address
-	for range 3 {
-		config := newConfig(t, t.TempDir(), anyPort)
-		configs, seeds = append(configs, config), append(seeds, keyspace.Address(config.Listener.Addr().String()))
+// testCluster is three initialized servers and a client of their metadata group.
+type testCluster struct {
+	configs  []Config
+	seeds    []keyspace.Address
+	stops    []func()
+	network  *transport.TCP
+	metadata *meta.Client
+}
+
+func startCluster(t *testing.T, addresses ...keyspace.Address) *testCluster {
+	c := &testCluster{network: transport.NewTCP(transport.Config{})}
+	t.Cleanup(func() { _ = c.network.Close() })
+	for _, address := range addresses {
+		config := newConfig(t, t.TempDir(), string(address))
+		c.configs, c.seeds = append(c.configs, config), append(c.seeds, keyspace.Address(config.Listener.Addr().String()))
 	}
-	emptyDirectory := t.TempDir()
-	var stops []func()
-	for _, config := range configs {
-		config.Seeds = seeds
-		stops = append(stops, start(t, config))
+	for _, config := range c.configs {
+		config.Seeds = c.seeds
+		c.stops = append(c.stops, start(t, config))
 		waitForReadiness(t, config, "jorvik init")
 	}
-	require.ErrorContains(t, Run(t.Context(), newConfig(t, configs[0].DataDirectory, anyPort)), "in use")
-
-	network := transport.NewTCP(transport.Config{})
-	defer network.Close()
-	client := meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: network, Seeds: seeds})
-	defer client.Close()
+	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: c.network, Seeds: c.seeds})
+	t.Cleanup(c.metadata.Close)
 	initErrors := make(chan error, 1)
-	client.Initialize([]meta.TableSpec{{Table: 1, ShardsPerNode: 1}}, func(_ meta.InitResult, err error) { initErrors <- err })
+	c.metadata.Initialize([]meta.TableSpec{{Table: testTable, ShardsPerNode: 1}}, func(_ meta.InitResult, err error) { initErrors <- err })
 	require.NoError(t, <-initErrors)
-	for _, config := range configs {
+	for _, config := range c.configs {
 		waitForReadiness(t, config, "ok\n")
 	}
+	return c
+}
 
-	for i, directory := range []string{configs[0].DataDirectory, emptyDirectory} {
-		stops[i]()
-		restarted := newConfig(t, directory, string(seeds[i]))
-		restarted.Seeds = seeds
+func (c *testCluster) newCoordinator(t *testing.T, timeout time.Duration) *txn.Coordinator {
+	coordinator := txn.NewCoordinator(txn.Config{Runtime: loop.NewSystem(), Network: c.network, Directory: c.metadata, Timeout: timeout})
+	t.Cleanup(coordinator.Close)
+	return coordinator
+}
+
+func writeFence(coordinator *txn.Coordinator, key []byte, fence string) txn.Result {
+	results := make(chan txn.Result, 1)
+	coordinator.Fence(key, []byte(fence), func(result txn.Result) { results <- result })
+	return <-results
+}
+
+func TestServersInitializeRestartAndRejoin(t *testing.T) {
+	emptyDirectory := t.TempDir()
+	c := startCluster(t, anyPort, anyPort, anyPort)
+	require.ErrorContains(t, Run(t.Context(), newConfig(t, c.configs[0].DataDirectory, anyPort)), "in use")
+
+	for i, directory := range []string{c.configs[0].DataDirectory, emptyDirectory} {
+		c.stops[i]()
+		restarted := newConfig(t, directory, string(c.seeds[i]))
+		restarted.Seeds = c.seeds
 		start(t, restarted)
 		waitForReadiness(t, restarted, "ok\n")
 	}
+}
+
+func TestCachedRoutesDoNotReachANewClusterAtTheSameAddresses(t *testing.T) {
+	key := keyspace.AppendPrefix(nil, testTable, "order")
+	former := startCluster(t, anyPort, anyPort, anyPort)
+	require.NoError(t, writeFence(former.newCoordinator(t, waitTimeout), key, "former").Err)
+	for _, stop := range former.stops {
+		stop()
+	}
+
+	current := startCluster(t, former.seeds...)
+	// A new router has the cached routes, but no term that would reject the new leaders.
+	require.ErrorIs(t, writeFence(former.newCoordinator(t, 2*time.Second), key, "stale").Err, txn.ErrUnavailable)
+	result := writeFence(current.newCoordinator(t, waitTimeout), key, "current")
+	require.NoError(t, result.Err)
+	require.Equal(t, "current", string(result.Value))
 }

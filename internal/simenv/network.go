@@ -105,6 +105,10 @@ func (p *Process) Handle(channel transport.Channel, handler transport.Handler) {
 	p.handlers[channel] = handler
 }
 
+// SetClusterID implements transport.Network. The simulated network delivers across
+// clusters, so that the checks of the layers above it are exercised.
+func (p *Process) SetClusterID(uint64) {}
+
 // OnDisconnect implements transport.Network.
 func (p *Process) OnDisconnect(callback func(peer keyspace.Address)) {
 	p.disconnectCallbacks = append(p.disconnectCallbacks, callback)

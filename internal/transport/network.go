@@ -40,4 +40,9 @@ type Network interface {
 	// OnDisconnect adds a callback for a connection that broke or could not be
 	// opened, but not for one closed because it was idle. It must not block.
 	OnDisconnect(callback func(peer keyspace.Address))
+	// SetClusterID makes this process and the peers that have another ID drop each
+	// other's messages. Zero, the initial value, means unknown and matches every ID.
+	// The metadata channels stay open: they check the ID themselves, and tell a
+	// foreign node why it is refused.
+	SetClusterID(id uint64)
 }

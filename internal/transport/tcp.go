@@ -100,10 +100,7 @@ func (t *TCP) Close() error {
 	return err
 }
 
-// SetClusterID makes the network drop the messages of peers that have another
-// ID. Zero, the initial value, means unknown and matches every ID. The metadata
-// channels stay open: they check the ID themselves, and tell a foreign node why
-// it is refused.
+// SetClusterID implements Network.
 func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }
 
 func (t *TCP) checkClusterID(remote uint64, channel Channel) error {
