@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,11 +76,23 @@ func (f *fixture) adjustStock(id string, delta int64, commitTS uint64) {
 	f.addCall(&jorvikv1.AdjustStockRequest{RequestId: id, ItemId: "item", Delta: delta}, &jorvikv1.AdjustStockResponse{CommitTs: commitTS})
 }
 
+// rejectCart adds a true rejection of an order with two lines, and returns that
+// order with its lines reversed.
+func (f *fixture) rejectCart(id string) *jorvikv1.PlaceOrderRequest {
+	cart := getContents(newOrder(id, 0))
+	cart.Lines = []*jorvikv1.OrderLine{{ItemId: "item", Quantity: 9}, {ItemId: "other", Quantity: 1}}
+	f.addCall(cart, newRejection(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT))
+	reversed := proto.CloneOf(cart)
+	slices.Reverse(reversed.Lines)
+	return reversed
+}
+
 func TestCheckAcceptsValidHistory(t *testing.T) {
 	f := newFixture()
 	f.commitOrder(newOrder("a", 10))
 	f.commitOrder(newOrder("b", 20))
 	f.rejectOrder("c", jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT)
+	f.addCall(f.rejectCart("cart"), newRejection(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT))
 	// The reason of this rejection holds only at its start.
 	concurrent := f.StartCall(getContents(newOrder("d", 0)), "")
 	f.cancelOrder(newOrder("a", 10), 30)
@@ -132,6 +145,12 @@ var invalidHistories = []struct {
 		f.addCall(contents, &jorvikv1.PlaceOrderResponse{Outcome: newCommit(10)})
 	}},
 	{"ALREADY_EXISTS for the same contents", OneOutcome, func(f *fixture) { f.addError(getContents(newOrder("a", 0)), codes.AlreadyExists) }},
+	{"ALREADY_EXISTS for reordered lines", OneOutcome, func(f *fixture) { f.addError(f.rejectCart("b"), codes.AlreadyExists) }},
+	{"outcome for exchanged quantities", OneOutcome, func(f *fixture) {
+		cart := f.rejectCart("b")
+		cart.Lines[0].Quantity, cart.Lines[1].Quantity = cart.Lines[1].Quantity, cart.Lines[0].Quantity
+		f.addCall(cart, newRejection(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT))
+	}},
 	{"cancelled twice", OneOutcome, func(f *fixture) { f.cancelOrder(newOrder("a", 10), 20); f.cancelOrder(newOrder("a", 10), 30) }},
 	{"adjustment applied twice", OneOutcome, func(f *fixture) { f.adjustStock("x", 1, 20); f.adjustStock("x", 1, 30) }},
 	{"created twice", OneOutcome, func(f *fixture) { f.addCall(f.Calls[0].Request, f.Calls[0].Response) }},

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
@@ -37,7 +36,7 @@ func (o *order) findBrokenPromise(call *Call) Promise {
 	switch {
 	case isPlacement && call.hasCode(codes.AlreadyExists):
 		return require(o.outcome.Status != statusAborted && slices.ContainsFunc(o.findPlacements(), func(other *Call) bool {
-			return other.Start < call.End && !proto.Equal(other.Request, call.Request)
+			return other.Start < call.End && !haveSameContents(other, call)
 		}), OneOutcome)
 	case isLookup && call.hasCode(codes.NotFound):
 		return require(call.Start < o.outcomeCall.End, RealTimeOrder)

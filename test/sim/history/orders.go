@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -53,7 +54,7 @@ func (c *checker) collectOrderCall(call *Call, id string) {
 		c.collectRecord(o, call, response.GetOrder())
 	}
 	if _, isPlacement := call.Response.(*jorvikv1.PlaceOrderResponse); isPlacement && o.outcome.GetStatus() != statusAborted {
-		if o.placement != nil && !proto.Equal(o.placement.Request, call.Request) {
+		if o.placement != nil && !haveSameContents(o.placement, call) {
 			c.report(OneOutcome, "different contents received one outcome: %v and %v", o.placement, call)
 		}
 		o.placement = call
@@ -88,9 +89,19 @@ func (o *order) findPlacements() []*Call {
 	return slices.DeleteFunc(slices.Clone(o.calls), func(call *Call) bool {
 		request, isPlacement := call.Request.(*jorvikv1.PlaceOrderRequest)
 		return !isPlacement || call.Start > o.outcomeCall.End || call.hasCode(codes.ResourceExhausted) ||
-			o.placement != nil && !proto.Equal(request, o.placement.Request) ||
+			o.placement != nil && !haveSameContents(call, o.placement) ||
 			o.record != nil && !proto.Equal(request, getContents(o.record))
 	})
+}
+
+// haveSameContents compares two PlaceOrder calls. The API ignores the order of their lines.
+func haveSameContents(a, b *Call) bool {
+	sortLines := func(call *Call) *jorvikv1.PlaceOrderRequest {
+		request := proto.CloneOf(call.Request.(*jorvikv1.PlaceOrderRequest))
+		slices.SortFunc(request.Lines, func(a, b *jorvikv1.OrderLine) int { return cmp.Compare(a.ItemId, b.ItemId) })
+		return request
+	}
+	return proto.Equal(sortLines(a), sortLines(b))
 }
 
 func getContents(record *jorvikv1.Order) *jorvikv1.PlaceOrderRequest {
