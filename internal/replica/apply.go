@@ -91,6 +91,9 @@ func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChan
 		return
 	}
 	r.logger.Info("membership changed", "epoch", next.Epoch, "members", next.Replicas)
+	if confChange.GetType() == raftpb.ConfChangeAddNode {
+		pathVoterAdded.Record()
+	}
 	r.updateFollowerList()
 	changedID := keyspace.ReplicaID(confChange.GetNodeId())
 	for _, descriptor := range []keyspace.Descriptor{next.Descriptor, former} {

@@ -65,6 +65,7 @@ var (
 	pathSnapshotInstalled     = coverage.NewPath("replica_snapshot_installed")
 	pathSnapshotAbandoned     = coverage.NewPath("replica_snapshot_abandoned")
 	pathSplit                 = coverage.NewPath("replica_split")
+	pathVoterAdded            = coverage.NewPath("replica_voter_added")
 	pathInitializationSkipped = coverage.NewPath("replica_initialization_skipped")
 	pathDiskFault             = coverage.NewPath("replica_disk_fault")
 	pathStoreFailure          = coverage.NewPath("replica_store_failure")

@@ -211,10 +211,21 @@ type leadership struct {
 	server *server
 }
 
-// requestTransfer ignores the result, since a fault or the balancer may interfere.
+// requestChange calls onSuccess with the new descriptor. It ignores a failure,
+// since a fault or the balancer may interfere.
+func (l leadership) requestChange(change replica.Change, onSuccess func(keyspace.Descriptor)) {
+	change.ShardID, change.Epoch = l.Descriptor.ID, l.Descriptor.Epoch
+	l.server.node.Host().ApplyChange(change, func(descriptor keyspace.Descriptor, err error) {
+		if err == nil {
+			onSuccess(descriptor)
+		}
+	})
+}
+
+func ignoreDescriptor(keyspace.Descriptor) {}
+
 func (l leadership) requestTransfer(target keyspace.Replica) {
-	change := replica.Change{Kind: replica.TransferLeadership, ShardID: l.Descriptor.ID, Epoch: l.Descriptor.Epoch, NodeID: target.NodeID}
-	l.server.node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
+	l.requestChange(replica.Change{Kind: replica.TransferLeadership, NodeID: target.NodeID}, ignoreDescriptor)
 }
 
 func (c *cluster) findLeaders() []leadership {

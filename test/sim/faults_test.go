@@ -20,6 +20,7 @@ type injector struct {
 	isDataLost bool
 	// hasLatentCorruption means that a damaged block may not have been read yet.
 	hasLatentCorruption bool
+	splitCount          int
 }
 
 func (f *injector) injectRandomFaults() {
@@ -47,6 +48,8 @@ func (f *injector) injectRandomFaults() {
 		{1, f.eraseDisk},
 		{1, f.corruptDisk},
 
+		{2, f.splitShard},
+		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},
 		{1, f.replaceServer},

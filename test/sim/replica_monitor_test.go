@@ -1,15 +1,21 @@
 package sim
 
 import (
-	"encoding/binary"
-
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/mvcc"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+var (
+	pathSplitWithLocks = coverage.NewPath("sim_split_with_locks")
+	pathOpenWithLocks  = coverage.NewPath("sim_checkpoint_opened_with_locks")
+	pathGarbageCell    = coverage.NewPath("sim_garbage_cell_filtered")
 )
 
 // replicaMonitor fails a run as soon as two replicas of a shard apply different
@@ -47,13 +53,33 @@ func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replic
 		position := logPosition{shardID: group.Descriptor().ID}
 		if len(state) > 0 {
 			reader := wire.NewReader(state)
+			writerID := keyspace.ShardID(reader.Uvarint())
 			position.proposalCount, state = reader.Uvarint(), reader.Rest()
+			recordLocks(group.Descriptor(), writerID, state, view)
 		}
 		machine, err := openMachine(group, state, view)
 		if err != nil {
 			return nil, err
 		}
 		return &monitoredMachine{StateMachine: machine, monitor: m, process: process, position: position}, nil
+	}
+}
+
+// recordLocks counts the checkpoints that bring locks with them: to a split's
+// child, or else after a restart, a snapshot or a split of the parent.
+func recordLocks(descriptor keyspace.Descriptor, writerID keyspace.ShardID, record []byte, view storage.View) {
+	if descriptor.ID == keyspace.MetaShardID {
+		return
+	}
+	view.Retain()
+	state := requireValue(mvcc.OpenState(descriptor.Range, record, view))
+	defer state.Close()
+	switch {
+	case mvcc.NewEvaluator(state, 1, 0).LockCount() == 0:
+	case writerID != descriptor.ID:
+		pathSplitWithLocks.Record()
+	default:
+		pathOpenWithLocks.Record()
 	}
 }
 
@@ -77,8 +103,22 @@ func (m *monitoredMachine) Apply(data []byte) {
 
 func (m *monitoredMachine) BeginCheckpoint(index uint64) storage.Checkpoint {
 	checkpoint := m.StateMachine.BeginCheckpoint(index)
-	checkpoint.State = append(binary.AppendUvarint(nil, m.position.proposalCount), checkpoint.State...)
+	prefix := wire.AppendUvarint(wire.AppendUvarint(nil, m.position.shardID), m.position.proposalCount)
+	checkpoint.State = append(prefix, checkpoint.State...)
+	if newFilter := checkpoint.NewFilter; newFilter != nil {
+		checkpoint.NewFilter = func() storage.Filter { return countGarbage(newFilter()) }
+	}
 	return checkpoint
+}
+
+func countGarbage(shouldKeep storage.Filter) storage.Filter {
+	return func(cell storage.Cell) bool {
+		isKept := shouldKeep(cell)
+		if !isKept {
+			pathGarbageCell.Record()
+		}
+		return isKept
+	}
 }
 
 func (m *replicaMonitor) checkProposal(position logPosition, actual appliedProposal) {

@@ -149,13 +149,27 @@ func (w *workload) drawContents(orderID string) *jorvikv1.PlaceOrderRequest {
 	return request
 }
 
+// drawNewOrderID often returns a UUID, which has its own stored form.
+func (w *workload) drawNewOrderID() string {
+	if w.DrawBool(0.5) {
+		return fmt.Sprintf("%08x-0000-4000-8000-%012d", w.Random().Uint32(), len(w.orders))
+	}
+	return formatID("order", len(w.orders))
+}
+
 func (w *workload) placeNewOrder() {
-	request := w.drawContents(formatID("order", len(w.orders)))
+	request := w.drawContents(w.drawNewOrderID())
 	w.orders = append(w.orders, request)
 	w.placeOrder(request)
 }
 
-func (w *workload) placeDuplicateOrder() { w.placeOrder(w.drawOrder()) }
+// placeDuplicateOrder shuffles the lines, whose order is not part of the contents.
+func (w *workload) placeDuplicateOrder() {
+	duplicate := proto.CloneOf(w.drawOrder())
+	lines := duplicate.Lines
+	w.Random().Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	w.placeOrder(duplicate)
+}
 
 func (w *workload) placeConflictingOrder() { w.placeOrder(w.drawContents(w.drawOrder().OrderId)) }
 

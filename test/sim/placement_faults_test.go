@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+// The planner splits and moves when sizes and the node count ask for it, which is
+// mostly between bursts. These faults do the same in the middle of one.
+
+// firstInjectedShardID is above every ID that the metadata group allocates in a run.
+const firstInjectedShardID = 1 << 20
+
+// splitShard splits some shards, at a hot key if they have one.
+func (f *injector) splitShard() {
+	for _, leader := range f.findLeaders() {
+		keys := leader.Descriptor.Range
+		if keys.End-keys.Start < 2 || !f.DrawBool(0.3) {
+			continue
+		}
+		position := order.GetStockPosition(f.workload.drawItemID()) + drawElement[keyspace.Position](f.Random(), 0, 1)
+		if position <= keys.Start || position >= keys.End {
+			position = keys.Start + 1 + keyspace.Position(f.Random().Uint64N(uint64(keys.End-keys.Start-1)))
+		}
+		f.splitCount++
+		childID := keyspace.ShardID(firstInjectedShardID + f.splitCount)
+		f.logFault("split", "shard", leader.Descriptor.ID, "child", childID, "position", position)
+		leader.requestChange(replica.Change{Kind: replica.Split, SplitPosition: position, ChildID: childID}, ignoreDescriptor)
+	}
+	f.workload.startBurst()
+}
+
+// moveReplica adds a voter to some shards, and gives it the leadership so that the
+// checker sees its data. The planner then removes a surplus voter.
+func (f *injector) moveReplica() {
+	target := drawElement(f.Random(), f.servers...)
+	if target.Process() == nil {
+		return
+	}
+	for _, leader := range f.findLeaders() {
+		if f.DrawBool(0.5) {
+			f.logFault("move", "shard", leader.Descriptor.ID, "to", target.Address())
+			f.applyChanges(leader, target, replica.AddLearner, replica.Promote, replica.TransferLeadership)
+		}
+	}
+	f.workload.startBurst()
+}
+
+// applyChanges requests one change of target's membership after another, until one fails.
+func (f *injector) applyChanges(leader leadership, target *server, kinds ...replica.ChangeKind) {
+	if len(kinds) == 0 || leader.server.Process() == nil {
+		return
+	}
+	change := replica.Change{Kind: kinds[0], NodeID: target.node.ID(), Address: target.Address()}
+	leader.requestChange(change, func(descriptor keyspace.Descriptor) {
+		leader.Descriptor = descriptor
+		f.runWhileActive(f.DrawDuration(0, 40*time.Millisecond), func() { f.applyChanges(leader, target, kinds[1:]...) })
+	})
+}
