@@ -1,0 +1,6 @@
+// Package mutation shows that the simulation's checks can fail. It breaks one
+// safety rule at a time in a build overlay, which leaves the source unchanged, and
+// requires a seed to fail.
+//
+//	go test ./test/mutation -v -timeout 0 -seeds 2000
+package mutation
