@@ -1,0 +1,188 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+const shardID = 2
+
+func newOneShardHarness(t *testing.T) *harness { return newHarness(t, newRoute(shardID, 0, 100, "a")) }
+
+func newLeaderHeader(term uint64) kv.ReplyHeader { return kv.ReplyHeader{Shard: shardID, Term: term} }
+
+func TestCommandsShareOneMessagePerServer(t *testing.T) {
+	h := newHarness(t, newRoute(2, 0, 10, "a"), newRoute(3, 10, 20, "b"), newRoute(4, 20, 30, "a"))
+	r := []*request{{position: 0}, {position: 10}, {position: 9}, {position: 20}, {position: 19}}
+	h.sendRequests(defaultTimeout, r...)
+	require.Equal(t, 2, h.messageCount)
+	h.requireBatches(newBatch("a", 2, r[0], r[2]), newBatch("b", 3, r[1], r[4]), newBatch("a", 4, r[3]))
+}
+
+func TestLargeBatchIsSplitInOrder(t *testing.T) {
+	h := newOneShardHarness(t)
+	requests, value := make([]*request, 200), make([]byte, 32<<10)
+	for i := range requests {
+		requests[i] = &request{value: value}
+	}
+	h.sendRequests(defaultTimeout, requests...)
+	require.Greater(t, h.messageCount, 1)
+	batches, _ := h.takeBatches()
+	var actual []kv.RequestID
+	for _, each := range batches {
+		actual = append(actual, each.ids...)
+	}
+	require.Equal(t, newBatch("a", shardID, requests...).ids, actual)
+}
+
+func TestRepeatedReplyDoesNotAnswerALaterRequest(t *testing.T) {
+	h := newOneShardHarness(t)
+	first := h.sendRequest(0)
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusCommitted, first)
+	second := h.sendRequest(0)
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusCommitted, first)
+	require.Equal(t, []kv.Status{kv.StatusCommitted}, first.statuses)
+	require.Empty(t, second.statuses)
+}
+
+func TestCancelReportsWhetherAShardMayHaveTheCommand(t *testing.T) {
+	h := newOneShardHarness(t)
+	h.runTask(func() { require.False(t, h.router.Cancel(h.router.Send(0, &request{}, 0, time.Hour))) })
+	h.requireBatches()
+
+	// A command that was sent may hold a lock, even while it is queued again.
+	sent := h.sendRequest(0)
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusWrongShard, sent)
+	h.runTask(func() { require.True(t, h.router.Cancel(sent.id)) })
+	h.takeBatches()
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, sent)
+	h.RunFor(2 * defaultTimeout)
+	h.requireBatches()
+	require.Empty(t, sent.statuses)
+}
+
+func TestUnansweredCommandTimesOutOnce(t *testing.T) {
+	h := newOneShardHarness(t)
+	routed, unrouted := &request{position: 0}, &request{position: 100}
+	h.sendRequests(5*time.Second, routed, unrouted)
+	h.RunFor(4900 * time.Millisecond)
+	require.Empty(t, append(routed.statuses, unrouted.statuses...))
+	h.RunFor(time.Second)
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, routed)
+	require.Equal(t, []kv.Status{kv.StatusTimeout}, routed.statuses)
+	require.Equal(t, []kv.Status{kv.StatusTimeout}, unrouted.statuses)
+
+	eventCount := h.EventCount()
+	h.RunFor(time.Minute)
+	require.Equal(t, eventCount, h.EventCount(), "an idle router has no timer")
+}
+
+func TestLostCommandIsRepeatedToALiveLeader(t *testing.T) {
+	h := newOneShardHarness(t)
+	lost := h.sendRequest(0)
+	h.takeBatches()
+	for range 30 {
+		h.RunFor(50 * time.Millisecond)
+		h.answerProbe("a", newLeaderHeader(1))
+		require.True(t, h.isReachable(0))
+	}
+	h.requireBatches(newBatch("a", shardID, lost))
+}
+
+func TestOpenCommandsMoveToTheNextLeader(t *testing.T) {
+	for name, loseLeader := range map[string]func(*harness){
+		"silence":    func(h *harness) { h.RunFor(500 * time.Millisecond) },
+		"disconnect": func(h *harness) { h.runTask(func() { h.router.HandleDisconnect("a") }) },
+		"redirect":   func(h *harness) { h.answerProbe("a", kv.ReplyHeader{Shard: shardID}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newOneShardHarness(t)
+			answered, open := h.sendRequest(0), h.sendRequest(1)
+			h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, answered)
+			h.takeBatches()
+			loseLeader(h)
+			h.RunFor(50 * time.Millisecond)
+			require.False(t, h.isReachable(0))
+			batches, isProbed := h.takeBatches()
+			require.Empty(t, batches)
+			require.Equal(t, map[keyspace.Address]bool{"a": true, "b": true, "c": true}, isProbed)
+
+			h.answerProbe("c", newLeaderHeader(2))
+			h.requireBatches(newBatch("c", shardID, open))
+			require.True(t, h.isReachable(0))
+		})
+	}
+}
+
+func TestReelectedLeaderGetsOpenCommandsAgain(t *testing.T) {
+	h := newOneShardHarness(t)
+	open := h.sendRequest(0)
+	h.answerProbe("a", newLeaderHeader(1))
+	h.requireBatches(newBatch("a", shardID, open))
+	h.answerProbe("a", newLeaderHeader(2))
+	h.requireBatches(newBatch("a", shardID, open))
+}
+
+func TestDelayedReplyDoesNotRestoreAFormerLeader(t *testing.T) {
+	h := newOneShardHarness(t)
+	early := h.sendRequest(0)
+	h.answerProbe("b", newLeaderHeader(2))
+	h.takeBatches()
+	// The reply passed its quorum round (S5), so it is valid.
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, early)
+	require.Equal(t, []kv.Status{kv.StatusOK}, early.statuses)
+	h.requireBatches(newBatch("b", shardID, h.sendRequest(0)))
+}
+
+func TestHintFindsALeaderThatTheDirectoryLacks(t *testing.T) {
+	h := newOneShardHarness(t)
+	open := h.sendRequest(0)
+	h.takeBatches()
+	h.answerProbe("a", kv.ReplyHeader{Shard: shardID, LeaderHint: "d"})
+	batches, isProbed := h.takeBatches()
+	require.Empty(t, batches)
+	require.True(t, isProbed["d"])
+	h.answerProbe("d", newLeaderHeader(2))
+	h.requireBatches(newBatch("d", shardID, open))
+}
+
+func TestCommandFollowsASplit(t *testing.T) {
+	h := newOneShardHarness(t)
+	moved := h.sendRequest(70)
+	h.takeBatches()
+	// The directory may list the parent's new range before it lists the child.
+	h.setRoutes(newRoute(shardID, 0, 50, "a"))
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusWrongShard, moved, moved)
+	h.RunFor(50 * time.Millisecond)
+	h.requireBatches()
+	require.Positive(t, h.refreshCount)
+	require.False(t, h.isReachable(70))
+
+	h.setRoutes(newRoute(shardID, 0, 50, "a"), newRoute(3, 50, 100, "b"))
+	h.RunFor(50 * time.Millisecond)
+	h.requireBatches(newBatch("b", 3, moved))
+	require.Empty(t, moved.statuses)
+}
+
+func TestShardWithABacklogIsUnreachableUntilItDrains(t *testing.T) {
+	h := newOneShardHarness(t)
+	requests := make([]*request, 10_000)
+	for i := range requests {
+		requests[i] = &request{}
+	}
+	h.sendRequests(defaultTimeout, requests...)
+	h.takeBatches()
+	for _, answered := range requests[:40] {
+		h.RunFor(50 * time.Millisecond)
+		h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, answered)
+	}
+	require.False(t, h.isReachable(0))
+	h.requireBatches()
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[40:]...)
+	require.True(t, h.isReachable(0))
+}

@@ -1,0 +1,209 @@
+package shard_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/replica"
+	"github.com/jorvik-market/jorvik/internal/shard"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	shardID                = 2
+	table   keyspace.Table = 1
+	// stepTime lets the leader finish a request. Several fit in a lock timeout.
+	stepTime = time.Millisecond
+)
+
+var (
+	stockKey   = keyspace.AppendPrefix(nil, table, "stock")
+	couponKey  = keyspace.AppendPrefix(nil, table, "coupon")
+	primaryKey = keyspace.AppendPrefix(nil, table+1, "order")
+)
+
+// harness is one shard's Raft group, its only router, and every primary.
+type harness struct {
+	*simenv.Simulator
+	t       *testing.T
+	loop    loop.Loop
+	machine replica.StateMachine
+
+	// While isQuorumLost, rounds collect in pendingRounds.
+	isQuorumLost  bool
+	pendingRounds []func()
+
+	lastID      kv.RequestID
+	replies     map[kv.RequestID]kv.Reply
+	headers     []kv.ReplyHeader
+	resolutions []resolution
+}
+
+// resolution is a call of ResolveLock.
+type resolution struct {
+	startTS keyspace.Timestamp
+	done    func(keyspace.Timestamp, error)
+}
+
+// newHarness returns a leader on which stockKey is a counter with the value stock.
+func newHarness(t *testing.T, stock int64) *harness {
+	const maxDelay = 10 * time.Microsecond
+	config := simenv.Config{MaxTaskDelay: maxDelay, MaxBackgroundDelay: maxDelay, Network: simenv.NetworkConditions{MaxDelay: maxDelay}}
+	h := &harness{Simulator: simenv.New(1, config), t: t, replies: map[kv.RequestID]kv.Reply{}}
+	process := h.AddHost("server").Start()
+	h.loop = process.NewLoop("shard")
+	h.Intercept(h.recordReplies)
+	store, err := storage.NewMemoryEngine(process.FS()).Open("/store")
+	require.NoError(t, err)
+	_, view, err := store.Load()
+	require.NoError(t, err)
+	h.machine, err = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h}).OpenMachine(h, nil, view)
+	require.NoError(t, err)
+	h.machine.StartLeading()
+	h.requireStatus(kv.StatusOK, h.send(newPrewrite(1, kv.Mutation{Kind: kv.CreateCounter, Key: stockKey, Delta: stock})))
+	h.requireStatus(kv.StatusOK, h.send(newCommit(stockKey, 1, 2)))
+	return h
+}
+
+func (h *harness) Loop() loop.Loop                    { return h.loop }
+func (h *harness) Leader() (keyspace.Address, uint64) { return "leader", 1 }
+func (h *harness) Fail(err error)                     { h.t.Error(err) }
+
+func (h *harness) Descriptor() keyspace.Descriptor {
+	return keyspace.Descriptor{ID: shardID, Range: table.Range()}
+}
+
+func (h *harness) Propose(data []byte) {
+	entry := bytes.Clone(data)
+	h.Confirm(func() { h.machine.Apply(entry) })
+}
+
+func (h *harness) Confirm(done func()) {
+	if h.isQuorumLost {
+		h.pendingRounds = append(h.pendingRounds, done)
+	} else {
+		h.loop.Post(done)
+	}
+}
+
+func (h *harness) restoreQuorum() {
+	for _, round := range h.pendingRounds {
+		h.loop.Post(round)
+	}
+	h.isQuorumLost, h.pendingRounds = false, nil
+	h.RunFor(stepTime)
+}
+
+// changeLeader drops the rounds that have not committed, and starts a new leadership.
+func (h *harness) changeLeader() {
+	h.machine.StopLeading()
+	h.isQuorumLost, h.pendingRounds = false, nil
+	h.machine.StartLeading()
+}
+
+func (h *harness) ResolveLock(primary []byte, startTS keyspace.Timestamp, done func(keyspace.Timestamp, error)) {
+	require.Equal(h.t, primaryKey, primary)
+	h.resolutions = append(h.resolutions, resolution{startTS, done})
+}
+
+// waitForResolution returns the oldest call of ResolveLock, which must be for startTS.
+func (h *harness) waitForResolution(startTS keyspace.Timestamp) resolution {
+	h.t.Helper()
+	require.True(h.t, h.RunUntil(func() bool { return len(h.resolutions) > 0 }, time.Minute))
+	oldest := h.resolutions[0]
+	h.resolutions = h.resolutions[1:]
+	require.Equal(h.t, startTS, oldest.startTS)
+	return oldest
+}
+
+func (h *harness) recordReplies(message simenv.Message) bool {
+	header, replies, err := kv.DecodeReplyHeader(message.Data)
+	require.NoError(h.t, err)
+	h.headers = append(h.headers, header)
+	for reader := wire.NewReader(replies); reader.Len() > 0; {
+		var reply kv.Reply
+		id, err := reply.Decode(&reader)
+		require.NoError(h.t, err)
+		h.replies[id] = reply
+	}
+	return false
+}
+
+// send delivers commands in one batch, and returns the ID of the last. Without
+// commands, it is a probe.
+func (h *harness) send(commands ...kv.Command) kv.RequestID {
+	message, start := kv.BeginBatch(kv.BeginRequest(nil, 1), shardID)
+	for _, command := range commands {
+		h.lastID++
+		command.ID = h.lastID
+		message = command.Append(message)
+	}
+	h.Deliver(simenv.Message{From: "server", To: "server", Channel: transport.ChannelShardRequest, Data: wire.EndSection(message, start)})
+	h.RunFor(stepTime)
+	return h.lastID
+}
+
+func (h *harness) requireStatus(expected kv.Status, id kv.RequestID) {
+	h.t.Helper()
+	require.Equal(h.t, expected, h.replies[id].Status, "reply to request %d", id)
+}
+
+func (h *harness) requireNoReply(ids ...kv.RequestID) {
+	h.t.Helper()
+	for _, id := range ids {
+		require.NotContains(h.t, h.replies, id)
+	}
+}
+
+func (h *harness) requireStock(expected int64, readID kv.RequestID) {
+	h.t.Helper()
+	h.requireStatus(kv.StatusOK, readID)
+	row, err := kv.DecodeRow(stockKey, h.replies[readID].Value)
+	require.NoError(h.t, err)
+	require.Equal(h.t, expected, row.Counter)
+}
+
+func (h *harness) countLocks() int {
+	statistics, err := kv.DecodeShardStatistics(h.replies[h.send(newCommand(kv.OpGetStatistics, stockKey, 0))].Value)
+	require.NoError(h.t, err)
+	return statistics.LockCount
+}
+
+func newCommand(op kv.Op, key []byte, startTS keyspace.Timestamp) kv.Command {
+	return kv.Command{Op: op, Lock: kv.Lock{Mutation: kv.Mutation{Key: key}, StartTS: startTS}}
+}
+
+func newPrewrite(startTS keyspace.Timestamp, mutation kv.Mutation) kv.Command {
+	return kv.Command{Op: kv.OpPrewriteFirst, Lock: kv.Lock{Mutation: mutation, StartTS: startTS, Priority: startTS, Primary: primaryKey}}
+}
+
+func newDecrement(startTS keyspace.Timestamp, quantity int64) kv.Command {
+	return newPrewrite(startTS, kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: -quantity})
+}
+
+func newInsert(startTS keyspace.Timestamp) kv.Command {
+	return newPrewrite(startTS, kv.Mutation{Kind: kv.Insert, Key: couponKey})
+}
+
+func newCommit(key []byte, startTS, commitTS keyspace.Timestamp) kv.Command {
+	command := newCommand(kv.OpCommitSecondary, key, startTS)
+	command.CommitTS = commitTS
+	return command
+}
+
+func newRollback(key []byte, startTS keyspace.Timestamp) kv.Command {
+	return newCommand(kv.OpRollbackSecondary, key, startTS)
+}
+
+func newStockRead(snapshotTS keyspace.Timestamp) kv.Command {
+	return newCommand(kv.OpRead, stockKey, snapshotTS)
+}
