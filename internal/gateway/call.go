@@ -45,6 +45,10 @@ func invokeMethod[Request, Response any](ctx context.Context, g *Gateway, role s
 	if err := g.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
+	return invokeAuthorizedMethod(ctx, g, method, request)
+}
+
+func invokeAuthorizedMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	if !admitCall(&g.callCount, maxCallCount) {
 		return nil, errTooManyCalls
 	}

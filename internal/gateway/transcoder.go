@@ -23,12 +23,12 @@ import (
 // option writes, so it is set once.
 var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{}))
 
+var responseFormat = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
+
 // newTranscoder returns the HTTP/JSON API, which calls the services in process.
 func (g *Gateway) newTranscoder() http.Handler {
 	mux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{
-			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true},
-		}}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{MarshalOptions: responseFormat}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
@@ -46,6 +46,8 @@ func (g *Gateway) newTranscoder() http.Handler {
 				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
 		case r.Method == http.MethodPost && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
+		case isSmallPlacement(r):
+			g.servePlacement(w, r)
 		default:
 			r.Body = http.MaxBytesReader(w, r.Body, jorvikv1.MaxMessageSize)
 			mux.ServeHTTP(w, r)
@@ -88,6 +90,10 @@ func handleCallError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler
 		writeError(w, pathError.HTTPStatus, status.New(codes.InvalidArgument, err.Error()))
 		return
 	}
+	writeCallError(w, err)
+}
+
+func writeCallError(w http.ResponseWriter, err error) {
 	failure := status.Convert(err)
 	writeError(w, runtime.HTTPStatusFromCode(failure.Code()), failure)
 }

@@ -1,16 +1,8 @@
 package workload
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"net/http"
 	"sync"
-	"sync/atomic"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
@@ -84,66 +76,3 @@ func (t *callTransport) submit(sends []send) {
 }
 
 func (t *callTransport) close() { t.calls.close() }
-
-// httpGateways places orders over HTTP/JSON.
-type httpGateways struct {
-	transport *http.Transport
-	urls      []string
-	header    http.Header
-	next      atomic.Uint32
-}
-
-func newHTTPGateways(config Config) *httpGateways {
-	h := &httpGateways{
-		transport: &http.Transport{
-			TLSClientConfig:     config.Connection.TLS,
-			MaxIdleConnsPerHost: maxCallsInFlight,
-			MaxConnsPerHost:     maxCallsInFlight,
-			DisableCompression:  true,
-		},
-		header: http.Header{"Content-Type": {"application/json"}},
-	}
-	if token := config.Connection.Token; token != "" {
-		h.header.Set("Authorization", "Bearer "+token)
-	}
-	scheme := "http://"
-	if config.Connection.TLS != nil {
-		scheme = "https://"
-	}
-	for _, address := range config.HTTPAddresses {
-		h.urls = append(h.urls, scheme+address+"/v1/orders")
-	}
-	return h
-}
-
-func (h *httpGateways) placeOrder(ctx context.Context, order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
-	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(order)
-	if err != nil {
-		return nil, err
-	}
-	url := h.urls[h.next.Add(1)%uint32(len(h.urls))]
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header = h.header
-	response, err := h.transport.RoundTrip(request)
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	switch response.StatusCode {
-	case http.StatusOK:
-		placed := &jorvikv1.PlaceOrderResponse{}
-		return placed, protojson.Unmarshal(body, placed)
-	case http.StatusTooManyRequests:
-		return nil, status.Error(codes.ResourceExhausted, string(body))
-	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return nil, status.Error(codes.Unavailable, string(body))
-	default:
-		return nil, status.Errorf(codes.Unknown, "HTTP status %d: %s", response.StatusCode, body)
-	}
-}

@@ -57,7 +57,7 @@ func (l *lane) getStatus(index int64) *orderStatus { return &l.statuses[index/in
 func (l *lane) newTransport(gatewayIndex int) transport {
 	switch l.Interface {
 	case InterfaceHTTP:
-		return newCallTransport(l, l.httpGateways.placeOrder)
+		return newCallTransport(l, l.httpPool.placeOrder)
 	case InterfaceUnary:
 		return newCallTransport(l, func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 			return l.gateways.FindReady(gatewayIndex).PlaceOrder(ctx, request)

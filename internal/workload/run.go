@@ -25,16 +25,16 @@ const (
 // run is one worker's execution of a workload.
 type run struct {
 	*generator
-	parent       context.Context
-	ctx          context.Context // Cancelled when the measurement ends.
-	start        time.Time
-	gateways     *gatewaypool.Pool
-	httpGateways *httpGateways
-	lanes        []*lane
-	ledger       *ledger
-	recorder     *recorder
-	violations   *violations
-	background   sync.WaitGroup // Goroutines that end once ctx is cancelled.
+	parent     context.Context
+	ctx        context.Context // Cancelled when the measurement ends.
+	start      time.Time
+	gateways   *gatewaypool.Pool
+	httpPool   *httpPool // For InterfaceHTTP.
+	lanes      []*lane
+	ledger     *ledger
+	recorder   *recorder
+	violations *violations
+	background sync.WaitGroup // Goroutines that end once ctx is cancelled.
 
 	// initialBalances has the balances of the accounts to reconcile, which are this worker's first.
 	initialBalances []int64
@@ -47,8 +47,7 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}, httpGateways: newHTTPGateways(config)}
-	defer r.httpGateways.transport.CloseIdleConnections()
+	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}}
 	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
 	laneCount := r.chooseLaneCount()
 	var err error
@@ -62,6 +61,10 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
+	}
+	if r.Interface == InterfaceHTTP {
+		r.httpPool = openHTTPPool(ctx, config, r.getPeakRate())
+		defer r.httpPool.close()
 	}
 	if err := r.waitForStart(ctx); err != nil {
 		return nil, err
@@ -82,16 +85,20 @@ func (r *run) chooseLaneCount() int {
 	if r.LaneCount > 0 {
 		return r.LaneCount
 	}
-	var peakRate float64
-	for _, phase := range r.Spec.Phases {
-		peakRate = max(peakRate, phase.Rate/float64(r.WorkerCount))
-	}
 	laneRate := float64(callLaneRate)
 	if r.Interface == InterfaceStream {
 		laneRate = streamLaneRate
 	}
 	// A multiple of the number of gateways loads them equally.
-	return len(r.Connection.Addresses) * int(math.Ceil(peakRate/laneRate/float64(len(r.Connection.Addresses))))
+	return len(r.Connection.Addresses) * int(math.Ceil(r.getPeakRate()/laneRate/float64(len(r.Connection.Addresses))))
+}
+
+// getPeakRate returns this worker's highest rate of orders.
+func (r *run) getPeakRate() (peakRate float64) {
+	for _, phase := range r.Spec.Phases {
+		peakRate = max(peakRate, phase.Rate/float64(r.WorkerCount))
+	}
+	return peakRate
 }
 
 func (r *run) getLane(index int64) *lane { return r.lanes[index%int64(len(r.lanes))] }
@@ -175,6 +182,9 @@ func (r *run) measure(ctx context.Context) {
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
 	defer time.AfterFunc(r.schedule.duration+drainTimeout, cancel).Stop()
+	if r.httpPool != nil {
+		context.AfterFunc(r.ctx, r.httpPool.close)
+	}
 	var senders sync.WaitGroup
 	for _, l := range r.lanes {
 		senders.Go(l.sendScheduled)

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/security"
+)
+
+// maxSmallBodySize bounds what is allocated for a body before it has arrived.
+const maxSmallBodySize = 4 << 10
+
+var jsonContentType = []string{"application/json"}
+
+// isSmallPlacement selects the requests that bypass the transcoder, whose routing,
+// metadata and reflection cost more than the transaction (journal/gateway.md).
+func isSmallPlacement(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.RequestURI == "/v1/orders" && 0 < r.ContentLength && r.ContentLength <= maxSmallBodySize
+}
+
+// servePlacement answers as the transcoder's PlaceOrder route does.
+func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request) {
+	body, err := g.runPlacement(r)
+	if err != nil {
+		writeCallError(w, err)
+		return
+	}
+	w.Header()["Content-Type"] = jsonContentType
+	_, _ = w.Write(body) // A failed write means that the client has gone.
+}
+
+func (g *Gateway) runPlacement(r *http.Request) (responseBody []byte, err error) {
+	if err := g.authorize(r.Header["Authorization"], security.RoleOrder); err != nil {
+		return nil, err
+	}
+	body, request := make([]byte, r.ContentLength), new(jorvikv1.PlaceOrderRequest)
+	if _, err = io.ReadFull(r.Body, body); err == nil && !decodePlainOrder(string(body), request) {
+		err = protojson.Unmarshal(body, request)
+	}
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	response, err := invokeAuthorizedMethod(r.Context(), g, g.placeOrder, request)
+	if err != nil {
+		return nil, err
+	}
+	if responseBody, isPlain := encodePlainOutcome(response.Outcome); isPlain {
+		return responseBody, nil
+	}
+	return responseFormat.Marshal(response)
+}

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const fullOrderJSON = `{"order_id":"o","shopper_id":"alice","coupon_code":"c","amount":"10","sale_id":"s",
+	"lines":[{"item_id":"lamp","quantity":1,"per_shopper_limit":0},{"item_id":"rug","quantity":"2"}]}`
+
+func TestPlainOrdersTakeTheShortcut(t *testing.T) {
+	for _, text := range []string{orderJSON, fullOrderJSON} {
+		require.True(t, decodePlainOrder(text, new(jorvikv1.PlaceOrderRequest)), text)
+	}
+}
+
+func FuzzPlainOrderDecoderMatchesProtojson(f *testing.F) {
+	f.Add(orderJSON)
+	f.Add(fullOrderJSON)
+	for _, amount := range []string{`010`, `1e1`, `10.5`, `-10`, `"+10"`, `""`, `" 10"`, `null`, `9223372036854775808`, `1,"amount":2`, `1,`, `1,"amont":2`} {
+		f.Add(strings.Replace(orderJSON, "10", amount, 1))
+	}
+	for _, orderID := range []string{`"\u006f"`, `"a\"b"`, "\"\xff\"", "\"\t\"", `"o`} {
+		f.Add(strings.Replace(orderJSON, `"o"`, orderID, 1))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, actual := new(jorvikv1.PlaceOrderRequest), new(jorvikv1.PlaceOrderRequest)
+		if decodePlainOrder(text, actual) {
+			require.NoError(t, protojson.Unmarshal([]byte(text), expected))
+			requireEqualMessages(t, expected, actual)
+		}
+	})
+}
+
+func FuzzPlainOutcomeEncoderMatchesProtojson(f *testing.F) {
+	f.Add(int32(committed), int32(0), uint64(1)<<63, "")
+	f.Add(int32(rejected), int32(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT), uint64(0), "<lamp>")
+	f.Add(int32(rejected), int32(1), uint64(0), `"\`)
+	f.Add(int32(99), int32(99), uint64(0), "")
+	f.Fuzz(func(t *testing.T, status, reason int32, commitTS uint64, itemID string) {
+		outcome := &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus(status), RejectReason: jorvikv1.RejectReason(reason), CommitTs: commitTS, ItemId: itemID}
+		if actual, isPlain := encodePlainOutcome(outcome); isPlain {
+			expected, err := responseFormat.Marshal(&jorvikv1.PlaceOrderResponse{Outcome: outcome})
+			require.NoError(t, err)
+			require.JSONEq(t, string(expected), string(actual))
+		}
+	})
+}
+
+func BenchmarkOrderJSON(b *testing.B) {
+	response := &jorvikv1.PlaceOrderResponse{Outcome: &jorvikv1.Outcome{Status: committed, CommitTs: 1 << 58}}
+	for name, convert := range map[string]func(){
+		"decode/plain":     func() { decodePlainOrder(fullOrderJSON, new(jorvikv1.PlaceOrderRequest)) },
+		"decode/protojson": func() { _ = protojson.Unmarshal([]byte(fullOrderJSON), new(jorvikv1.PlaceOrderRequest)) },
+		"encode/plain":     func() { encodePlainOutcome(response.Outcome) },
+		"encode/protojson": func() { _, _ = responseFormat.Marshal(response) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				convert()
+			}
+		})
+	}
+}

@@ -1,0 +1,167 @@
+package workload
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	minHTTPConnectionCount = 64
+	// A quarter of a gateway's limit.
+	maxHTTPConnectionsPerGateway = 4096
+	// maxHTTPIdleTime is below the time after which a gateway closes an idle connection.
+	maxHTTPIdleTime = time.Minute
+	dialConcurrency = 32
+)
+
+// httpPool places each order with one HTTP/1.1 request, on persistent connections without
+// pipelining. It avoids http.Transport, which costs the load generator more CPU time than the
+// request costs the gateway (journal/gateway.md). An order's wait for a connection counts in its
+// latency.
+type httpPool struct {
+	config Config
+	idle   chan *httpConnection
+	ctx    context.Context
+	close  context.CancelFunc // Closes every socket.
+}
+
+// httpConnection is used by one goroutine at a time.
+type httpConnection struct {
+	gatewayIndex  int
+	socket        net.Conn // Nil until the next request.
+	closeSocket   context.CancelFunc
+	reader        *bufio.Reader
+	usedAt        time.Time
+	request, body []byte
+}
+
+// openHTTPPool connects before the measurement, as a service's pool has before a sale. It has a
+// connection for each order that is due within LatencyLimit at peakRate.
+func openHTTPPool(ctx context.Context, config Config, peakRate float64) *httpPool {
+	count := min(max(int(peakRate*LatencyLimit.Seconds()), minHTTPConnectionCount), maxHTTPConnectionsPerGateway*len(config.HTTPAddresses))
+	p := &httpPool{config: config, idle: make(chan *httpConnection, count)}
+	p.ctx, p.close = context.WithCancel(ctx)
+	var dialers errgroup.Group
+	dialers.SetLimit(dialConcurrency)
+	for index := range count {
+		dialers.Go(func() error {
+			connection := &httpConnection{gatewayIndex: index}
+			// A gateway closes a connection without a first request sooner. An order repeats a failed dial.
+			_, _, _ = p.sendRequest(connection, "GET /healthz")
+			p.idle <- connection
+			return nil
+		})
+	}
+	_ = dialers.Wait()
+	return p
+}
+
+func (p *httpPool) placeOrder(_ context.Context, order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
+	connection := <-p.idle
+	connection.body = appendOrderJSON(connection.body[:0], order)
+	statusCode, body, err := p.sendRequest(connection, "POST /v1/orders")
+	p.idle <- connection
+	switch {
+	case err != nil:
+		return nil, status.Error(codes.Unavailable, err.Error())
+	case statusCode == http.StatusOK:
+		placed := &jorvikv1.PlaceOrderResponse{}
+		return placed, protojson.Unmarshal(body, placed)
+	case statusCode == http.StatusTooManyRequests:
+		return nil, status.Error(codes.ResourceExhausted, string(body))
+	case statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout:
+		return nil, status.Error(codes.Unavailable, string(body))
+	default:
+		return nil, status.Errorf(codes.Unknown, "HTTP status %d: %s", statusCode, body)
+	}
+}
+
+// sendRequest sends c.body. After a failure, c connects to the next gateway.
+func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusCode int, body []byte, err error) {
+	now := time.Now()
+	if now.Sub(c.usedAt) > maxHTTPIdleTime {
+		c.disconnect()
+	}
+	c.usedAt = now
+	if c.socket == nil {
+		if err := p.connect(c); err != nil {
+			return 0, nil, err
+		}
+	}
+	c.request = append(append(append(c.request[:0], methodAndPath...), " HTTP/1.1\r\nHost: "...), p.getAddress(c)...)
+	if token := p.config.Connection.Token; token != "" {
+		c.request = append(append(c.request, "\r\nAuthorization: Bearer "...), token...)
+	}
+	c.request = append(c.request, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+	c.request = append(append(strconv.AppendInt(c.request, int64(len(c.body)), 10), "\r\n\r\n"...), c.body...)
+	var response *http.Response
+	if _, err = c.socket.Write(c.request); err == nil {
+		response, err = http.ReadResponse(c.reader, nil)
+	}
+	if err == nil {
+		defer response.Body.Close()
+		statusCode = response.StatusCode
+		body, err = io.ReadAll(response.Body)
+	}
+	if err != nil || response.Close {
+		c.disconnect()
+		c.gatewayIndex++
+	}
+	return statusCode, body, err
+}
+
+func (p *httpPool) getAddress(c *httpConnection) string {
+	return p.config.HTTPAddresses[c.gatewayIndex%len(p.config.HTTPAddresses)]
+}
+
+// connect tries each gateway once.
+func (p *httpPool) connect(c *httpConnection) (err error) {
+	const dialTimeout, readBufferSize = 5 * time.Second, 512
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	dial := dialer.DialContext
+	if p.config.Connection.TLS != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: p.config.Connection.TLS}).DialContext
+	}
+	for range p.config.HTTPAddresses {
+		var socket net.Conn
+		if socket, err = dial(p.ctx, "tcp", p.getAddress(c)); err == nil {
+			ctx, cancel := context.WithCancel(p.ctx)
+			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			c.socket, c.closeSocket, c.reader = socket, cancel, bufio.NewReaderSize(socket, readBufferSize)
+			return nil
+		}
+		c.gatewayIndex++
+	}
+	return err
+}
+
+func (c *httpConnection) disconnect() {
+	if c.socket != nil {
+		c.closeSocket()
+		c.socket = nil
+	}
+}
+
+// appendOrderJSON relies on the generator's identifiers, which need no escapes.
+func appendOrderJSON(buffer []byte, order *jorvikv1.PlaceOrderRequest) []byte {
+	buffer = fmt.Appendf(buffer, `{"order_id":"%s","shopper_id":"%s","coupon_code":"%s","sale_id":"%s","amount":%d,"lines":[`,
+		order.OrderId, order.ShopperId, order.CouponCode, order.SaleId, order.Amount)
+	for _, line := range order.Lines {
+		buffer = fmt.Appendf(buffer, `{"item_id":"%s","quantity":%d,"per_shopper_limit":%d},`, line.ItemId, line.Quantity, line.PerShopperLimit)
+	}
+	return append(buffer[:len(buffer)-1], "]}"...)
+}
