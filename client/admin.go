@@ -22,8 +22,14 @@ func (c *Client) Backup(ctx context.Context, snapshotTS uint64) iter.Seq2[[]byte
 }
 
 // Restore writes up to 10,000 rows of the backup taken at snapshotTS. The first call needs an empty
-// cluster; once it has succeeded, calls may run concurrently.
+// cluster, which then serves no other calls until FinishRestore. Calls may run concurrently.
 func (c *Client) Restore(ctx context.Context, snapshotTS uint64, rows [][]byte) error {
 	_, err := c.adminService.Restore(ctx, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows}, writeCall{})
+	return err
+}
+
+// FinishRestore opens the cluster. Call it once Restore has succeeded for every row.
+func (c *Client) FinishRestore(ctx context.Context, snapshotTS uint64) error {
+	_, err := c.adminService.Restore(ctx, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true}, writeCall{})
 	return err
 }

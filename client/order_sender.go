@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -72,7 +75,13 @@ func (s *orderSender) run() {
 func (s *orderSender) sendQueuedOrders() {
 	for hasMore := true; hasMore; {
 		stream := s.stream.Load()
-		if stream == nil || !stream.isOpen() {
+		isOpen := stream != nil && stream.isOpen()
+		if isOpen && stream.isDraining.Load() {
+			_ = stream.stream.CloseSend() // It is idempotent, and receiveResults gets any error.
+			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down", s.gateway.address))
+			return
+		}
+		if !isOpen {
 			var err error
 			if stream, err = openOrderStream(s.gateway); err != nil {
 				s.gateway.isAvailable.Store(false)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,8 @@ type orderStream struct {
 	stream  grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
 	cancel  context.CancelFunc
 	message encodedMessage // The sender's buffer.
+	// isDraining means that the gateway has asked for the stream to be closed.
+	isDraining atomic.Bool
 
 	mutex        sync.Mutex
 	batches      []*sentBatch // In sequence order.
@@ -120,6 +123,11 @@ func (s *orderStream) receiveResults() {
 			return
 		}
 		s.gateway.hasResponded.Store(true)
+		if response.GetDraining() {
+			s.gateway.isAvailable.Store(false)
+			s.isDraining.Store(true)
+			notify(s.gateway.sender.wakeup)
+		}
 		orders = s.removeAnsweredOrders(response.GetResults(), orders[:0])
 		for index, order := range orders {
 			if order != nil {

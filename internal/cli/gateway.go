@@ -71,6 +71,7 @@ func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 	if config.Credentials, err = f.security.Load(f.listenAddress, f.httpAddress); err != nil {
 		return config, err
 	}
+	config.MemoryBudget = f.process.Memory
 	config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile, f.listenAddress, f.httpAddress)
 	return config, err
 }

@@ -21,8 +21,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into an empty cluster",
-		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. Send the cluster no
-other traffic until the command has succeeded. An interrupted restore is resumed by repeating it.`,
+		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. The cluster refuses
+other calls until the command has succeeded. An interrupted restore is resumed by repeating it.`,
 		Example: `  jorvik restore sale.backup --dry-run
   jorvik restore sale.backup --address 127.0.0.1:7500`,
 		Args: cobra.ExactArgs(1),
@@ -52,7 +52,7 @@ other traffic until the command has succeeded. An interrupted restore is resumed
 			return err
 		}
 		defer store.Close()
-		// The first call checks that the cluster is empty, and must not run concurrently with others.
+		// A call without rows checks that the cluster is empty.
 		if err := store.Restore(cmd.Context(), summary.SnapshotTS, nil); err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
@@ -89,5 +89,8 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 	if readError == nil && len(batch) > 0 {
 		sendBatch()
 	}
-	return cmp.Or(group.Wait(), readError)
+	if err := cmp.Or(group.Wait(), readError); err != nil {
+		return err
+	}
+	return store.FinishRestore(cmd.Context(), summary.SnapshotTS)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"net/http"
 	"testing"
 	"time"
 
@@ -25,6 +26,25 @@ func TestStatusListsNodesAndShards(t *testing.T) {
 	shards := callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{ItemId: "lamp"}).Shards
 	require.Len(t, shards, 1)
 	require.Equal(t, "stock", shards[0].Table)
+}
+
+func requireRefusalsDuringRestore(f *fixture) {
+	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
+	requireCode(f, codes.ResourceExhausted, f.ResolveOrder, &jorvikv1.ResolveOrderRequest{OrderId: "o"})
+	requireCode(f, codes.ResourceExhausted, f.CreateCoupons, &jorvikv1.CreateCouponsRequest{CouponCodes: []string{"c"}})
+	require.Equal(f.t, codes.ResourceExhausted, codes.Code(f.streamOrders(newOrders("o", 1))[0].ErrorCode))
+	require.Contains(f.t, f.sendHTTP("POST", "/v1/orders", orderJSON).body, restoreNotice)
+	requireCode(f, codes.FailedPrecondition, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
+	requireCode(f, codes.FailedPrecondition, f.Backup, &jorvikv1.BackupRequest{})
+	require.Equal(f.t, []string{restoreNotice}, callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{}).Warnings)
+}
+
+func TestGatewayIsNotReadyWithoutItsCluster(t *testing.T) {
+	t.Parallel()
+	seeds, stopCluster := startStoppableCluster(t, 1)
+	f := startGateway(t, seeds, func(*Config) {})
+	stopCluster()
+	waitUntil(t, func() bool { return f.sendHTTP("GET", "/readyz", "").statusCode == http.StatusServiceUnavailable })
 }
 
 func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
@@ -53,11 +73,17 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 	requireCode(source, codes.FailedPrecondition, source.Restore, pages[0])
 
 	f := startGateway(t, startCluster(t, 3), func(*Config) {})
+	require.Empty(t, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{}).Orders, "a read leaves the cluster empty")
 	requireCode(f, codes.InvalidArgument, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: math.MaxUint64})
 	for _, page := range append(pages, pages[0]) {
 		callOK(f, f.Restore, page)
 	}
 	requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS + 1})
+	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	requireRefusalsDuringRestore(other)
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true})
+	require.Empty(t, callOK(other, other.GetStatus, &jorvikv1.GetStatusRequest{}).Warnings)
+	requireCode(other, codes.NotFound, other.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 
 	f.requireCatalog(5, 800)
 	listed := callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{})

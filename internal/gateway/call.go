@@ -40,33 +40,69 @@ func (g *Gateway) authorizeContext(ctx context.Context, role security.Role) erro
 // asyncMethod is a callback-style call of order.Service.
 type asyncMethod[Request, Response any] func(Request, func(*Response, error))
 
-// invokeMethod authorizes and admits a unary call, and waits for its result.
-func invokeMethod[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+// invokeRead serves a unary call that changes nothing.
+func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	if err := g.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
-	return invokeAuthorizedMethod(ctx, g, method, request)
+	return guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
 }
 
-func invokeAuthorizedMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if !admitCall(&g.callCount, maxCallCount) {
-		return nil, errTooManyCalls
+// invokeWrite serves a unary call that may change data.
+func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.authorizeContext(ctx, role); err != nil {
+		return nil, err
 	}
-	type result struct {
-		response *Response
-		err      error
+	return runWrite(ctx, g, method, request)
+}
+
+// invokeInAnyPhase serves a unary call that also works during a restore.
+func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.authorizeContext(ctx, role); err != nil {
+		return nil, err
 	}
-	results := make(chan result, 1)
+	return runMethod(ctx, g, method, request)
+}
+
+func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.phase.admitWrite(ctx); err != nil {
+		return nil, err
+	}
+	return runMethod(ctx, g, method, request)
+}
+
+// runMethod admits an authorized call, and waits for its result.
+func runMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if !admitCall(&g.callCount, g.limits.callCount) {
+		return nil, status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", g.limits.callCount)
+	}
+	results := make(chan callResult[*Response], 1)
 	method(request, func(response *Response, err error) {
 		// The call counts until its work ends, even if the caller has gone.
 		g.callCount.Add(-1)
-		results <- result{response, err}
+		results <- callResult[*Response]{response, err}
 	})
+	return receiveResult(ctx, results)
+}
+
+type callResult[Value any] struct {
+	value Value
+	err   error
+}
+
+// awaitResult calls start, and blocks until its callback runs or ctx ends.
+func awaitResult[Value any](ctx context.Context, start func(done func(Value, error))) (Value, error) {
+	results := make(chan callResult[Value], 1)
+	start(func(value Value, err error) { results <- callResult[Value]{value, err} })
+	return receiveResult(ctx, results)
+}
+
+func receiveResult[Value any](ctx context.Context, results <-chan callResult[Value]) (value Value, err error) {
 	select {
-	case r := <-results:
-		return r.response, r.err
+	case result := <-results:
+		return result.value, result.err
 	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+		return value, status.FromContextError(ctx.Err()).Err()
 	}
 }
 
@@ -85,8 +121,8 @@ func limitRows[Request, Response any](ctx context.Context, budget *semaphore.Wei
 	}
 }
 
-// invokePagedMethod is invokeMethod for a call that fills a page.
-func invokePagedMethod[Request interface{ GetPageSize() int32 }, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+// invokePagedRead is invokeRead for a call that fills a page.
+func invokePagedRead[Request interface{ GetPageSize() int32 }, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	const minimumRowCount = 1000 // A filter scans many rows for a small page.
-	return invokeMethod(ctx, g, role, limitRows(ctx, g.pageRows, max(int(request.GetPageSize()), minimumRowCount), method), request)
+	return invokeRead(ctx, g, role, limitRows(ctx, g.pageRows, max(int(request.GetPageSize()), minimumRowCount), method), request)
 }

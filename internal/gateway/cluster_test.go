@@ -23,7 +23,12 @@ var testLogger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Le
 
 // startCluster runs servers in the test's process, with two shards per table
 // and node, and returns their addresses.
-func startCluster(t *testing.T, nodeCount int) (seeds []keyspace.Address) {
+func startCluster(t *testing.T, nodeCount int) []keyspace.Address {
+	seeds, _ := startStoppableCluster(t, nodeCount)
+	return seeds
+}
+
+func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Address, stop func()) {
 	directory := t.TempDir()
 	listeners := make([]net.Listener, nodeCount)
 	for index := range listeners {
@@ -60,5 +65,5 @@ func startCluster(t *testing.T, nodeCount int) (seeds []keyspace.Address) {
 		metadata.Initialize(tables, func(_ meta.InitResult, err error) { errs <- err })
 		return <-errs == nil
 	})
-	return seeds
+	return seeds, cancel
 }

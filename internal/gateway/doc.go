@@ -7,5 +7,6 @@
 //     client disconnects first.
 //   - A callback from a coordinator loop never waits for a client. A stream whose
 //     client does not read stops accepting orders instead.
+//   - No call reads or writes a partly restored cluster.
 //   - A caller that disconnects does not stop its transaction.
 package gateway

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -55,6 +56,7 @@ func startFixture(t *testing.T) *fixture {
 
 func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config)) *fixture {
 	config := Config{Listener: listenOnLoopback(t), HTTPListener: listenOnLoopback(t), Seeds: seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
+	config.MemoryBudget = maxScaledMemory
 	configure(&config)
 	f := &fixture{t: t, ctx: t.Context(), gateway: Start(config), baseURL: "http://" + config.HTTPListener.Addr().String()}
 	f.closeGateway = sync.OnceValue(f.gateway.Close)
@@ -74,7 +76,7 @@ func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config
 				warningCounts <- -1
 				return
 			}
-			warningCounts <- len(response.Warnings)
+			warningCounts <- len(slices.DeleteFunc(response.Warnings, func(warning string) bool { return warning == restoreNotice }))
 		})
 		return <-warningCounts == 0 && f.gateway.CheckReady() == nil
 	})

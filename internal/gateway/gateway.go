@@ -44,6 +44,8 @@ type Config struct {
 	Seeds         []keyspace.Address
 	Credentials   security.Credentials
 	Authenticator *security.Authenticator
+	// MemoryBudget determines the limits on connections, streams and calls.
+	MemoryBudget process.ByteSize
 	// AbandonRate is the share of placement attempts that stop as in a crash. It
 	// lets tests measure the settlement of orphaned locks (journal/gateway.md), and
 	// is 0 otherwise because each such caller gets UNAVAILABLE.
@@ -65,6 +67,11 @@ type Gateway struct {
 	health     *health.Server
 	traffic    *trafficRecorder
 
+	phase phaseGuard
+	// reachedAt is the time of the last successful probe of the cluster.
+	reachedAt atomic.Pointer[time.Time]
+
+	limits                 limits
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
 	// draining is done once Close has been called.
@@ -73,13 +80,13 @@ type Gateway struct {
 	goroutines sync.WaitGroup
 }
 
-// Start starts a gateway. It serves at once, and is ready when it has fetched
-// the shard directory.
+// Start starts a gateway. It serves at once, and is ready when it has reached
+// the cluster.
 func Start(config Config) *Gateway {
-	system := loop.NewSystem()
+	system, limits := loop.NewSystem(), computeLimits(config.MemoryBudget)
 	g := &Gateway{
-		config: config, health: health.NewServer(), traffic: newTrafficRecorder(),
-		pageRows: semaphore.NewWeighted(maxPageRowCount), writtenRows: semaphore.NewWeighted(maxWrittenRowCount),
+		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits,
+		pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
 	}
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
@@ -90,26 +97,20 @@ func Start(config Config) *Gateway {
 		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, AbandonRate: config.AbandonRate,
 	})
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
+	g.phase.orders = g.orders
 
 	g.grpcServer = g.newGRPCServer()
 	g.updateHealth()
 	g.goroutines.Go(func() {
-		if err := g.grpcServer.Serve(limitConnections(config.Listener, maxConnectionCount)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		if err := g.grpcServer.Serve(limitConnections(config.Listener, limits.connectionCount)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			config.Logger.Error("the gRPC listener failed", "error", err)
 			g.startDrain()
 		}
 	})
-	g.httpServer = process.ServeHTTP(limitConnections(config.HTTPListener, maxConnectionCount), config.Credentials.Public, g.newHTTPHandler(), config.Logger)
+	g.httpServer = process.ServeHTTP(limitConnections(config.HTTPListener, limits.connectionCount), config.Credentials.Public, g.newHTTPHandler(), config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
+	g.goroutines.Go(g.probeCluster)
 	return g
-}
-
-// CheckReady returns nil if the gateway can route calls and is not draining.
-func (g *Gateway) CheckReady() error {
-	if g.draining.Err() != nil {
-		return errDraining
-	}
-	return g.metadata.CheckReady()
 }
 
 func (g *Gateway) runPeriodicTasks() {
@@ -128,7 +129,7 @@ func (g *Gateway) runPeriodicTasks() {
 }
 
 // Close closes the listeners, answers the calls that have arrived and the orders
-// that streams have accepted, and stops the gateway.
+// that streams send within streamGracePeriod, and stops the gateway.
 func (g *Gateway) Close() error {
 	g.startDrain()
 	flushing, endFlush := context.WithCancel(context.Background())

@@ -41,7 +41,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.ForceServerCodecV2(jorvikv1.Codec{}),
 		grpc.MaxRecvMsgSize(jorvikv1.MaxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(maxCallCount),
+		grpc.MaxConcurrentStreams(uint32(g.limits.callCount)),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.WriteBufferSize(socketBufferSize),

@@ -45,7 +45,7 @@ func (g *Gateway) runPlacement(r *http.Request) (responseBody []byte, err error)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	response, err := invokeAuthorizedMethod(r.Context(), g, g.placeOrder, request)
+	response, err := runWrite(r.Context(), g, g.placeOrder, request)
 	if err != nil {
 		return nil, err
 	}

@@ -7,25 +7,44 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/process"
 )
 
-// The limits that docs/api.md states. The coordinator limits the transactions.
 const (
-	maxConnectionCount = 16_384 // Per listener.
-	maxStreamCount     = 4_096
-	maxCallCount       = 65_536 // Unary calls, over gRPC and HTTP.
+	// The limits are proportional to the memory budget between these two.
+	minScaledMemory = 256 * process.MiB
+	maxScaledMemory = 4 * process.GiB
+)
+
+// limits are those that docs/api.md states. The coordinator limits the transactions.
+type limits struct {
+	connectionCount int64 // Per listener.
+	streamCount     int64
+	callCount       int64 // Unary calls, over gRPC and HTTP.
 	// The rows of the pages being filled, and of the Create and Restore calls in
 	// progress. Further calls wait, rather than overflow the coordinator's queues
 	// and fail halfway.
-	maxPageRowCount    = 320_000
-	maxWrittenRowCount = 60_000
-)
+	pageRowCount, writtenRowCount int64
+	// backlogBytes is shared by the unsent results of all streams.
+	backlogBytes int64
+}
 
-var (
-	errDraining       = status.Error(codes.Unavailable, "the gateway is shutting down; use another")
-	errTooManyCalls   = status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", maxCallCount)
-	errTooManyStreams = status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", maxStreamCount)
-)
+func computeLimits(memoryBudget process.ByteSize) limits {
+	memoryBudget = min(max(memoryBudget, minScaledMemory), maxScaledMemory)
+	scale := func(maxLimit int64) int64 { return maxLimit * int64(memoryBudget) / int64(maxScaledMemory) }
+	return limits{
+		connectionCount: scale(16_384),
+		streamCount:     scale(4_096),
+		callCount:       scale(65_536),
+		pageRowCount:    scale(320_000),
+		writtenRowCount: max(scale(60_000), jorvikv1.MaxBatchSize),
+		backlogBytes:    scale(512 << 20),
+	}
+}
+
+var errDraining = status.Error(codes.Unavailable, "the gateway is shutting down; use another")
 
 // admitCall increments count, which the caller decrements later, unless it is at limit.
 func admitCall(count *atomic.Int64, limit int64) bool {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -104,6 +105,27 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 	require.Contains(t, f.sendHTTP("GET", "/", "").header.Values("Www-Authenticate"), `Basic realm="jorvik"`)
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
 	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/healthz", "").statusCode)
+}
+
+func TestRevokedTokenEndsItsStream(t *testing.T) {
+	t.Parallel()
+	tokenFile := filepath.Join(t.TempDir(), "tokens")
+	token, err := security.CreateToken(tokenFile, "checkout", security.RoleOrder)
+	require.NoError(t, err)
+	f := startGateway(t, startCluster(t, 1), func(config *Config) {
+		config.Authenticator, err = security.Options{}.LoadAuthenticator(tokenFile)
+		require.NoError(t, err)
+	})
+	stream, err := f.PlaceOrders(metadata.AppendToOutgoingContext(f.ctx, "authorization", "Bearer "+token))
+	require.NoError(t, err)
+	sendOrder := func() error {
+		_ = stream.Send(&jorvikv1.PlaceOrdersRequest{Orders: newOrders("o", 1)}) // Recv returns the cause of a failure.
+		_, err := stream.Recv()
+		return err
+	}
+	require.NoError(t, sendOrder())
+	require.NoError(t, os.WriteFile(tokenFile, nil, 0o600))
+	waitUntil(t, func() bool { return status.Code(sendOrder()) == codes.Unauthenticated })
 }
 
 func TestBothListenersUseTLS(t *testing.T) {

@@ -39,85 +39,85 @@ func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 }
 
 func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleOrder, s.placeOrder, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.placeOrder, request)
 }
 
 func (s orderServer) ResolveOrder(ctx context.Context, request *jorvikv1.ResolveOrderRequest) (*jorvikv1.ResolveOrderResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleOrder, s.orders.ResolveOrder, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.ResolveOrder, request)
 }
 
 func (s orderServer) CaptureOrder(ctx context.Context, request *jorvikv1.CaptureOrderRequest) (*jorvikv1.CaptureOrderResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleOrder, s.orders.CaptureOrder, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CaptureOrder, request)
 }
 
 func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOrderRequest) (*jorvikv1.CancelOrderResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
 }
 
 func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
 }
 
 func (s orderServer) GetOrder(ctx context.Context, request *jorvikv1.GetOrderRequest) (*jorvikv1.Order, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleRead, s.orders.GetOrder, request)
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOrder, request)
 }
 
 func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleRead, s.orders.ReadSnapshot, request)
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.ReadSnapshot, request)
 }
 
 func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
 }
 
 func (s orderServer) ListHolds(ctx context.Context, request *jorvikv1.ListHoldsRequest) (*jorvikv1.ListHoldsResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleRead, s.orders.ListHolds, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListHolds, request)
 }
 
 func (s catalogServer) CreateItems(ctx context.Context, request *jorvikv1.CreateItemsRequest) (*jorvikv1.CreateItemsResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Items), s.orders.CreateItems), request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Items), s.orders.CreateItems), request)
 }
 
 func (s catalogServer) CreateAccounts(ctx context.Context, request *jorvikv1.CreateAccountsRequest) (*jorvikv1.CreateAccountsResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Accounts), s.orders.CreateAccounts), request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Accounts), s.orders.CreateAccounts), request)
 }
 
 func (s catalogServer) CreateCoupons(ctx context.Context, request *jorvikv1.CreateCouponsRequest) (*jorvikv1.CreateCouponsResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.CouponCodes), s.orders.CreateCoupons), request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.CouponCodes), s.orders.CreateCoupons), request)
 }
 
 func (s catalogServer) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (*jorvikv1.AdjustStockResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustStock, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustStock, request)
 }
 
 func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (*jorvikv1.AdjustBalanceResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
 }
 
 func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleRead, s.orders.GetItem, request)
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetItem, request)
 }
 
 func (s catalogServer) ListItems(ctx context.Context, request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleRead, s.orders.ListItems, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListItems, request)
 }
 
 func (s catalogServer) ListAccounts(ctx context.Context, request *jorvikv1.ListAccountsRequest) (*jorvikv1.ListAccountsResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleRead, s.orders.ListAccounts, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListAccounts, request)
 }
 
 func (s catalogServer) ListCoupons(ctx context.Context, request *jorvikv1.ListCouponsRequest) (*jorvikv1.ListCouponsResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleRead, s.orders.ListCoupons, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListCoupons, request)
 }
 
 func (s adminServer) GetStatus(ctx context.Context, request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleRead, s.getStatus, request)
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleRead, s.getStatus, request)
 }
 
 func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest) (*jorvikv1.BackupResponse, error) {
-	return invokePagedMethod(ctx, s.Gateway, security.RoleAdmin, s.orders.Backup, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.Backup, request)
 }
 
 func (s adminServer) Restore(ctx context.Context, request *jorvikv1.RestoreRequest) (*jorvikv1.RestoreResponse, error) {
-	return invokeMethod(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Rows), s.orders.Restore), request)
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Rows), s.orders.Restore), request)
 }

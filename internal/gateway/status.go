@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -31,10 +32,20 @@ func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvi
 			position := order.GetStockPosition(request.ItemId)
 			cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
 		}
+		isRestoring := make(chan bool, 1)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
+			defer cancel()
+			phase, _ := g.phase.getPhase(ctx) // The shards that did not answer have their own warning.
+			isRestoring <- phase == order.PhaseRestoring
+		}()
 		go func() {
 			response := buildStatus(cluster)
 			g.collectLockStatistics(cluster.Shards, response)
 			response.Warnings = listWarnings(response)
+			if <-isRestoring {
+				response.Warnings = append(response.Warnings, restoreNotice)
+			}
 			done(response, nil)
 		}()
 	})

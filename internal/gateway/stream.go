@@ -20,10 +20,11 @@ import (
 
 const (
 	// A stream stops reading while its unsent results cost more than its share of
-	// totalBacklogBytes. Orders in progress do not count: those that wait for one
+	// limits.backlogBytes. Orders in progress do not count: those that wait for one
 	// unavailable shard must not delay the others.
-	totalBacklogBytes     = 512 << 20
 	maxStreamBacklogBytes = 32 << 20
+	// streamGracePeriod is how long a stream accepts orders after its drain notice.
+	streamGracePeriod = 2 * time.Second
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
@@ -54,20 +55,21 @@ type orderStream struct {
 	acceptedCount, sentCount uint64
 	// Once isEnding is set no order is accepted, and the call returns endError
 	// after the last result.
-	isEnding bool
-	endError error
+	isEnding         bool
+	endError         error
+	needsDrainNotice bool
 }
 
 func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
 	if err := s.authorizeContext(stream.Context(), security.RoleOrder); err != nil {
 		return err
 	}
-	if !admitCall(&s.streamCount, maxStreamCount) {
-		return errTooManyStreams
+	if !admitCall(&s.streamCount, s.limits.streamCount) {
+		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", s.limits.streamCount)
 	}
 	defer s.streamCount.Add(-1)
 	orders := newOrderStream(s.Gateway, stream)
-	defer context.AfterFunc(s.draining, func() { orders.stopAccepting(errDraining) })()
+	defer context.AfterFunc(s.draining, orders.startDrain)()
 	return orders.serve()
 }
 
@@ -93,17 +95,31 @@ func (s *orderStream) receiveOrders() error {
 		if batch.orderCount > jorvikv1.MaxBatchSize {
 			return status.Errorf(codes.InvalidArgument, "a message has %d orders, none of which was placed; the maximum is %d", batch.orderCount, jorvikv1.MaxBatchSize)
 		}
+		// The token may have been revoked since the stream was opened.
+		if err := s.gateway.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
+			return err
+		}
 		batch.receivedAt = time.Now()
 		if !s.acceptBatch(batch) {
 			return nil
 		}
-		s.gateway.orders.PlaceOrders(batch.orders, batch)
+		s.placeBatch(batch)
 	}
+}
+
+func (s *orderStream) placeBatch(batch *orderBatch) {
+	if err := s.gateway.phase.admitWrite(s.stream.Context()); err != nil {
+		for index := range batch.orders {
+			batch.FinishPlacement(index, order.Outcome{}, err)
+		}
+		return
+	}
+	s.gateway.orders.PlaceOrders(batch.orders, batch)
 }
 
 // acceptBatch waits while the client is behind in reading, and numbers the orders.
 func (s *orderStream) acceptBatch(batch *orderBatch) bool {
-	backlogLimit := min(totalBacklogBytes/int(max(s.gateway.streamCount.Load(), 1)), maxStreamBacklogBytes)
+	backlogLimit := min(int(s.gateway.limits.backlogBytes/max(s.gateway.streamCount.Load(), 1)), maxStreamBacklogBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.backlogBytes > backlogLimit && !s.isEnding {
@@ -115,6 +131,16 @@ func (s *orderStream) acceptBatch(batch *orderBatch) bool {
 	batch.firstSequence = s.acceptedCount
 	s.acceptedCount += uint64(len(batch.orders))
 	return true
+}
+
+// startDrain asks the client to close its side. Ending the stream at once would
+// leave the orders that are on the wire without a result.
+func (s *orderStream) startDrain() {
+	time.AfterFunc(streamGracePeriod, func() { s.stopAccepting(errDraining) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.needsDrainNotice = true
+	s.canSend.Signal()
 }
 
 func (s *orderStream) stopAccepting(err error) {
@@ -144,25 +170,31 @@ func (s *orderStream) sendResults() error {
 	var results []placementResult
 	var encoder resultEncoder
 	var sendError error
+	sendResponse := func(response *jorvikv1.PlaceOrdersResponse) {
+		if sendError != nil {
+			return
+		}
+		if sendError = s.stream.SendMsg(response); sendError != nil {
+			s.stopAccepting(sendError)
+		}
+	}
 	for {
-		if results = s.exchangeResults(results); len(results) == 0 {
+		var needsDrainNotice bool
+		if results, needsDrainNotice = s.exchangeResults(results); needsDrainNotice {
+			sendResponse(&jorvikv1.PlaceOrdersResponse{Draining: true})
+		} else if len(results) == 0 {
 			return s.endError
 		}
 		s.gateway.traffic.recordResults(results)
 		for chunk := range slices.Chunk(results, maxResultCount) {
-			if sendError != nil {
-				break
-			}
-			if sendError = s.stream.SendMsg(encoder.buildResponse(chunk)); sendError != nil {
-				s.stopAccepting(sendError)
-			}
+			sendResponse(encoder.buildResponse(chunk))
 		}
 	}
 }
 
 // exchangeResults releases sent, whose memory becomes the queue, and waits for
-// more results. It returns none at the end of the stream.
-func (s *orderStream) exchangeResults(sent []placementResult) []placementResult {
+// more results or the start of a drain. It returns neither at the end of the stream.
+func (s *orderStream) exchangeResults(sent []placementResult) (results []placementResult, needsDrainNotice bool) {
 	sentBytes := 0
 	for index := range sent {
 		sentBytes += sent[index].batch.resultCost
@@ -174,12 +206,12 @@ func (s *orderStream) exchangeResults(sent []placementResult) []placementResult 
 	s.sentCount += uint64(len(sent))
 	s.backlogBytes -= sentBytes
 	s.canReceive.Signal()
-	for len(s.queue) == 0 && (!s.isEnding || s.sentCount < s.acceptedCount) {
+	for len(s.queue) == 0 && !s.needsDrainNotice && (!s.isEnding || s.sentCount < s.acceptedCount) {
 		s.canSend.Wait()
 	}
-	results := s.queue
-	s.queue = sent[:0]
-	return results
+	results, needsDrainNotice = s.queue, s.needsDrainNotice
+	s.queue, s.needsDrainNotice = sent[:0], false
+	return results, needsDrainNotice
 }
 
 // resultEncoder reuses its messages. SendMsg has serialized a response when it

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,7 +22,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
 )
 
 // receiveResults reads to the end of the stream, whose results must have
@@ -107,6 +113,35 @@ func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
 	other.requireCatalog(stock-committedCount, 10*(stock-committedCount))
 }
 
+func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
+	const stock, callerCount = 1_000_000, 50
+	f := startFixture(t)
+	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	f.createCatalog(stock, 10*stock)
+	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}
+	store, err := client.New(client.Config{Addresses: addresses, DisableRetries: true, FailoverTimeout: waitTimeout})
+	require.NoError(t, err)
+	defer store.Close()
+
+	var orderCount, unknownCount atomic.Int64
+	var isStopped atomic.Bool
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			for !isStopped.Load() {
+				if store.PlaceOrder(f.ctx, newOrder(fmt.Sprint(orderCount.Add(1)))).Status == client.StatusUnknown {
+					unknownCount.Add(1)
+				}
+			}
+		})
+	}
+	waitUntil(t, func() bool { return f.gateway.streamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
+	require.NoError(t, f.closeGateway())
+	isStopped.Store(true)
+	callers.Wait()
+	require.Zero(t, unknownCount.Load())
+}
+
 // blockedStream is a client that sends without end, and reads only once unblocked.
 type blockedStream struct {
 	grpc.ServerStream
@@ -120,13 +155,18 @@ func (s *blockedStream) RecvMsg(message any) error {
 	return message.(*orderBatch).UnmarshalVT(s.message)
 }
 
+func (s *blockedStream) Context() context.Context { return context.Background() }
+
 func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
 
 func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Orders without lines are answered at once, with no cluster.
 		client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-		stream := newOrderStream(&Gateway{orders: new(order.Service), traffic: newTrafficRecorder()}, client)
+		gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder(), limits: computeLimits(maxScaledMemory)}
+		gateway.config.Authenticator = new(security.Authenticator)
+		gateway.phase.isOpen.Store(true)
+		stream := newOrderStream(gateway, client)
 		ended := make(chan error)
 		go func() { ended <- stream.serve() }()
 		synctest.Wait()
@@ -145,10 +185,10 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 
 func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
 	f := startFixture(t)
-	f.gateway.callCount.Add(maxCallCount)
-	defer f.gateway.callCount.Add(-maxCallCount)
-	f.gateway.streamCount.Add(maxStreamCount)
-	defer f.gateway.streamCount.Add(-maxStreamCount)
+	f.gateway.callCount.Add(f.gateway.limits.callCount)
+	defer f.gateway.callCount.Add(-f.gateway.limits.callCount)
+	f.gateway.streamCount.Add(f.gateway.limits.streamCount)
+	defer f.gateway.streamCount.Add(-f.gateway.limits.streamCount)
 
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	response := f.sendHTTP("POST", "/v1/orders", orderJSON)
@@ -159,6 +199,14 @@ func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
 	_, code := receiveResults(t, stream)
 	require.Equal(t, codes.ResourceExhausted, code)
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
+}
+
+func TestLimitsFollowTheMemoryBudget(t *testing.T) {
+	require.EqualValues(t, 65_536, computeLimits(64*process.GiB).callCount)
+	require.EqualValues(t, 16_384, computeLimits(process.GiB).callCount)
+	smallest := computeLimits(0)
+	require.EqualValues(t, 4_096, smallest.callCount)
+	require.GreaterOrEqual(t, min(smallest.pageRowCount, smallest.writtenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
 }
 
 func TestConnectionsAboveTheLimitAreClosed(t *testing.T) {

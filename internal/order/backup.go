@@ -23,12 +23,7 @@ const (
 	maxBackupClockSkew = 365 * 24 * time.Hour
 )
 
-var (
-	// restoreMarkerKey holds the snapshot_ts of the backup that this cluster was
-	// restored from. Its control character keeps it apart from request IDs.
-	restoreMarkerKey = appendKey(nil, TableAdjustment, "\x00restore")
-	checksumTable    = crc32.MakeTable(crc32.Castagnoli)
-)
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Backup implements AdminService.Backup. Fences have no versions, so a backup
 // may hold some that were written after its snapshot; they are final all the same.
@@ -38,7 +33,7 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 		keyRange:      newTableRange("backup", Tables[0].ID, Tables[len(Tables)-1].ID),
 		includeFences: true,
 		decodeElement: func(snapshotTS keyspace.Timestamp, rows []kv.Row) ([]byte, int, bool, error) {
-			return a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0])), 1, !bytes.Equal(rows[0].Key, restoreMarkerKey), nil
+			return a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0])), 1, !isMarkerKey(rows[0].Key), nil
 		},
 	}
 	listPage(s, request, rows, func(p page[[]byte], err error) {
@@ -62,26 +57,33 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 		done(nil, err)
 		return
 	}
-	s.claimCluster(snapshotTS, func(err error) {
-		switch {
-		case err != nil:
+	respond := func(err error) {
+		if err != nil {
 			done(nil, err)
-		case len(rows) == 0:
-			done(&jorvikv1.RestoreResponse{}, nil)
-		default:
-			s.Coordinator.Restore(rows, snapshotTS, func(err error) {
-				if err != nil {
-					done(nil, ConvertError(err))
-					return
-				}
-				done(&jorvikv1.RestoreResponse{}, nil)
-			})
+			return
 		}
+		done(&jorvikv1.RestoreResponse{}, nil)
+	}
+	s.claimCluster(snapshotTS, func(err error) {
+		if err != nil {
+			respond(err)
+			return
+		}
+		s.Coordinator.Restore(rows, snapshotTS, func(err error) {
+			switch {
+			case err != nil:
+				respond(ConvertError(err))
+			case request.Finish:
+				s.writeOpenMarkers(respond)
+			default:
+				respond(nil)
+			}
+		})
 	})
 }
 
-// claimCluster succeeds if the cluster has the marker of this backup, or is
-// empty and now gets it. The oracle passes snapshotTS before the marker exists.
+// claimCluster succeeds if the cluster has the marker of this backup, or is in
+// PhaseEmpty and now gets it. The oracle passes snapshotTS before the marker exists.
 func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) {
 	marker := wire.AppendUint64(nil, snapshotTS)
 	checkMarker := func(result txn.Result) {
@@ -90,8 +92,8 @@ func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) 
 			done(nil)
 		case result.Status == kv.StatusExists:
 			done(status.Errorf(codes.FailedPrecondition, "the cluster was restored from a backup other than that of snapshot_ts %d", snapshotTS))
-		case result.Status == kv.StatusNotFound:
-			done(status.Error(codes.FailedPrecondition, "the cluster holds data; restore needs an empty cluster"))
+		case result.Status == kv.StatusFenced:
+			done(status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster"))
 		default:
 			done(convertFailure(result))
 		}
@@ -111,26 +113,7 @@ func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) 
 			checkMarker(result)
 			return
 		}
-		s.checkEmpty("", func(isEmpty bool, err error) {
-			switch {
-			case err != nil:
-				done(err)
-			case isEmpty:
-				s.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
-			default: // The rows may be those of a concurrent call.
-				s.Coordinator.Inspect(restoreMarkerKey, checkMarker)
-			}
-		})
-	})
-}
-
-func (s *Service) checkEmpty(pageToken string, done func(isEmpty bool, err error)) {
-	s.Backup(&jorvikv1.BackupRequest{PageSize: 1, PageToken: pageToken}, func(response *jorvikv1.BackupResponse, err error) {
-		if err != nil || len(response.Rows) > 0 || response.NextPageToken == "" {
-			done(len(response.GetRows()) == 0, err)
-			return
-		}
-		s.checkEmpty(response.NextPageToken, done)
+		s.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
 	})
 }
 

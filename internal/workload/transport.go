@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -56,6 +57,11 @@ func (t *streamTransport) submit(sends []send) {
 		t.lane.generate(int64(s.index), &t.order)
 		t.lane.fillRequest(&t.order, t.request.Orders[index])
 	}
+	if t.stream != nil && t.stream.isDraining.Load() {
+		_ = t.stream.client.CloseSend() // Its receiver continues until every send has a result.
+		t.stream = nil
+		t.gatewayIndex++
+	}
 	for t.stream == nil || !t.stream.register(sends) {
 		if err := t.openStream(); err != nil {
 			t.lane.failSends(sends, err)
@@ -97,6 +103,8 @@ type orderStream struct {
 	lane   *lane
 	client jorvikv1.OrderService_PlaceOrdersClient
 	cancel context.CancelFunc
+	// isDraining means that the gateway has asked for the stream to be closed.
+	isDraining atomic.Bool
 
 	mutex         sync.Mutex
 	pending       []pendingSend // Starts with the oldest unanswered send.
@@ -127,6 +135,9 @@ func (s *orderStream) receive() {
 			// Whatever closed the stream, the outcome of its unanswered orders is unknown.
 			s.lane.failSends(s.takeUnanswered(), status.Error(codes.Unavailable, err.Error()))
 			return
+		}
+		if response.Draining {
+			s.isDraining.Store(true)
 		}
 		replies = s.matchResults(response.Results, replies[:0])
 		s.lane.handleReplies(replies)

@@ -62,6 +62,7 @@ func TestAuditFindsMissingRowOfEachTable(t *testing.T) {
 		return target.runCommand("audit", "--address", strings.Join(target.GatewayAddresses(), ","))
 	}
 	require.NoError(t, target.store.Restore(t.Context(), snapshotTS, groups[len(omissions)]))
+	require.NoError(t, target.store.FinishRestore(t.Context(), snapshotTS))
 	for index, omission := range omissions {
 		output, status := runAudit()
 		assert.Equal(t, 1, status)

@@ -523,6 +523,7 @@ type RestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // Of the backup.
 	Rows          [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`                                // Up to 10,000, in any order.
+	Finish        bool                   `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`                           // Opens the cluster. Set it once the calls with all other rows have succeeded.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +570,13 @@ func (x *RestoreRequest) GetRows() [][]byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
 }
 
 type RestoreResponse struct {
@@ -663,11 +671,12 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"E\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"]\n" +
 	"\x0eRestoreRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +
-	"\x04rows\x18\x02 \x03(\fR\x04rows\"\x11\n" +
+	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
+	"\x06finish\x18\x03 \x01(\bR\x06finish\"\x11\n" +
 	"\x0fRestoreResponse2\xd7\x01\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +

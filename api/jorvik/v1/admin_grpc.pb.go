@@ -39,7 +39,8 @@ type AdminServiceClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
-	// run concurrently once one has succeeded. It needs the admin role.
+	// run concurrently. From the first call until one with `finish`, the cluster refuses all calls
+	// but Restore and GetStatus. It needs the admin role.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 }
 
@@ -94,7 +95,8 @@ type AdminServiceServer interface {
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
-	// run concurrently once one has succeeded. It needs the admin role.
+	// run concurrently. From the first call until one with `finish`, the cluster refuses all calls
+	// but Restore and GetStatus. It needs the admin role.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

@@ -498,8 +498,11 @@ func (x *PlaceOrdersRequest) GetOrders() []*PlaceOrderRequest {
 }
 
 type PlaceOrdersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*PlaceOrderResult    `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*PlaceOrderResult    `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Set once, when the gateway begins to shut down. It accepts orders on this stream for two more
+	// seconds. A client that closes its sending side before then gets a result for every order.
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +542,13 @@ func (x *PlaceOrdersResponse) GetResults() []*PlaceOrderResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *PlaceOrdersResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type PlaceOrderResult struct {
@@ -2866,9 +2876,10 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\rreject_reason\x18\x03 \x01(\x0e2\x17.jorvik.v1.RejectReasonR\frejectReason\x12\x17\n" +
 	"\aitem_id\x18\x04 \x01(\tR\x06itemId\"J\n" +
 	"\x12PlaceOrdersRequest\x124\n" +
-	"\x06orders\x18\x01 \x03(\v2\x1c.jorvik.v1.PlaceOrderRequestR\x06orders\"L\n" +
+	"\x06orders\x18\x01 \x03(\v2\x1c.jorvik.v1.PlaceOrderRequestR\x06orders\"h\n" +
 	"\x13PlaceOrdersResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.jorvik.v1.PlaceOrderResultR\aresults\"\xbb\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.jorvik.v1.PlaceOrderResultR\aresults\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xbb\x01\n" +
 	"\x10PlaceOrderResult\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/order"
+)
+
+const (
+	// phaseTimeout and the coordinator's timeout together stay below 20 s.
+	phaseTimeout = 3 * time.Second
+	// After a failed query, calls fail at once for phaseRetryInterval. Otherwise each
+	// message that is queued on a stream would wait for phaseTimeout in turn.
+	phaseRetryInterval = 250 * time.Millisecond
+
+	restoreNotice = "a restore is in progress or was interrupted; the cluster serves no calls until `jorvik restore` has succeeded"
+)
+
+// A write gets RESOURCE_EXHAUSTED, the only code that means "nothing was changed,
+// repeat later": FAILED_PRECONDITION is a final result of captures and adjustments.
+var (
+	errWriteDuringRestore = status.Error(codes.ResourceExhausted, restoreNotice)
+	errReadDuringRestore  = status.Error(codes.FailedPrecondition, restoreNotice)
+	errPhaseUnknown       = status.Error(codes.ResourceExhausted, "the gateway cannot reach the cluster yet; nothing was changed")
+)
+
+// phaseGuard keeps calls away from a partly restored cluster. Once the cluster is
+// open, it costs a call one atomic load.
+type phaseGuard struct {
+	orders  *order.Service
+	isOpen  atomic.Bool
+	retryAt atomic.Pointer[time.Time]
+}
+
+// admitWrite also excludes any later restore.
+func (p *phaseGuard) admitWrite(ctx context.Context) error {
+	if p.isOpen.Load() {
+		return nil
+	}
+	phase, err := p.queryPhase(ctx, p.orders.OpenCluster)
+	if phase == order.PhaseRestoring {
+		return errWriteDuringRestore
+	}
+	return err
+}
+
+// getPhase changes nothing.
+func (p *phaseGuard) getPhase(ctx context.Context) (order.Phase, error) {
+	if p.isOpen.Load() {
+		return order.PhaseOpen, nil
+	}
+	return p.queryPhase(ctx, p.orders.GetPhase)
+}
+
+func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.Phase, error))) (order.Phase, error) {
+	if retryAt := p.retryAt.Load(); retryAt != nil && time.Now().Before(*retryAt) {
+		return order.PhaseEmpty, errPhaseUnknown
+	}
+	queryContext, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
+	phase, err := awaitResult(queryContext, query)
+	if err != nil {
+		if ctx.Err() == nil {
+			p.retryAt.Store(new(time.Now().Add(phaseRetryInterval)))
+		}
+		return order.PhaseEmpty, errPhaseUnknown
+	}
+	if phase == order.PhaseOpen {
+		p.isOpen.Store(true)
+	}
+	return phase, nil
+}
+
+// guardRead returns the result of read, unless a restore may have overlapped it.
+func guardRead[Response any](ctx context.Context, p *phaseGuard, read func() (*Response, error)) (*Response, error) {
+	var response *Response
+	var readError error
+	for hasRead := false; ; hasRead = true {
+		switch phase, err := p.getPhase(ctx); {
+		case err != nil:
+			return nil, err
+		case phase == order.PhaseRestoring:
+			return nil, errReadDuringRestore
+		case phase == order.PhaseOpen:
+			return read()
+		case hasRead: // The cluster is still empty.
+			return response, readError
+		}
+		response, readError = read()
+	}
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+const (
+	probeInterval = time.Second
+	// unreachableTimeout outlasts a failover, which must not take every gateway out
+	// of its load balancer.
+	unreachableTimeout = 5 * time.Second
+)
+
+var errUnreachable = fmt.Errorf("the cluster has not answered in the last %s; check --join and the servers", unreachableTimeout)
+
+// CheckReady returns nil if the gateway can reach the cluster and is not draining.
+// A gateway is ready during a restore, which needs it.
+func (g *Gateway) CheckReady() error {
+	if g.draining.Err() != nil {
+		return errDraining
+	}
+	if err := g.metadata.CheckReady(); err != nil {
+		return err
+	}
+	if reachedAt := g.reachedAt.Load(); reachedAt == nil || time.Since(*reachedAt) > unreachableTimeout {
+		return errUnreachable
+	}
+	return nil
+}
+
+// probeCluster takes a timestamp, which every order needs, once per probeInterval.
+func (g *Gateway) probeCluster() {
+	for g.draining.Err() == nil {
+		delay := pollInterval
+		if g.metadata.CheckReady() == nil && g.sendProbe() == nil {
+			g.reachedAt.Store(new(time.Now()))
+			delay = probeInterval
+		}
+		select {
+		case <-time.After(delay):
+		case <-g.draining.Done():
+		}
+	}
+}
+
+func (g *Gateway) sendProbe() error {
+	ctx, cancel := context.WithTimeout(g.draining, unreachableTimeout)
+	defer cancel()
+	if _, err := g.phase.getPhase(ctx); err != nil {
+		return err
+	}
+	_, err := awaitResult(ctx, func(done func(txn.ReadResult, error)) {
+		g.coordinator.Read(0, nil, func(result txn.ReadResult) { done(result, result.Err) })
+	})
+	return err
+}
