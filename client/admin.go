@@ -15,9 +15,11 @@ func (c *Client) GetStatus(ctx context.Context, request *jorvikv1.GetStatusReque
 // Backup iterates over the opaque rows of one snapshot, as ListOrders does. They include the outcomes
 // of rejected and aborted orders.
 func (c *Client) Backup(ctx context.Context, snapshotTS uint64) iter.Seq2[[]byte, error] {
-	return iteratePages(ctx, func(ctx context.Context, pageToken string) ([][]byte, string, error) {
-		page, err := c.adminService.Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: snapshotTS, PageSize: pageSize, PageToken: pageToken})
-		return page.GetRows(), page.GetNextPageToken(), err
+	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([][]byte, pageHeader, error) {
+		page, err := c.adminService.Backup(ctx, &jorvikv1.BackupRequest{
+			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
+		return page.GetRows(), page, err
 	})
 }
 

@@ -38,6 +38,10 @@ type Config struct {
 	// MaxPendingOrders bounds memory: further orders are refused with codes.ResourceExhausted.
 	// The default is 262,144, which is about 70 MB of typical orders.
 	MaxPendingOrders int
+	// ListConcurrency is how many parts of a table an iterator reads at once, up to 256. The default
+	// of 1 loads the cluster least and yields rows in hash order. Raise it to read whole tables
+	// several times faster. See journal/bulk-reads.md.
+	ListConcurrency int
 	// DisableRetries sends each request at most once, which exposes every refusal and lost reply. It
 	// is off because retries are safe and hide failovers. Turn it on to measure a gateway's own
 	// behaviour, or if the caller has its own retry policy. See journal/client-batching.md.
@@ -70,6 +74,9 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 || config.FailoverTimeout < 0 || config.MaxPendingOrders < 0 {
 		return nil, fmt.Errorf("client: Timeout (%v), FailoverTimeout (%v) and MaxPendingOrders (%d) must not be negative",
 			config.Timeout, config.FailoverTimeout, config.MaxPendingOrders)
+	}
+	if config.ListConcurrency < 0 || config.ListConcurrency > jorvikv1.MaxPartitionCount {
+		return nil, fmt.Errorf("client: ListConcurrency is %d, expected 0 to %d", config.ListConcurrency, jorvikv1.MaxPartitionCount)
 	}
 	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
 	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"testing"
@@ -99,11 +100,44 @@ func TestListSkipsEmptyPagesAndEndsOnError(t *testing.T) {
 	}
 }
 
+func TestParallelListReadsEachPartitionOfOneSnapshotOnce(t *testing.T) {
+	const partitionCount, pageCount = 4, 3
+	store := newClient(t, client.Config{ListConcurrency: partitionCount}, startGateway(t, &mockGateway{
+		listItems: func(request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
+			if request.PartitionCount != partitionCount {
+				return &jorvikv1.ListItemsResponse{SnapshotTs: 42, Items: []*jorvikv1.Item{{}}, NextPageToken: "more"}, nil
+			}
+			assert.EqualValues(t, 42, request.SnapshotTs)
+			index, _ := strconv.Atoi(request.PageToken)
+			response := &jorvikv1.ListItemsResponse{SnapshotTs: 42, Items: []*jorvikv1.Item{{Stock: int64(index*partitionCount) + int64(request.PartitionIndex)}}}
+			if index+1 < pageCount {
+				response.NextPageToken = strconv.Itoa(index + 1)
+			}
+			return response, nil
+		},
+	}))
+	var stocks []int64
+	for item, err := range store.ListItems(t.Context(), 0) {
+		require.NoError(t, err)
+		stocks = append(stocks, item.Stock)
+	}
+	assert.ElementsMatch(t, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, stocks)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var lastError error
+	for _, lastError = range store.ListItems(ctx, 0) {
+		cancel()
+	}
+	assert.ErrorIs(t, lastError, context.Canceled, "an interrupted iteration must not look complete")
+}
+
 func TestNewRejectsInvalidConfig(t *testing.T) {
 	for _, config := range []client.Config{
 		{},
 		{Addresses: []string{"missing-port"}},
 		{Addresses: []string{"127.0.0.1:1"}, Timeout: -1},
+		{Addresses: []string{"127.0.0.1:1"}, ListConcurrency: 257},
 	} {
 		_, err := client.New(config)
 		assert.Error(t, err, "%+v", config)

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// MaxConcurrency is the highest partition_count of the List calls.
-	MaxConcurrency = 256
-
 	maxNamedViolations = 10_000
 	// A scan that names violations keeps about this many keys, of about 150 bytes each.
 	maxRetainedKeys = 2_000_000

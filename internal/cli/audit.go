@@ -11,8 +11,7 @@ import (
 )
 
 func newAuditCommand() *cobra.Command {
-	var config audit.Config
-	cmd := newClientCommand(&cobra.Command{
+	return newScanCommand(&cobra.Command{
 		Use:   "audit",
 		Short: "Check that every order in one snapshot is applied completely",
 		Long: `Scan one snapshot, in bounded memory, and check that:
@@ -24,16 +23,12 @@ It is safe during a sale. The exit status is 1 if there is a violation.`,
 		Args:    cobra.NoArgs,
 		Example: "  jorvik audit\n  jorvik audit --concurrency 2 --json",
 	}, func(cmd *cobra.Command, _ *client.Client, flags *clientFlags) (err error) {
-		if config.Concurrency < 0 || config.Concurrency > audit.MaxConcurrency {
-			return newUsageError("--concurrency is %d, expected 1 to %d", config.Concurrency, audit.MaxConcurrency)
-		}
+		config := audit.Config{Concurrency: flags.concurrency}
 		if config.Connection, err = flags.getConfig(); err != nil {
 			return err
 		}
 		return runAudit(cmd, config, flags.outputJSON)
 	})
-	cmd.Flags().IntVar(&config.Concurrency, "concurrency", 0, "`COUNT` of partitions to scan at once (default: the number of cores, up to 32)")
-	return cmd
 }
 
 func runAudit(cmd *cobra.Command, config audit.Config, outputJSON bool) error {

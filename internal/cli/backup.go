@@ -14,7 +14,7 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	var canOverwrite bool
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newScanCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Write one snapshot of the cluster to a file",
 		Long: `Write one snapshot of the cluster to FILE, including the outcomes of rejected and aborted

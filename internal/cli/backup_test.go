@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,6 +51,8 @@ func startSale(s shell) (stop func()) {
 	return stop
 }
 
+func sortLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
+
 func TestBackupDuringSaleRestoresIntoLargerCluster(t *testing.T) {
 	source := newShell(t)
 	source.importCatalog()
@@ -90,8 +93,8 @@ func TestBackupDuringSaleRestoresIntoLargerCluster(t *testing.T) {
 	target.run(0, "restore", path)
 	target.run(0, "audit")
 	for _, table := range []string{"orders", "items", "accounts", "coupons"} {
-		expected := source.run(0, fmt.Sprintf("export %s --snapshot-ts %d", table, summary.SnapshotTS)).stdout
-		assert.Equal(t, expected, target.run(0, "export", table).stdout, table)
+		expected := source.run(0, fmt.Sprintf("export %s --concurrency 1 --snapshot-ts %d", table, summary.SnapshotTS)).stdout
+		assert.Equal(t, sortLines(expected), sortLines(target.run(0, "export", table).stdout), table)
 	}
 	assert.Greater(t, strings.Count(target.run(0, "export orders").stdout, "\n"), 400)
 

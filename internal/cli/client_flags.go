@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -18,22 +19,24 @@ import (
 const (
 	defaultGatewayAddress = "127.0.0.1:7400"
 	// connectTimeout makes a mistyped address fail quickly. An explicit --timeout replaces it.
-	connectTimeout = 3 * time.Second
+	connectTimeout         = 3 * time.Second
+	defaultScanConcurrency = 32
 )
 
 // clientFlags are the flags of every command that calls gateways.
 type clientFlags struct {
-	addresses  string
-	token      string
-	useTLS     bool
-	caFile     string
-	timeout    time.Duration
-	outputJSON bool
+	addresses   string
+	token       string
+	useTLS      bool
+	caFile      string
+	timeout     time.Duration
+	outputJSON  bool
+	concurrency int
 }
 
 // addClientFlags registers the client flags on cmd.
 func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f := &clientFlags{}
+	f := &clientFlags{concurrency: 1}
 	flags := cmd.Flags()
 	// Environment variables are read later, so that the help text never prints a token.
 	flags.StringVar(&f.addresses, "address", "", "gRPC addresses of gateways, `HOST:PORT[,...]` (default $JORVIK_ADDRESS or "+defaultGatewayAddress+")")
@@ -50,7 +53,10 @@ func (f *clientFlags) getConfig() (client.Config, error) {
 	if f.timeout <= 0 {
 		return client.Config{}, newUsageError("--timeout is %v, and must be positive", f.timeout)
 	}
-	config := client.Config{Token: cmp.Or(f.token, os.Getenv("JORVIK_TOKEN")), Timeout: f.timeout}
+	if f.concurrency < 1 || f.concurrency > jorvikv1.MaxPartitionCount {
+		return client.Config{}, newUsageError("--concurrency is %d, expected 1 to %d", f.concurrency, jorvikv1.MaxPartitionCount)
+	}
+	config := client.Config{ListConcurrency: f.concurrency, Token: cmp.Or(f.token, os.Getenv("JORVIK_TOKEN")), Timeout: f.timeout}
 	for address := range strings.SplitSeq(cmp.Or(f.addresses, os.Getenv("JORVIK_ADDRESS"), defaultGatewayAddress), ",") {
 		config.Addresses = append(config.Addresses, strings.TrimSpace(address))
 	}
@@ -94,7 +100,17 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 
 // newClientCommand completes cmd with the client flags and a RunE that connects and then calls run.
 func newClientCommand(cmd *cobra.Command, run func(*cobra.Command, *client.Client, *clientFlags) error) *cobra.Command {
+	return setClientRun(cmd, addClientFlags(cmd), run)
+}
+
+// newScanCommand is newClientCommand with --concurrency.
+func newScanCommand(cmd *cobra.Command, run func(*cobra.Command, *client.Client, *clientFlags) error) *cobra.Command {
 	flags := addClientFlags(cmd)
+	cmd.Flags().IntVar(&flags.concurrency, "concurrency", defaultScanConcurrency, "`COUNT` of partitions to read at once; lower it to spare a sale in progress")
+	return setClientRun(cmd, flags, run)
+}
+
+func setClientRun(cmd *cobra.Command, flags *clientFlags, run func(*cobra.Command, *client.Client, *clientFlags) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		store, err := flags.connect(cmd)
 		if err != nil {

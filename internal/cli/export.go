@@ -1,23 +1,28 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
+	"runtime"
 	"strconv"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/csvimport"
 )
+
+const exportChunkSize = 2000
 
 // exportTable describes how one table is listed and written as CSV.
 type exportTable[Message proto.Message] struct {
@@ -90,7 +95,7 @@ func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
 func (t exportTable[Message]) newCommand() *cobra.Command {
 	var outputPath string
 	var snapshotTS uint64
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newScanCommand(&cobra.Command{
 		Use:     t.name,
 		Short:   "Export " + t.name,
 		Long:    "Write the " + t.name + " of one snapshot, in no particular order, as CSV or (with --json) JSON Lines.",
@@ -127,33 +132,59 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 	return cmd
 }
 
+// writeMessages encodes chunks of messages in parallel, and writes them in the order of their arrival.
 func (t exportTable[Message]) writeMessages(destination io.Writer, messages iter.Seq2[Message, error], asJSON bool) (messageCount int, err error) {
-	buffered := bufio.NewWriterSize(destination, 256<<10)
-	writeMessage := newJSONLineWriter[Message](buffered)
 	if !asJSON {
-		csvWriter := csv.NewWriter(buffered) // It adopts a *bufio.Writer, so there is one buffer to flush.
-		if err := csvWriter.Write(t.header); err != nil {
+		if err := csv.NewWriter(destination).WriteAll([][]string{t.header}); err != nil {
 			return 0, err
 		}
-		writeMessage = func(message Message) error {
-			for _, record := range t.getRecords(message) {
-				if err := csvWriter.Write(record); err != nil {
-					return err
-				}
+	}
+	encoders, failure := errgroup.WithContext(context.Background())
+	encoders.SetLimit(runtime.GOMAXPROCS(0))
+	var chunk []Message
+	// Each encoder receives the result of the previous one's write.
+	lastWrite := make(chan error, 1)
+	lastWrite <- nil
+	startEncoder := func() {
+		messages, previousWrite, write := chunk, lastWrite, make(chan error, 1)
+		chunk, lastWrite = nil, write
+		encoders.Go(func() error {
+			encoded, err := t.encodeMessages(messages, asJSON)
+			if err = cmp.Or(<-previousWrite, err); err == nil {
+				_, err = destination.Write(encoded)
 			}
-			return nil
-		}
+			write <- err
+			return err
+		})
 	}
 	for message, err := range messages {
-		if err == nil {
-			err = writeMessage(message)
-		}
 		if err != nil {
-			return 0, err
+			return 0, cmp.Or(encoders.Wait(), err)
 		}
 		messageCount++
+		if chunk = append(chunk, message); len(chunk) == exportChunkSize {
+			if startEncoder(); failure.Err() != nil {
+				break
+			}
+		}
 	}
-	return messageCount, buffered.Flush()
+	startEncoder()
+	return messageCount, encoders.Wait()
+}
+
+func (t exportTable[Message]) encodeMessages(messages []Message, asJSON bool) ([]byte, error) {
+	var buffer bytes.Buffer
+	csvWriter := csv.NewWriter(&buffer)
+	writeMessage := newJSONLineWriter[Message](&buffer)
+	if !asJSON {
+		writeMessage = func(message Message) error { return csvWriter.WriteAll(t.getRecords(message)) }
+	}
+	for _, message := range messages {
+		if err := writeMessage(message); err != nil {
+			return nil, err
+		}
+	}
+	return buffer.Bytes(), nil
 }
 
 func newJSONLineWriter[Message proto.Message](destination io.Writer) func(Message) error {
