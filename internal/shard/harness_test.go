@@ -34,9 +34,13 @@ var (
 // harness is one shard's Raft group, its only router, and every primary.
 type harness struct {
 	*simenv.Simulator
-	t       *testing.T
-	loop    loop.Loop
-	machine replica.StateMachine
+	t               *testing.T
+	loop            loop.Loop
+	machine         replica.StateMachine
+	store           storage.Store
+	checkpointIndex uint64
+	// visitedCellCount counts the cells that lookups have read from the store.
+	visitedCellCount int
 
 	// While isQuorumLost, rounds collect in pendingRounds.
 	isQuorumLost  bool
@@ -64,6 +68,7 @@ func newHarness(t *testing.T, stock int64) *harness {
 	h.Intercept(h.recordReplies)
 	store, err := storage.NewMemoryEngine(process.FS()).Open("/store")
 	require.NoError(t, err)
+	h.store = store
 	_, view, err := store.Load()
 	require.NoError(t, err)
 	h.machine, err = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h}).OpenMachine(h, nil, view)
@@ -108,6 +113,25 @@ func (h *harness) changeLeader() {
 	h.machine.StopLeading()
 	h.isQuorumLost, h.pendingRounds = false, nil
 	h.machine.StartLeading()
+}
+
+func (h *harness) writeCheckpoint() {
+	h.checkpointIndex++
+	view, err := h.store.Commit(h.machine.BeginCheckpoint(h.checkpointIndex))
+	require.NoError(h.t, err)
+	h.machine.FinishCheckpoint(countingView{view, &h.visitedCellCount})
+}
+
+type countingView struct {
+	storage.View
+	cellCount *int
+}
+
+func (v countingView) Lookup(keys [][]byte, visit func(int, storage.Cell) bool) error {
+	return v.View.Lookup(keys, func(keyIndex int, cell storage.Cell) bool {
+		*v.cellCount++
+		return visit(keyIndex, cell)
+	})
 }
 
 func (h *harness) ResolveLock(primary []byte, startTS keyspace.Timestamp, done func(keyspace.Timestamp, error)) {

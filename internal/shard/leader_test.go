@@ -125,6 +125,20 @@ func TestReadWaitsOnlyForEarlierLocksAtOrBelowItsSnapshot(t *testing.T) {
 	h.requireStock(9, blocked)
 }
 
+func TestFreshReadOfAHotKeyDoesNotVisitItsHistory(t *testing.T) {
+	const commitCount = 100
+	h := newHarness(t, commitCount)
+	for i := range keyspace.Timestamp(commitCount) {
+		startTS := 10 * (i + 1)
+		h.send(newDecrement(startTS, 1), newRollback(stockKey, startTS), newDecrement(startTS+1, 1), newCommit(stockKey, startTS+1, startTS+2))
+		h.writeCheckpoint()
+	}
+	h.requireStock(0, h.send(newStockRead(10*commitCount+5)))
+	require.Equal(t, 1, h.visitedCellCount)
+	h.requireStock(commitCount, h.send(newStockRead(5)))
+	require.Greater(t, h.visitedCellCount, commitCount)
+}
+
 func TestStaleLockIsSettledOnceForAllWaiters(t *testing.T) {
 	for name, test := range map[string]struct {
 		commitTS       keyspace.Timestamp
