@@ -29,6 +29,8 @@ import (
 const (
 	// drainTimeout exceeds the time within which the coordinator finishes an order.
 	drainTimeout = 20 * time.Second
+	// drainGracePeriod is how long clients may still send after they are asked to leave.
+	drainGracePeriod = 2 * time.Second
 	// flushTimeout is for responses that are queued when the last call returns.
 	flushTimeout = 2 * time.Second
 	// pollInterval is how often readiness, and the end of a drain, are checked.
@@ -62,10 +64,11 @@ type Gateway struct {
 	coordinator *txn.Coordinator
 	orders      *order.Service
 
-	grpcServer *grpc.Server
-	httpServer *http.Server
-	health     *health.Server
-	traffic    *trafficRecorder
+	grpcServer   *grpc.Server
+	httpServer   *http.Server
+	httpListener *limitedListener
+	health       *health.Server
+	traffic      *trafficRecorder
 
 	phase phaseGuard
 	// reachedAt is the time of the last successful probe of the cluster.
@@ -107,7 +110,8 @@ func Start(config Config) *Gateway {
 			g.startDrain()
 		}
 	})
-	g.httpServer = process.ServeHTTP(limitConnections(config.HTTPListener, limits.connectionCount), config.Credentials.Public, g.newHTTPHandler(), config.Logger)
+	g.httpListener = limitConnections(config.HTTPListener, limits.connectionCount)
+	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.newHTTPHandler(), config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)
 	return g
@@ -128,16 +132,17 @@ func (g *Gateway) runPeriodicTasks() {
 	}
 }
 
-// Close closes the listeners, answers the calls that have arrived and the orders
-// that streams send within streamGracePeriod, and stops the gateway.
+// Close closes the listeners, answers the calls and orders that arrive on open
+// connections within drainGracePeriod, and stops the gateway.
 func (g *Gateway) Close() error {
 	g.startDrain()
 	flushing, endFlush := context.WithCancel(context.Background())
 	defer endFlush()
 	g.goroutines.Go(g.grpcServer.GracefulStop)
+	g.waitForHTTPClients()
 	g.goroutines.Go(func() {
 		if g.httpServer.Shutdown(flushing) != nil {
-			_ = g.httpServer.Close() // Shutdown has closed the listener, whose error this returns.
+			_ = g.httpServer.Close() // It returns only the error of a listener.
 		}
 	})
 	deadline := time.Now().Add(drainTimeout)
@@ -156,4 +161,14 @@ func (g *Gateway) Close() error {
 	g.oracle.Close()
 	g.metadata.Close()
 	return g.network.Close()
+}
+
+// waitForHTTPClients lets each busy connection end with a response that says
+// "Connection: close". Shutdown closes a connection between two requests, when the
+// next one may be on the wire.
+func (g *Gateway) waitForHTTPClients() {
+	_ = g.httpListener.Close() // It fails only if the listener has failed.
+	for deadline := time.Now().Add(drainGracePeriod); g.httpListener.openCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
 }

@@ -25,8 +25,9 @@ const (
 	socketBufferSize     = 128 << 10
 	maxHeaderSize        = 16 << 10
 	// A unary call occupies a worker until its transaction ends. Workers keep their
-	// grown stacks; a call that finds none idle gets a new goroutine.
-	streamWorkersPerCore = 64
+	// grown stacks; a call that finds none idle gets a new goroutine. A core serves
+	// about 15,000 calls a second, for about 30 ms each.
+	streamWorkersPerCore = 512
 )
 
 var serviceNames = []string{
@@ -45,7 +46,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.WriteBufferSize(socketBufferSize),
-		grpc.NumStreamWorkers(uint32(streamWorkersPerCore * runtime.GOMAXPROCS(0))),
+		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(g.limits.callCount)/8))),
 		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),

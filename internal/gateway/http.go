@@ -39,6 +39,9 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 
 	api := g.requireToken(g.newTranscoder())
 	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.draining.Err() != nil {
+			w.Header().Set("Connection", "close")
+		}
 		// ServeMux would redirect the paths of identifiers such as "..".
 		if strings.HasPrefix(r.URL.Path, "/v1/") {
 			api.ServeHTTP(w, r)

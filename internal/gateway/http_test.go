@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -69,6 +70,23 @@ func TestHTTPRoutes(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.statusCode, "%s: %s", step.path, response.body)
 		require.Contains(t, strings.ReplaceAll(response.body, " ", ""), step.expected, step.path)
 	}
+}
+
+func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
+	f := startFixture(t)
+	client := http.Client{Transport: new(http.Transport)}
+	placeOrder := func() *http.Response {
+		response, err := client.Post(f.baseURL+"/v1/orders", "application/json", strings.NewReader(orderJSON))
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response
+	}
+	require.False(t, placeOrder().Close) //nolint:bodyclose // placeOrder closes it.
+	go func() { _ = f.closeGateway() }() // The fixture's clean-up checks the error.
+	<-f.gateway.draining.Done()
+	require.True(t, placeOrder().Close) //nolint:bodyclose // placeOrder closes it.
 }
 
 func TestHTTPPathsCarryAnyIdentifier(t *testing.T) {

@@ -69,7 +69,7 @@ type limitedConnection struct {
 	release func()
 }
 
-func limitConnections(listener net.Listener, limit int64) net.Listener {
+func limitConnections(listener net.Listener, limit int64) *limitedListener {
 	return &limitedListener{Listener: listener, limit: limit}
 }
 

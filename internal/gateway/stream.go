@@ -23,8 +23,6 @@ const (
 	// limits.backlogBytes. Orders in progress do not count: those that wait for one
 	// unavailable shard must not delay the others.
 	maxStreamBacklogBytes = 32 << 20
-	// streamGracePeriod is how long a stream accepts orders after its drain notice.
-	streamGracePeriod = 2 * time.Second
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
@@ -136,7 +134,7 @@ func (s *orderStream) acceptBatch(batch *orderBatch) bool {
 // startDrain asks the client to close its side. Ending the stream at once would
 // leave the orders that are on the wire without a result.
 func (s *orderStream) startDrain() {
-	time.AfterFunc(streamGracePeriod, func() { s.stopAccepting(errDraining) })
+	time.AfterFunc(drainGracePeriod, func() { s.stopAccepting(errDraining) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsDrainNotice = true

@@ -86,6 +86,9 @@ func (p *Pool) FindReady(index int) *Gateway {
 	return p.Get(index)
 }
 
+// IsReachable reports whether any connection is established.
+func (p *Pool) IsReachable() bool { return p.FindReady(0).connection.GetState() == connectivity.Ready }
+
 // Pick returns the next connection in rotation, preferring established ones.
 func (p *Pool) Pick() *Gateway { return p.FindReady(int(p.next.Add(1) & 0xffffff)) }
 

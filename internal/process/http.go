@@ -64,7 +64,7 @@ func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
 }
 
 // ServeHTTP serves handler in the background until the returned server is shut
-// down. A nil tlsConfig means plaintext.
+// down or listener is closed. A nil tlsConfig means plaintext.
 func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
 	server := &http.Server{
 		Handler:           handler,
@@ -83,7 +83,7 @@ func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handle
 		} else {
 			err = server.Serve(listener)
 		}
-		if !errors.Is(err, http.ErrServerClosed) {
+		if !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 			logger.Error("HTTP server stopped", "address", listener.Addr().String(), "error", err)
 		}
 	}()

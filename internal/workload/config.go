@@ -22,6 +22,7 @@ type Interface string
 const (
 	InterfaceStream Interface = "stream"
 	InterfaceUnary  Interface = "unary"
+	InterfaceStub   Interface = "stub" // Unary calls through the generated grpc-go stub.
 	InterfaceHTTP   Interface = "http"
 )
 
@@ -62,8 +63,8 @@ func (c Config) Validate() error {
 	}
 	orderCount := newSchedule(c.Spec.Phases).orderCount
 	switch {
-	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceHTTP:
-		return fmt.Errorf("interface is %q, expected stream, unary or http", c.Interface)
+	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceStub && c.Interface != InterfaceHTTP:
+		return fmt.Errorf("interface is %q, expected stream, unary, stub or http", c.Interface)
 	case c.Interface == InterfaceHTTP && len(c.HTTPAddresses) == 0:
 		return errors.New("the http interface needs the HTTP address of a gateway")
 	case len(c.Connection.Addresses) == 0:

@@ -3,7 +3,6 @@ package workload
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -42,6 +41,7 @@ type httpPool struct {
 // httpConnection is used by one goroutine at a time.
 type httpConnection struct {
 	gatewayIndex  int
+	address       string
 	socket        net.Conn // Nil until the next request.
 	closeSocket   context.CancelFunc
 	reader        *bufio.Reader
@@ -102,7 +102,7 @@ func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusC
 			return 0, nil, err
 		}
 	}
-	c.request = append(append(append(c.request[:0], methodAndPath...), " HTTP/1.1\r\nHost: "...), p.getAddress(c)...)
+	c.request = append(append(append(c.request[:0], methodAndPath...), " HTTP/1.1\r\nHost: "...), c.address...)
 	if token := p.config.Connection.Token; token != "" {
 		c.request = append(append(c.request, "\r\nAuthorization: Bearer "...), token...)
 	}
@@ -124,29 +124,16 @@ func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusC
 	return statusCode, body, err
 }
 
-func (p *httpPool) getAddress(c *httpConnection) string {
-	return p.config.HTTPAddresses[c.gatewayIndex%len(p.config.HTTPAddresses)]
-}
-
-// connect tries each gateway once.
-func (p *httpPool) connect(c *httpConnection) (err error) {
-	const dialTimeout, readBufferSize = 5 * time.Second, 512
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	dial := dialer.DialContext
-	if p.config.Connection.TLS != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: p.config.Connection.TLS}).DialContext
+func (p *httpPool) connect(c *httpConnection) error {
+	const readBufferSize = 512
+	socket, address, err := dialAnyGateway(p.ctx, p.config.HTTPAddresses, &c.gatewayIndex, p.config.Connection.TLS, "http/1.1")
+	if err != nil {
+		return err
 	}
-	for range p.config.HTTPAddresses {
-		var socket net.Conn
-		if socket, err = dial(p.ctx, "tcp", p.getAddress(c)); err == nil {
-			ctx, cancel := context.WithCancel(p.ctx)
-			context.AfterFunc(ctx, func() { _ = socket.Close() })
-			c.socket, c.closeSocket, c.reader = socket, cancel, bufio.NewReaderSize(socket, readBufferSize)
-			return nil
-		}
-		c.gatewayIndex++
-	}
-	return err
+	ctx, cancel := context.WithCancel(p.ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	c.socket, c.address, c.closeSocket, c.reader = socket, address, cancel, bufio.NewReaderSize(socket, readBufferSize)
+	return nil
 }
 
 func (c *httpConnection) disconnect() {

@@ -59,6 +59,8 @@ func (l *lane) newTransport(gatewayIndex int) transport {
 	case InterfaceHTTP:
 		return newCallTransport(l, l.httpPool.placeOrder)
 	case InterfaceUnary:
+		return &unaryTransport{lane: l, gatewayIndex: gatewayIndex}
+	case InterfaceStub:
 		return newCallTransport(l, func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 			return l.gateways.FindReady(gatewayIndex).PlaceOrder(ctx, request)
 		})

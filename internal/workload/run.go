@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -17,6 +18,8 @@ import (
 const (
 	// drainTimeout is how long after the end of the schedule orders may be answered or retried.
 	drainTimeout = 45 * time.Second
+	// unreachableTimeout ends a run whose gateways are all gone after the end of the schedule.
+	unreachableTimeout = 10 * time.Second
 	// Rates per lane at which its sender, its receiver and its connection are mostly idle.
 	streamLaneRate = 100_000
 	callLaneRate   = 15_000
@@ -47,6 +50,8 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}}
 	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
 	laneCount := r.chooseLaneCount()
@@ -73,12 +78,27 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 		onStart(r.itemIDs[0])
 	}
 	r.Logf("measurement started: %d orders in %v", r.orderCount, r.schedule.duration)
+	go r.abortWhenUnreachable(ctx, abort)
 	r.measure(ctx)
 	r.Logf("measurement finished")
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	}
-	return r.reconcile(ctx)
+	report, err := r.reconcile(ctx)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return report, nil
+}
+
+func (r *run) abortWhenUnreachable(ctx context.Context, abort context.CancelCauseFunc) {
+	for reachedAt := r.schedule.duration; gatewaypool.Sleep(ctx, unreachableTimeout/20); {
+		if now := r.getElapsed(); r.gateways.IsReachable() {
+			reachedAt = max(reachedAt, now)
+		} else if now-reachedAt > unreachableTimeout {
+			abort(fmt.Errorf("no gateway of %v has been reachable for %v, so the answers cannot be checked", r.Connection.Addresses, unreachableTimeout))
+		}
+	}
 }
 
 func (r *run) chooseLaneCount() int {

@@ -2,12 +2,14 @@ package workload
 
 import (
 	"encoding/json"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/referencestore"
 )
 
@@ -53,11 +56,30 @@ cancel_rate: 100
 order_ids: long_prefix
 `
 
+// startTranscoder serves the first gateway of config over HTTP/JSON.
+func startTranscoder(t *testing.T, config client.Config) (address string) {
+	mux := runtime.NewServeMux()
+	require.NoError(t, jorvikv1.RegisterOrderServiceHandlerFromEndpoint(t.Context(), mux, config.Addresses[0], config.GetDialOptions()))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestRunEndsWhenNoGatewayIsLeft(t *testing.T) {
+	t.Parallel()
+	address, stop, err := referencestore.New().Serve()
+	require.NoError(t, err)
+	config := newTestConfig(t, "", nil)
+	config.Interface, config.Connection.Addresses = InterfaceUnary, []string{address}
+	_, err = Run(t.Context(), config, func(string) { stop() })
+	require.ErrorContains(t, err, "no gateway of")
+}
+
 func TestRunAcceptsCorrectStore(t *testing.T) {
-	for _, name := range []Interface{InterfaceStream, InterfaceUnary} {
+	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP} {
 		t.Run(string(name), func(t *testing.T) {
 			config := newTestConfig(t, everyFeature, nil)
-			config.Interface = name
+			config.Interface, config.HTTPAddresses = name, []string{startTranscoder(t, config.Connection)}
 			report := runWorkload(t, config)
 			assert.Empty(t, report.Violations)
 			counts := report.Summary.Counts
