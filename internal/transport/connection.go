@@ -21,6 +21,7 @@ const (
 	// acknowledge. Redialing finds a healed network sooner than TCP's backoff does.
 	acknowledgmentTimeout = 3 * time.Second
 	// A connection starts with the small read buffer, since most carry only heartbeats.
+	// Metadata messages never enlarge it: their leader has a connection from every node.
 	smallReadBufferSize = 2 << 10
 	largeReadBufferSize = 128 << 10
 	writeBufferSize     = 256 << 10
@@ -125,7 +126,7 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 			c.close(err)
 			return
 		}
-		if reader.Size() == smallReadBufferSize && len(f.message)+reader.Buffered() > smallReadBufferSize/2 {
+		if reader.Size() == smallReadBufferSize && !f.channel.isMetadata() && len(f.message)+reader.Buffered() > smallReadBufferSize/2 {
 			// The small reader hands over what it holds, and then passes large reads through.
 			reader = bufio.NewReaderSize(reader, largeReadBufferSize)
 		}

@@ -20,6 +20,8 @@ const (
 	ChannelCount
 )
 
+func (c Channel) isMetadata() bool { return c == ChannelMetaRequest || c == ChannelMetaReply }
+
 // Handler receives a message and owns it from then on. It is called
 // concurrently and must not block: it normally posts to a loop. A reply sent
 // to from reaches the sender even if that process has no listener.

@@ -104,7 +104,7 @@ func (t *TCP) Close() error {
 func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }
 
 func (t *TCP) checkClusterID(remote uint64, channel Channel) error {
-	if channel == ChannelMetaRequest || channel == ChannelMetaReply {
+	if channel.isMetadata() {
 		return nil
 	}
 	if local := t.clusterID.Load(); local != remote && local != 0 && remote != 0 {
