@@ -27,7 +27,7 @@ type ClientConfig struct {
 	// Seeds are any servers of the cluster.
 	Seeds  []keyspace.Address
 	Logger *slog.Logger
-	// IsDirectoryLazy fetches the directory only after Refresh. It suits processes
+	// IsDirectoryLazy fetches only the routes that Refresh names. It suits processes
 	// that rarely route, and is off by default because a gateway needs every route
 	// before its first order. See journal/metadata-group.md.
 	IsDirectoryLazy bool
@@ -77,8 +77,8 @@ func NewClient(config ClientConfig) *Client {
 		}
 	})
 	if !config.IsDirectoryLazy {
-		c.Refresh()
-		loop.Every(c.loop, directoryPollInterval, c.Refresh)
+		c.requestFetch()
+		loop.Every(c.loop, directoryPollInterval, c.requestFetch)
 	}
 	return c
 }
@@ -129,9 +129,19 @@ func (c *Client) startCall(destination keyspace.Address, r request, timeout time
 	}
 	c.lastID++
 	r.ID = c.lastID
-	started := &call{request: r, destination: destination, deadline: c.config.Runtime.Now() + timeout, resendDelay: minResendDelay, done: done}
+	started := &call{request: r, destination: destination, deadline: c.config.Runtime.Now() + timeout, done: done}
+	started.resendDelay = c.getFirstResendDelay(started)
 	c.calls = append(c.calls, started)
 	c.send(started)
+}
+
+// getFirstResendDelay is long for heartbeats to a known leader. Early resends from
+// every node would overload a slow leader, and a new one announces itself.
+func (c *Client) getFirstResendDelay(open *call) time.Duration {
+	if open.request.Heartbeat != nil && c.locator.getHint().Leader != "" {
+		return (open.deadline - c.config.Runtime.Now()) / 2
+	}
+	return minResendDelay
 }
 
 func (c *Client) send(open *call) {
@@ -174,7 +184,7 @@ func (c *Client) handleLeaderChange() {
 	for _, open := range c.calls {
 		if open.destination == "" {
 			open.timer.Stop()
-			open.resendDelay = minResendDelay
+			open.resendDelay = c.getFirstResendDelay(open)
 			c.send(open)
 		}
 	}

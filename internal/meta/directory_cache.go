@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,19 +15,25 @@ import (
 const (
 	directoryPollInterval = time.Second
 	minRefreshInterval    = 10 * time.Millisecond
+	// maxRequestedPositions bounds a lazy client's request. A router asks again for the rest.
+	maxRequestedPositions = 64
 )
 
 // directoryCache is a client's copy of the directory, kept current by fetching
-// the changes after its version.
+// the changes after its version. A lazy client holds only the routes that it has used.
 type directoryCache struct {
 	published   atomic.Pointer[routeTable]
 	isRequested atomic.Bool
 
+	positionMutex      sync.Mutex
+	requestedPositions []keyspace.Position
+
 	// The client's loop owns the remaining fields.
-	routes      map[keyspace.ShardID]keyspace.Route
-	version     uint64
-	isFetching  bool
-	nextFetchAt time.Duration
+	routes         map[keyspace.ShardID]keyspace.Route
+	version        uint64
+	publishedCount uint64
+	isFetching     bool
+	nextFetchAt    time.Duration
 }
 
 type routeTable struct {
@@ -43,7 +50,30 @@ func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
 }
 
 // Refresh implements router.Directory.
-func (c *Client) Refresh() {
+func (c *Client) Refresh(position keyspace.Position) {
+	if c.config.IsDirectoryLazy {
+		c.directory.addPosition(position)
+	}
+	c.requestFetch()
+}
+
+func (d *directoryCache) addPosition(position keyspace.Position) {
+	d.positionMutex.Lock()
+	defer d.positionMutex.Unlock()
+	if len(d.requestedPositions) < maxRequestedPositions && !slices.Contains(d.requestedPositions, position) {
+		d.requestedPositions = append(d.requestedPositions, position)
+	}
+}
+
+func (d *directoryCache) takePositions() []keyspace.Position {
+	d.positionMutex.Lock()
+	defer d.positionMutex.Unlock()
+	positions := d.requestedPositions
+	d.requestedPositions = nil
+	return positions
+}
+
+func (c *Client) requestFetch() {
 	if c.directory.isRequested.CompareAndSwap(false, true) {
 		c.loop.Post(c.scheduleFetch)
 	}
@@ -73,7 +103,11 @@ func (c *Client) scheduleFetch() {
 func (c *Client) fetchDirectory() {
 	cache := &c.directory
 	cache.isRequested.Store(false)
-	c.startCall("", request{Directory: &directoryRequest{AfterVersion: cache.version}}, callTimeout, func(r reply, err error) {
+	query := directoryRequest{AfterVersion: cache.version}
+	if c.config.IsDirectoryLazy {
+		query = directoryRequest{IsPartial: true, Positions: cache.takePositions()}
+	}
+	c.startCall("", request{Directory: &query}, callTimeout, func(r reply, err error) {
 		if err == nil {
 			cache.merge(r.Directory)
 			if r.Directory.HasMore {
@@ -89,7 +123,7 @@ func (c *Client) fetchDirectory() {
 
 func (d *directoryCache) merge(changes directoryReply) {
 	// A deposed leader may answer with an older version.
-	if changes.Version <= d.version {
+	if changes.Version < d.version || changes.Version == d.version && len(changes.Routes) == 0 {
 		return
 	}
 	if d.routes == nil {
@@ -100,7 +134,8 @@ func (d *directoryCache) merge(changes directoryReply) {
 	}
 	d.version = changes.Version
 	if !changes.HasMore {
-		d.published.Store(&routeTable{routes: sortRoutes(slices.Collect(maps.Values(d.routes))), version: d.version})
+		d.publishedCount++
+		d.published.Store(&routeTable{routes: sortRoutes(slices.Collect(maps.Values(d.routes))), version: d.publishedCount})
 	}
 }
 

@@ -98,6 +98,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	switch {
 	case r.Heartbeat != nil:
 		respond(reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)})
+	case r.Directory != nil && r.Directory.IsPartial:
+		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:
 		if changes := l.state.getDirectoryChanges(r.Directory.AfterVersion); len(changes.Routes) == 0 {
 			respond(reply{Directory: changes})

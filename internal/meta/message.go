@@ -139,6 +139,9 @@ type heartbeatReply struct {
 type directoryRequest struct {
 	// AfterVersion is the directory version up to which the client has every change.
 	AfterVersion uint64
+	// IsPartial asks only for the routes that hold Positions.
+	IsPartial bool                `json:",omitzero"`
+	Positions []keyspace.Position `json:",omitzero"`
 }
 
 type directoryReply struct {

@@ -76,7 +76,10 @@ func NewServer(config ServerConfig) *Server {
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
-	s.config.Network.Handle(transport.ChannelMetaRequest, s.handleRequest)
+	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
+		// Decoding here would grow the stack of every connection's goroutine.
+		s.client.loop.Post(func() { s.handleRequest(from, message) })
+	})
 	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
 		if oracle := s.oracle.Load(); oracle != nil {
 			oracle.HandleRequest(from, message)
@@ -118,7 +121,7 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	}
 	switch m := s.machine.Load(); {
 	case r.Bootstrap != nil:
-		s.client.loop.Post(func() { s.bootstrap(*r.Bootstrap, respond) })
+		s.bootstrap(*r.Bootstrap, respond)
 	case r.DeclareLost != "":
 		s.declareLost(r.DeclareLost, respond)
 	case r.Change != nil:

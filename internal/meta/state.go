@@ -191,6 +191,19 @@ func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
 	return changes
 }
 
+// findRoutes returns the routes that hold positions, which it sorts.
+func (s *state) findRoutes(positions []keyspace.Position) directoryReply {
+	slices.Sort(positions)
+	found := directoryReply{Version: s.DirectoryVersion}
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		if index, _ := slices.BinarySearch(positions, shard.Range.Start); index < len(positions) && shard.Range.Contains(positions[index]) {
+			found.Routes = append(found.Routes, shard.Route)
+		}
+	}
+	return found
+}
+
 // countActiveNodes returns the number of nodes that are not being decommissioned.
 func (s *state) countActiveNodes() int {
 	count := 0

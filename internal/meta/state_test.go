@@ -93,6 +93,18 @@ func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
 	}
 }
 
+func TestLazyCacheHoldsOnlyTheRequestedRoutes(t *testing.T) {
+	s := newState(10)
+	first, second := s.findShard(3).Route, s.findShard(15).Route
+	var cache directoryCache
+	cache.merge(s.findRoutes([]keyspace.Position{second.Range.End - 1}))
+	before := cache.published.Load()
+	require.Equal(t, []keyspace.Route{second}, before.routes)
+	cache.merge(s.findRoutes([]keyspace.Position{first.Range.Start + 1, first.Range.Start}))
+	require.Equal(t, []keyspace.Route{first, second}, cache.published.Load().routes)
+	require.NotEqual(t, before.version, cache.published.Load().version)
+}
+
 func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 	const retention, interval = 10 * time.Minute, time.Minute
 	type use struct {

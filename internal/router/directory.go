@@ -9,6 +9,7 @@ type Directory interface {
 	// and a version that changes whenever they do. The slice is immutable, and
 	// may have gaps or be empty while the cache is stale.
 	GetRoutes() (routes []keyspace.Route, version uint64)
-	// Refresh requests an update soon. Frequent calls are coalesced.
-	Refresh()
+	// Refresh requests an update soon, at least of the route of position. Frequent
+	// calls are coalesced.
+	Refresh(position keyspace.Position)
 }

@@ -107,10 +107,7 @@ func (r *Router) startTicking() {
 
 func (r *Router) tick() {
 	r.isTicking = false
-	if len(r.unrouted) > 0 {
-		r.config.Directory.Refresh()
-		r.reroute(&r.unrouted)
-	}
+	r.reroute(&r.unrouted)
 	for _, known := range r.shards {
 		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect && r.now-known.neededAt < resendInterval {
 			r.checkLeader(known)
@@ -138,7 +135,7 @@ func (r *Router) checkLeader(target *shard) {
 			r.sendProbe(target.route.ID, member.Address)
 		}
 		if silence >= resendInterval {
-			r.config.Directory.Refresh()
+			r.config.Directory.Refresh(target.route.Range.Start)
 		}
 	case !target.isSuspect && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
 		target.probedAt = r.now

@@ -53,7 +53,7 @@ func newHarness(t *testing.T, routes ...keyspace.Route) *harness {
 }
 
 func (h *harness) GetRoutes() ([]keyspace.Route, uint64) { return h.routes, h.version }
-func (h *harness) Refresh()                              { h.refreshCount++ }
+func (h *harness) Refresh(keyspace.Position)             { h.refreshCount++ }
 func (h *harness) setRoutes(routes ...keyspace.Route)    { h.routes, h.version = routes, h.version+1 }
 
 func (h *harness) runTask(task func()) {

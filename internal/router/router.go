@@ -81,6 +81,7 @@ func (r *Router) route(routed *request) {
 	target := r.findShard(routed.position)
 	if target == nil {
 		r.unrouted = append(r.unrouted, routed.id)
+		r.config.Directory.Refresh(routed.position)
 		r.startTicking()
 		return
 	}
@@ -140,6 +141,6 @@ func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 	case answered.sentTo != nil:
 		answered.clearSent()
 		r.unrouted = append(r.unrouted, id)
-		r.config.Directory.Refresh()
+		r.config.Directory.Refresh(answered.position)
 	}
 }

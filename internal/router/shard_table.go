@@ -107,7 +107,7 @@ func (r *Router) IsReachable(position keyspace.Position) bool {
 		return true
 	}
 	if target == nil {
-		r.config.Directory.Refresh()
+		r.config.Directory.Refresh(position)
 	} else {
 		target.neededAt = r.now
 	}

@@ -22,17 +22,20 @@ const (
 	acknowledgmentTimeout = 3 * time.Second
 	// A connection starts with the small read buffer, since most carry only heartbeats.
 	// Metadata messages never enlarge it: their leader has a connection from every node.
-	smallReadBufferSize = 2 << 10
-	largeReadBufferSize = 128 << 10
-	writeBufferSize     = 256 << 10
+	smallReadBufferSize  = 2 << 10
+	largeReadBufferSize  = 128 << 10
+	smallWriteBufferSize = 4 << 10
+	largeWriteBufferSize = 256 << 10
 )
 
 var (
 	errIdle       = errors.New("connection closed because it was idle")
 	errSuperseded = errors.New("the peer opened another connection")
 
-	keepAlive    = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 3}
-	writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+	keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 3}
+	// A process may write to hundreds of connections at once, mostly a few bytes.
+	smallWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, smallWriteBufferSize) }}
+	largeWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, largeWriteBufferSize) }}
 )
 
 // connection is a socket after the handshake. Cancelling its context closes the
@@ -182,16 +185,22 @@ func (c *connection) getFailure() error {
 }
 
 func (c *connection) writeFrames(frames []frame) error {
-	writer := writeBuffers.Get().(*bufio.Writer)
-	writer.Reset(c.stream)
 	clusterID, size := c.network.clusterID.Load(), 0
 	for _, f := range frames {
-		writeFrame(writer, clusterID, f)
 		size += frameHeaderSize + len(f.message)
+	}
+	writers := &largeWriters
+	if size <= smallWriteBufferSize {
+		writers = &smallWriters
+	}
+	writer := writers.Get().(*bufio.Writer)
+	writer.Reset(c.stream)
+	for _, f := range frames {
+		writeFrame(writer, clusterID, f)
 	}
 	err := writer.Flush()
 	writer.Reset(nil)
-	writeBuffers.Put(writer)
+	writers.Put(writer)
 	sentBatches.Inc()
 	sentMessages.Add(float64(len(frames)))
 	sentBytes.Add(float64(size))

@@ -73,7 +73,7 @@ func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *
 
 func (c *cluster) GetRoutes() ([]keyspace.Route, uint64) { return c.routes, 1 }
 
-func (c *cluster) Refresh() {}
+func (c *cluster) Refresh(keyspace.Position) {}
 
 func (c *cluster) GetTimestamps(count int, done func(keyspace.Timestamp, error)) {
 	first := c.timestamp
