@@ -72,7 +72,7 @@ func Open(config Config) (*Host, error) {
 		config.Network.Handle(channel, h.receiveMessage)
 	}
 	config.Network.OnDisconnect(h.handleDisconnect)
-	loop.Every(h.loop, config.HeartbeatInterval, h.tick)
+	h.scheduleTick()
 	return h, nil
 }
 
@@ -194,6 +194,24 @@ func (h *Host) tick() {
 	h.sendHeartbeats()
 	h.detectFailures()
 	h.scheduleCheckpoints()
+	h.scheduleTick()
+}
+
+// scheduleTick gives the nodes of a copyset the same phase on the wall clock, so
+// that an idle node wakes once per interval and not also for each peer's heartbeat
+// (journal/scale.md). A new phase changes one interval by at most a quarter.
+func (h *Host) scheduleTick() {
+	interval := h.config.HeartbeatInterval
+	var phase uint64
+	h.mutex.RLock()
+	if count := len(h.sortedReplicas); count > 0 {
+		for _, member := range h.sortedReplicas[count-1].getPublishedState().descriptor.Replicas {
+			phase += uint64(member.NodeID)
+		}
+	}
+	h.mutex.RUnlock()
+	sincePhase := time.Duration((uint64(h.config.Runtime.WallTime().UnixNano()+int64(interval/2)) + phase) % uint64(interval))
+	h.loop.After(interval-min(max(sincePhase-interval/2, -interval/4), interval/4), h.tick)
 }
 
 // checkDisk makes the leaders hand over while the disk is stalled, full or failing.
