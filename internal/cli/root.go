@@ -86,6 +86,11 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 			return newUsageError("a subcommand is required")
 		},
 	}
+	// Without these, cobra takes the subcommand in "jorvik --json status" for the flag's value.
+	for _, name := range []string{"json", "tls"} {
+		group.Flags().Bool(name, false, "")
+		group.Flags().Lookup(name).Hidden = true
+	}
 	group.AddCommand(subcommands...)
 	return group
 }

@@ -19,6 +19,7 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		"status --frobnicate":                "unknown flag",
 		"status --address missing-port":      "--address",
 		"status --timeout 0s":                "--timeout",
+		"--json order --json get":            "order-id",
 		"import items":                       "accepts 1 arg",
 		"order list --state lost":            "expected held, captured or cancelled",
 		"item adjust --item-id a --delta 1":  "request-id",

@@ -48,7 +48,7 @@ type (
 		Shards          []shardStatusJSON `json:"shards"`
 	}
 	nodeStatusJSON struct {
-		ID               uint64   `json:"id"`
+		ID               uint64   `json:"id,string"` // Random, so above the integers that a float64 holds.
 		Address          string   `json:"address"`
 		Zone             string   `json:"zone"`
 		Live             bool     `json:"live"`

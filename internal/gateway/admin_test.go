@@ -86,6 +86,9 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 	requireCode(other, codes.NotFound, other.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 
 	f.requireCatalog(5, 800)
+	// An older snapshot would have the orders, but not their effects on the counters.
+	requireCode(other, codes.OutOfRange, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: snapshotTS - 1})
+	callOK(other, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: snapshotTS})
 	listed := callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{})
 	require.Greater(t, listed.SnapshotTs, snapshotTS)
 	listed.SnapshotTs = snapshotTS

@@ -45,7 +45,12 @@ func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role sec
 	if err := g.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
-	return guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
+	response, err := guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
+	// Only the response shows the snapshot of a page token.
+	if err := cmp.Or(g.phase.checkSnapshot(request), g.phase.checkSnapshot(response)); err != nil {
+		return nil, err
+	}
+	return response, err
 }
 
 // invokeWrite serves a unary call that may change data.

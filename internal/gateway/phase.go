@@ -32,9 +32,10 @@ var (
 // phaseGuard keeps calls away from a partly restored cluster. Once the cluster is
 // open, it costs a call one atomic load.
 type phaseGuard struct {
-	orders  *order.Service
-	isOpen  atomic.Bool
-	retryAt atomic.Pointer[time.Time]
+	orders        *order.Service
+	isOpen        atomic.Bool
+	minSnapshotTS atomic.Uint64 // Set before isOpen.
+	retryAt       atomic.Pointer[time.Time]
 }
 
 // admitWrite also excludes any later restore.
@@ -54,26 +55,36 @@ func (p *phaseGuard) getPhase(ctx context.Context) (order.Phase, error) {
 	if p.isOpen.Load() {
 		return order.PhaseOpen, nil
 	}
-	return p.queryPhase(ctx, p.orders.GetPhase)
+	return p.queryPhase(ctx, p.orders.GetClusterState)
 }
 
-func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.Phase, error))) (order.Phase, error) {
+func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.ClusterState, error))) (order.Phase, error) {
 	if retryAt := p.retryAt.Load(); retryAt != nil && time.Now().Before(*retryAt) {
 		return order.PhaseEmpty, errPhaseUnknown
 	}
 	queryContext, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
-	phase, err := awaitResult(queryContext, query)
+	state, err := awaitResult(queryContext, query)
 	if err != nil {
 		if ctx.Err() == nil {
 			p.retryAt.Store(new(time.Now().Add(phaseRetryInterval)))
 		}
 		return order.PhaseEmpty, errPhaseUnknown
 	}
-	if phase == order.PhaseOpen {
+	if state.Phase == order.PhaseOpen {
+		p.minSnapshotTS.Store(uint64(state.MinSnapshotTS))
 		p.isOpen.Store(true)
 	}
-	return phase, nil
+	return state.Phase, nil
+}
+
+// checkSnapshot refuses a request or a response whose snapshot_ts precedes the cluster's history.
+func (p *phaseGuard) checkSnapshot(message any) error {
+	snapshot, hasSnapshot := message.(interface{ GetSnapshotTs() uint64 })
+	if minTS := p.minSnapshotTS.Load(); hasSnapshot && 0 < snapshot.GetSnapshotTs() && snapshot.GetSnapshotTs() < minTS {
+		return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshot.GetSnapshotTs(), minTS)
+	}
+	return nil
 }
 
 // guardRead returns the result of read, unless a restore may have overlapped it.

@@ -56,7 +56,7 @@ func (g *Gateway) newTranscoder() http.Handler {
 }
 
 // strictJSON parses a body once, where JSONPb parses it twice. Unknown fields
-// and trailing data are errors.
+// and trailing data are errors. An empty body is an empty message.
 type strictJSON struct {
 	runtime.JSONPb
 }
@@ -64,7 +64,7 @@ type strictJSON struct {
 func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
 		data, err := io.ReadAll(body)
-		if err != nil {
+		if err != nil || len(data) == 0 {
 			return err
 		}
 		return protojson.Unmarshal(data, message.(proto.Message))

@@ -74,7 +74,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			case err != nil:
 				respond(ConvertError(err))
 			case request.Finish:
-				s.writeOpenMarkers(respond)
+				s.writeOpenMarkers(snapshotTS, respond)
 			default:
 				respond(nil)
 			}
