@@ -17,7 +17,7 @@ func (c *Client) GetStatus(ctx context.Context, request *jorvikv1.GetStatusReque
 func (c *Client) Backup(ctx context.Context, snapshotTS uint64) iter.Seq2[[]byte, error] {
 	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([][]byte, pageHeader, error) {
 		page, err := c.adminService.Backup(ctx, &jorvikv1.BackupRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 		})
 		return page.GetRows(), page, err
 	})

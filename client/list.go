@@ -24,7 +24,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 	}
 	return iteratePages(ctx, snapshotTS, partitionCount, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Order, pageHeader, error) {
 		page, err := c.orderService.ListOrders(ctx, &jorvikv1.ListOrdersRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State,
 		})
 		return page.GetOrders(), page, err
@@ -35,7 +35,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 func (c *Client) ListHolds(ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Hold, error] {
 	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Hold, pageHeader, error) {
 		page, err := c.orderService.ListHolds(ctx, &jorvikv1.ListHoldsRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 		})
 		return page.GetHolds(), page, err
 	})
@@ -45,7 +45,7 @@ func (c *Client) ListHolds(ctx context.Context, snapshotTS uint64) iter.Seq2[*jo
 func (c *Client) ListItems(ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Item, error] {
 	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Item, pageHeader, error) {
 		page, err := c.catalogService.ListItems(ctx, &jorvikv1.ListItemsRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 		})
 		return page.GetItems(), page, err
 	})
@@ -55,7 +55,7 @@ func (c *Client) ListItems(ctx context.Context, snapshotTS uint64) iter.Seq2[*jo
 func (c *Client) ListAccounts(ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Account, error] {
 	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Account, pageHeader, error) {
 		page, err := c.catalogService.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 		})
 		return page.GetAccounts(), page, err
 	})
@@ -65,7 +65,7 @@ func (c *Client) ListAccounts(ctx context.Context, snapshotTS uint64) iter.Seq2[
 func (c *Client) ListCoupons(ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Coupon, error] {
 	return iteratePages(ctx, snapshotTS, c.config.ListConcurrency, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Coupon, pageHeader, error) {
 		page, err := c.catalogService.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{
-			SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 		})
 		return page.GetCoupons(), page, err
 	})

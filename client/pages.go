@@ -5,11 +5,13 @@ import (
 	"iter"
 )
 
-const pageSize = 5000
+// The first page is small, for callers that need only a few rows.
+const firstPageSize, pageSize = 500, 5000
 
 // pageRequest has the fields that all paged requests share.
 type pageRequest struct {
 	snapshotTS   uint64
+	size         int32
 	token        string
 	index, count uint32 // The partition.
 }
@@ -38,7 +40,7 @@ func iteratePages[Row any](ctx context.Context, snapshotTS uint64, partitionCoun
 		pages, ended := make(chan page[Row]), make(chan struct{})
 		defer close(ended)
 		// The first page selects the snapshot, and spares a small table the partitions.
-		rows, header, err := fetchPage(ctx, pageRequest{snapshotTS: snapshotTS})
+		rows, header, err := fetchPage(ctx, pageRequest{snapshotTS: snapshotTS, size: firstPageSize})
 		current := page[Row]{rows: rows, isLast: header.GetNextPageToken() == "", err: err}
 		remainingCount := 1
 		switch {
@@ -63,6 +65,7 @@ func iteratePages[Row any](ctx context.Context, snapshotTS uint64, partitionCoun
 
 // fetchPages sends the pages of one partition, from request on.
 func fetchPages[Row any](ctx context.Context, fetchPage pageFetcher[Row], request pageRequest, pages chan<- page[Row], ended <-chan struct{}) {
+	request.size = pageSize
 	for isLast := false; !isLast; {
 		rows, header, err := fetchPage(ctx, request)
 		request.token = header.GetNextPageToken()
