@@ -62,6 +62,8 @@ type transition struct {
 	target   jorvikv1.OrderState
 	deadline time.Duration
 	done     func(*jorvikv1.Order, error)
+	// secondaries are the last attempt's mutations besides the record.
+	secondaries []kv.Mutation
 }
 
 func (s *Service) startTransition(orderID string, target jorvikv1.OrderState, done func(*jorvikv1.Order, error)) {
@@ -69,8 +71,14 @@ func (s *Service) startTransition(orderID string, target jorvikv1.OrderState, do
 	t.startAttempt()
 }
 
+// startAttempt also reads the keys of a failed attempt. A prewrite yields to an
+// older lock, but a read waits for it, and settles it if it is stale.
 func (t *transition) startAttempt() {
-	t.service.Coordinator.Read(0, [][]byte{appendKey(nil, TableOrder, t.orderID)}, func(result txn.ReadResult) {
+	keys := [][]byte{appendKey(nil, TableOrder, t.orderID)}
+	for i := range t.secondaries {
+		keys = append(keys, t.secondaries[i].Key)
+	}
+	t.service.Coordinator.Read(0, keys, func(result txn.ReadResult) {
 		if result.Err != nil {
 			t.retryOrFail(result.Err)
 			return
@@ -93,8 +101,10 @@ func (t *transition) evaluateRecord(startTS keyspace.Timestamp, record kv.Row) {
 	case order.State != stateHeld:
 		t.done(nil, status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, order.State))
 	default:
+		mutations := buildTransitionMutations(order, record, t.target)
+		t.secondaries = mutations[1:]
 		t.service.Coordinator.Submit([]txn.Transaction{{
-			Mutations: buildTransitionMutations(order, record, t.target),
+			Mutations: mutations,
 			StartTS:   startTS,
 			Handler:   unfencedHandler(func(result txn.Result) { t.finishAttempt(order, result) }),
 		}})
