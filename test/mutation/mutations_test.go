@@ -89,6 +89,8 @@ var mutations = []mutation{
 	}},
 	{"S15 leader keeps a forgotten acknowledgement", []edit{
 		{"replica/handshake.go", "term = max(term, a.term+1)", ""},
+		// Either check alone deposes that leader.
+		{"replica/ready.go", "&& !r.checkHeartbeatCommit(message)", "&& false"},
 	}},
 	{"escrow ignores locked decrements", []edit{
 		{"mvcc/escrow.go", "value-int64(r.decrements)", "value"},
@@ -96,8 +98,8 @@ var mutations = []mutation{
 	{"escrow refuses while a unit may return", []edit{
 		{"mvcc/prewrite.go", "case isFeasible:", "case isFeasible && false:"},
 	}},
-	{"a split's child loses its locks", []edit{
-		{"mvcc/state.go", "if s.keys.Contains(keyspace.GetPosition(lock.Key)) {", "if s.keys.Contains(keyspace.GetPosition(lock.Key)) && s.keys.Start == s.keys.Start.Table().Range().Start {"},
+	{"a split's child starts without locks and floor", []edit{
+		{"replica/split.go", "entry: entry}, machineState: machineState}", "entry: entry}}"},
 	}},
 	{"no fsync of the log", []edit{
 		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},

@@ -25,12 +25,16 @@ func (f *injector) splitShard() {
 		if position <= keys.Start || position >= keys.End {
 			position = keys.Start + 1 + keyspace.Position(f.Random().Uint64N(uint64(keys.End-keys.Start-1)))
 		}
-		f.splitCount++
-		childID := keyspace.ShardID(firstInjectedShardID + f.splitCount)
-		f.logFault("split", "shard", leader.Descriptor.ID, "child", childID, "position", position)
-		leader.requestChange(replica.Change{Kind: replica.Split, SplitPosition: position, ChildID: childID}, ignoreDescriptor)
+		f.requestSplit(leader, position, ignoreDescriptor)
 	}
 	f.workload.startBurst()
+}
+
+func (f *injector) requestSplit(leader leadership, position keyspace.Position, onSuccess func(keyspace.Descriptor)) {
+	f.splitCount++
+	childID := keyspace.ShardID(firstInjectedShardID + f.splitCount)
+	f.logFault("split", "shard", leader.Descriptor.ID, "child", childID, "position", position)
+	leader.requestChange(replica.Change{Kind: replica.Split, SplitPosition: position, ChildID: childID}, onSuccess)
 }
 
 // moveReplica adds a voter to some shards, and gives it the leadership so that the

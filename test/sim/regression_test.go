@@ -7,6 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -40,5 +44,82 @@ func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 			})
 			require.NoError(t, err)
 		})
+	}
+}
+
+// quietScenario has no traffic but a script's own, if that calls stopTraffic at once.
+var quietScenario = scenario{
+	serverCount: 3, gatewayCount: 2, shardsPerNode: 0.1,
+	usesMemoryEngine: true, memoryBudget: 1 << 20, segmentSize: 64 << 10, idleCheckpointDelay: 200 * time.Millisecond,
+	itemCount: 1, shopperCount: 1, couponCount: 1, operationCount: 1, faultDuration: time.Second,
+}
+
+// TestTransitionSettlesTheLocksOfItsOrder covers captures and cancellations that
+// retried without pause until the sweep removed those locks after 3 s.
+func TestTransitionSettlesTheLocksOfItsOrder(t *testing.T) {
+	for _, isCapture := range []bool{false, true} {
+		_, err := runSimulation(1, quietScenario, nil, func(f *injector) {
+			f.workload.stopTraffic()
+			orderID := f.commitOnlyPrimary()
+			startTime := f.Now()
+			if isCapture {
+				sendUntilFinal(f.workload, (*order.Service).CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, ignoreAnswer)
+			} else {
+				sendUntilFinal(f.workload, (*order.Service).CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: orderID}, ignoreAnswer)
+			}
+			f.workload.waitForCalls()
+			require.Less(t, f.Now()-startTime, 500*time.Millisecond, "simulated time, isCapture=%t", isCapture)
+		})
+		require.NoError(t, err)
+	}
+}
+
+// TestCollectionSettlesALockThatASplitMoves leaves the stock of a committed order
+// locked, and captures the order. The version that proves the commit is now garbage,
+// so collection must roll the lock forward first, in whichever shard it is (S13).
+// The outcome must also outlive that version.
+func TestCollectionSettlesALockThatASplitMoves(t *testing.T) {
+	for splitDelay := time.Duration(0); splitDelay < 1400*time.Millisecond; splitDelay += 200 * time.Millisecond {
+		t.Run(fmt.Sprint("splitDelay=", splitDelay), func(t *testing.T) {
+			t.Parallel()
+			settings := quietScenario
+			settings.meta = meta.Config{GCInterval: 700 * time.Millisecond, Retention: 300 * time.Millisecond}
+			_, err := runSimulation(1, settings, nil, func(f *injector) {
+				f.workload.stopTraffic()
+				f.RunFor(2 * time.Second) // The collector caches the directory.
+				orderID := f.commitOnlyPrimary()
+				sendUntilFinal(f.workload, (*order.Service).CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, ignoreAnswer)
+				f.RunFor(splitDelay)
+				f.splitAt(order.GetStockPosition(reservedID))
+			})
+			require.NoError(t, err)
+		})
+	}
+}
+
+// commitOnlyPrimary places an order, and kills its gateway before its secondaries commit.
+func (f *injector) commitOnlyPrimary() (orderID string) {
+	request, g := f.workload.addProbeOrder(), f.gateways[0]
+	call := f.workload.history.StartCall(request, string(g.Address()))
+	response, err := waitForResult(f.simulation, func(done func(*jorvikv1.PlaceOrderResponse, error)) {
+		g.service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
+			g.Kill()
+			done(response, err)
+		})
+	})
+	f.workload.history.EndCall(call, requireValue(response, err), nil)
+	f.startGateway(g)
+	return request.OrderId
+}
+
+func (f *injector) splitAt(position keyspace.Position) {
+	isSplit := false
+	for _, leader := range f.findLeaders() {
+		if leader.Descriptor.Range.Contains(position) {
+			f.requestSplit(leader, position, func(keyspace.Descriptor) { isSplit = true })
+		}
+	}
+	if !f.RunUntil(func() bool { return isSplit }, recoveryTimeout) {
+		f.failf("no shard split at position %010x", position)
 	}
 }

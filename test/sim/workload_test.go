@@ -12,7 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/test/sim/history"
 )
 
-// reservedID names an item and an account that only the probe orders of resolveEverything use.
+// reservedID names an item and an account that only probe orders use.
 const reservedID = "reserved"
 
 var (
@@ -171,7 +171,22 @@ func (w *workload) placeDuplicateOrder() {
 	w.placeOrder(duplicate)
 }
 
-func (w *workload) placeConflictingOrder() { w.placeOrder(w.drawContents(w.drawOrder().OrderId)) }
+// placeConflictingOrder reuses an ID, mostly with only one field changed (S8).
+func (w *workload) placeConflictingOrder() {
+	request := proto.CloneOf(w.drawOrder())
+	other := w.drawContents(request.OrderId)
+	drawElement(w.Random(),
+		func() { request = other },
+		func() { request.ShopperId = other.ShopperId },
+		func() { request.CouponCode = other.CouponCode },
+		func() { request.SaleId = other.SaleId },
+		func() { request.Amount = other.Amount },
+		func() { request.Lines = other.Lines },
+		func() { request.Lines[0].Quantity++ },
+		func() { request.Lines[0].PerShopperLimit++ },
+	)()
+	w.placeOrder(request)
+}
 
 // placeOrder reacts to an unknown outcome as clients do: by repeating the call,
 // by resolving the order, or not at all.
@@ -268,6 +283,16 @@ func (w *workload) createRows() {
 	}
 }
 
+// addProbeOrder returns a new order for which the checker accepts no rejection.
+func (w *workload) addProbeOrder() *jorvikv1.PlaceOrderRequest {
+	probe := &jorvikv1.PlaceOrderRequest{
+		OrderId: formatID("order", len(w.orders)), ShopperId: reservedID, Amount: 1,
+		Lines: []*jorvikv1.OrderLine{{ItemId: reservedID, Quantity: 1}},
+	}
+	w.orders = append(w.orders, probe)
+	return probe
+}
+
 // resolveEverything completes the history on a healed cluster, and requires a new order to commit.
 func (w *workload) resolveEverything() {
 	for _, request := range w.orders {
@@ -276,13 +301,7 @@ func (w *workload) resolveEverything() {
 	for _, repeatAdjustment := range w.adjustments {
 		repeatAdjustment()
 	}
-	probe := &jorvikv1.PlaceOrderRequest{
-		OrderId: formatID("order", len(w.orders)), ShopperId: reservedID, Amount: 1,
-		Lines: []*jorvikv1.OrderLine{{ItemId: reservedID, Quantity: 1}},
-	}
-	w.orders = append(w.orders, probe)
-	// The checker accepts no outcome but a commit for the probe.
-	sendUntilFinal(w, (*order.Service).PlaceOrder, probe, ignoreAnswer)
+	sendUntilFinal(w, (*order.Service).PlaceOrder, w.addProbeOrder(), ignoreAnswer)
 	w.waitForCalls()
 	w.listEverything()
 	w.waitForCalls()
