@@ -66,13 +66,14 @@ type Report struct {
 	Outcomes map[string]int `json:"outcomes"` // Of orders.
 	// LongestCommitGap is the longest interval without an acknowledged commit.
 	LongestCommitGap time.Duration `json:"longest_commit_gap_ns"`
+	Stalls           []Stall       `json:"stalls"`
 }
 
 // Check runs every checker.
 func Check(h *History) *Report {
 	x := newIndex(h.Calls)
 	a := &analysis{replay: newReplay(h.Catalog, x), calls: h.Calls, clock: newLogicalClock(h.Calls, x)}
-	report := &Report{Passed: true, Replies: map[string]int{}, Outcomes: map[string]int{}}
+	report := &Report{Passed: true, Replies: map[string]int{}, Outcomes: map[string]int{}, Stalls: listStalls(h.Calls)}
 	for _, promise := range promises {
 		result := Result{Promise: promise.name}
 		promise.check(a, &result)
@@ -104,6 +105,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "replies\t%s\noutcomes\t%s\n", formatCounts(r.Replies), formatCounts(r.Outcomes))
 	fmt.Fprintf(table, "longest commit gap\t%v\n", r.LongestCommitGap.Round(time.Millisecond))
+	for _, stall := range r.Stalls {
+		fmt.Fprintf(table, "stall\t%.2f s, from %.1f s\n", stall.Duration.Seconds(), stall.Start.Seconds())
+	}
 	for _, result := range r.Promises {
 		switch {
 		case result.ViolationCount > 0:

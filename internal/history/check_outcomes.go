@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
@@ -56,8 +57,14 @@ func checkResolution(a *analysis, result *Result) {
 
 // checkReplies checks that each reply is one that the API documents for its request.
 func checkReplies(a *analysis, result *Result) {
+	snapshotTimes := map[uint64]time.Duration{} // The Start of a fresh read that returned each snapshot_ts.
 	for _, call := range a.calls {
-		result.expect(gatewaypool.IsTransient(call.Code) || isDocumented(call), "undocumented reply: %v", call)
+		if call.getRequestedTS() == 0 && call.getSnapshotTS() != 0 {
+			snapshotTimes[call.getSnapshotTS()] = call.Start
+		}
+		snapshotTime, isFromRead := snapshotTimes[call.getRequestedTS()]
+		hasExpired := call.Code == codes.OutOfRange && isFromRead && call.End-snapshotTime > snapshotLifetime
+		result.expect(gatewaypool.IsTransient(call.Code) || hasExpired || isDocumented(call), "undocumented reply: %v", call)
 	}
 }
 

@@ -25,8 +25,8 @@ const (
 	maxConcurrentCalls    = 128
 	keysPerRequest        = 1000
 	probeOrderCount       = 64
-	// snapshotLifetime is a little less than the ten minutes for which a snapshot stays valid.
-	snapshotLifetime = 9 * time.Minute
+	// snapshotLifetime is the time for which a snapshot must stay readable.
+	snapshotLifetime = 10 * time.Minute
 )
 
 // Config configures a recording.

@@ -40,7 +40,8 @@ var behaviours = []struct {
 	{30, (*session).captureAndCancel},
 	{80, (*session).adjust},
 	{160, (*session).readFresh},
-	{90, (*session).readOldSnapshot},
+	{70, (*session).readOldSnapshot},
+	{20, (*session).repeatArchivedRead},
 	{3, (*session).readFutureSnapshot},
 	{10, (*session).listOrders},
 	{7, (*session).createExistingRow},
@@ -178,17 +179,29 @@ func (s *session) newRecentRead() *jorvikv1.ReadSnapshotRequest {
 }
 
 func (s *session) readFresh() {
-	if ts := s.send(s.newRecentRead()).getSnapshotTS(); ts != 0 {
+	call := s.send(s.newRecentRead())
+	if ts := call.getSnapshotTS(); ts != 0 {
 		s.timestamps.add(func(int) uint64 { return ts })
+		s.freshReads.add(call)
 	}
 }
 
 func (s *session) readOldSnapshot() {
 	read := s.newRecentRead()
-	if read.SnapshotTs = s.timestamps.pick(s.random); time.Since(s.epoch) < snapshotLifetime && s.random.IntN(20) == 0 {
+	if read.SnapshotTs = s.timestamps.pick(s.random); time.Since(s.epoch) < snapshotLifetime-time.Minute && s.random.IntN(20) == 0 {
 		read.SnapshotTs = s.catalogTS
 	}
 	s.send(read)
+}
+
+// repeatArchivedRead reads a snapshot of any age. A long recording thus reads on both sides of the
+// garbage collector's safe point.
+func (s *session) repeatArchivedRead() {
+	if call := s.freshReads.pick(s.random); call != nil {
+		read := proto.CloneOf(call.Request.(*jorvikv1.ReadSnapshotRequest))
+		read.SnapshotTs = call.getSnapshotTS()
+		s.send(read)
+	}
 }
 
 func (s *session) readFutureSnapshot() {
