@@ -71,7 +71,7 @@ func (o orderOperation) apply(s orderState) (orderState, codes.Code) {
 
 func (o orderOperation) applyPlace(s orderState, request *jorvikv1.PlaceOrderRequest) (orderState, codes.Code) {
 	switch status := o.order.getOutcome().GetStatus(); {
-	case s.owner != nil && !proto.Equal(s.owner, request):
+	case s.owner != nil && !haveSameContents(s.owner, request):
 		return s, codes.AlreadyExists
 	case s.status != jorvikv1.OutcomeStatus_OUTCOME_STATUS_UNSPECIFIED:
 		return s, codes.OK
@@ -93,6 +93,13 @@ func (o orderOperation) applyResolve(s orderState) (orderState, codes.Code) {
 	default:
 		return s, codeImpossible
 	}
+}
+
+// haveSameContents ignores the order of the lines, as the API does.
+func haveSameContents(a, b *jorvikv1.PlaceOrderRequest) bool {
+	return workload.MatchesRequest(&jorvikv1.Order{
+		OrderId: a.OrderId, ShopperId: a.ShopperId, Lines: a.Lines, CouponCode: a.CouponCode, Amount: a.Amount, SaleId: a.SaleId,
+	}, b)
 }
 
 func changeState(s orderState, target jorvikv1.OrderState) (orderState, codes.Code) {

@@ -85,6 +85,8 @@ func isDocumented(call *Call) bool {
 	case *jorvikv1.CancelOrderRequest:
 		isCancelled := call.getRecord().GetState() == jorvikv1.OrderState_ORDER_STATE_CANCELLED
 		return hasOutcome && isCancelled == (call.getOutcome().CommitTs != 0) || call.Code == codes.FailedPrecondition
+	case *jorvikv1.GetOrderRequest, *jorvikv1.GetItemRequest:
+		return call.Code == codes.OK || call.Code == codes.NotFound
 	case adjustmentRequest:
 		return call.getAdjustmentTS() != 0 || call.Code == codes.FailedPrecondition
 	case *jorvikv1.CreateItemsRequest: // Always of one existing row, as are the next two.

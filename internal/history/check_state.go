@@ -2,6 +2,8 @@ package history
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +55,8 @@ func checkSnapshots(a *analysis, result *Result) {
 				orderIDs = append(orderIDs, record.OrderId)
 			}
 			compareRows(&differences, response.Orders, orderIDs, response.SnapshotTs, a.getRecord, (*jorvikv1.Order).GetOrderId)
+		case *jorvikv1.ListItemsResponse:
+			compareRows(&differences, response.Items, slices.Collect(maps.Keys(a.catalog.Stock)), response.SnapshotTs, a.getItem, (*jorvikv1.Item).GetItemId)
 		default:
 			continue
 		}

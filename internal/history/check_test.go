@@ -53,6 +53,26 @@ func TestCheckRejectsEmptyHistory(t *testing.T) {
 	assert.False(t, Check(&History{}).Passed)
 }
 
+func TestCheckAcceptsExpiryOfOldSnapshot(t *testing.T) {
+	s := recordScenario(t)
+	s.setError("repeat read", codes.OutOfRange)
+	s.named["repeat read"].End += snapshotLifetime
+	s.sortCalls()
+	assert.True(t, Check(&s.History).Passed)
+}
+
+func TestListStallsMergesOverlappingSlowOrders(t *testing.T) {
+	newCall := func(request proto.Message, startMilliseconds, endMilliseconds int) *Call {
+		return &Call{Request: request, Start: time.Duration(startMilliseconds) * time.Millisecond, End: time.Duration(endMilliseconds) * time.Millisecond}
+	}
+	order := &jorvikv1.PlaceOrderRequest{}
+	stalls := listStalls([]*Call{
+		newCall(order, 0, 100), newCall(order, 1100, 1400), newCall(order, 1000, 1500), newCall(order, 1400, 2000),
+		newCall(&jorvikv1.ReadSnapshotRequest{}, 1900, 3100), newCall(order, 3000, 4000),
+	})
+	assert.Equal(t, []Stall{{time.Second, time.Second}, {3 * time.Second, time.Second}}, stalls)
+}
+
 // scenario is a correct sequential history, with a name for each call.
 type scenario struct {
 	History
@@ -70,9 +90,10 @@ func recordScenario(t *testing.T) *scenario {
 	address, stop, err := referencestore.New().Serve()
 	require.NoError(t, err)
 	defer stop()
-	r := &Recording{catalog: Catalog{
+	r := &Recording{}
+	r.catalog = Catalog{
 		Stock: map[string]int64{"lamp": 1, "desk": 9}, Balances: map[string]int64{"alice": 30}, Coupons: map[string]bool{"one": true, "two": true},
-	}}
+	}
 	r.gateways, err = gatewaypool.Dial(client.Config{Addresses: []string{address}}, 0)
 	require.NoError(t, err)
 	defer r.gateways.Close()
@@ -89,11 +110,21 @@ func recordScenario(t *testing.T) *scenario {
 	send("no outcome yet", &jorvikv1.GetOutcomeRequest{OrderId: "a"})
 	send("place a", first)
 	send("read after", newRead(first))
+	send("get order", &jorvikv1.GetOrderRequest{OrderId: "a"})
+	send("get item", &jorvikv1.GetItemRequest{ItemId: "lamp"})
+	send("list items", &jorvikv1.ListItemsRequest{PageSize: 1, PartitionCount: 2})
+	send("repeat read", &jorvikv1.ReadSnapshotRequest{SnapshotTs: s.getRead("read before").SnapshotTs})
 	send("repeat a", first)
 	send("get a", &jorvikv1.GetOutcomeRequest{OrderId: "a"})
 	send("other contents", newOrderRequest("a", "desk", "", 0))
 	send("sold out", newOrderRequest("b", "lamp", "", 0))
 	send("coupon redeemed", newOrderRequest("c", "desk", "one", 0))
+	cart := newOrderRequest("cart", "lamp", "", 0)
+	cart.Lines = append(cart.Lines, &jorvikv1.OrderLine{ItemId: "desk", Quantity: 2})
+	reordered := proto.CloneOf(cart)
+	slices.Reverse(reordered.Lines)
+	send("cart", cart)
+	send("reordered cart", reordered)
 	send("restock", &jorvikv1.AdjustStockRequest{RequestId: "r1", ItemId: "lamp", Delta: 1})
 	send("place d", newOrderRequest("d", "lamp", "two", 0))
 	send("place e", newOrderRequest("e", "desk", "", 1))
@@ -128,6 +159,10 @@ func (s *scenario) setError(name string, code codes.Code) {
 func (s *scenario) moveBefore(name, otherName string) {
 	start := s.named[otherName].Start
 	s.named[name].Start, s.named[name].End = start-2, start-1
+	s.sortCalls()
+}
+
+func (s *scenario) sortCalls() {
 	slices.SortFunc(s.Calls, func(a, b *Call) int { return int(a.End - b.End) })
 }
 
@@ -156,6 +191,13 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 			list := s.named["list"].Response.(*jorvikv1.ListOrdersResponse)
 			list.Orders = append(list.Orders, list.Orders[0])
 		}},
+		{"snapshot_reads", "item missing from a listing", func(s *scenario) {
+			list := s.named["list items"].Response.(*jorvikv1.ListItemsResponse)
+			list.Items = list.Items[1:]
+		}},
+		{"real_time_order", "stale item", func(s *scenario) { s.named["get item"].Response.(*jorvikv1.Item).Stock++ }},
+		{"real_time_order", "stale order", func(s *scenario) { s.setError("get order", codes.NotFound) }},
+		{"real_time_order", "order from the future", func(s *scenario) { s.named["get order"].Response = s.getFinalRecord("a") }},
 		{"real_time_order", "consistent but stale read", func(s *scenario) { s.named["read after"].Response = s.getRead("read before") }},
 		{"real_time_order", "commit below an earlier one", func(s *scenario) { s.moveBefore("place e", "place d") }},
 		{"real_time_order", "commit at a completed snapshot", func(s *scenario) { s.getRead("read before").SnapshotTs = s.getFinalRecord("a").CommitTs }},
@@ -167,6 +209,7 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"linearizable_orders", "other contents get the outcome", func(s *scenario) {
 			s.named["other contents"].Code, s.named["other contents"].Response = codes.OK, s.named["place a"].Response
 		}},
+		{"linearizable_orders", "reordered lines count as other contents", func(s *scenario) { s.setError("reordered cart", codes.AlreadyExists) }},
 		{"linearizable_orders", "cancel fails before the capture", func(s *scenario) { s.moveBefore("cancel captured", "capture a") }},
 		{"linearizable_orders", "aborted without a resolve", func(s *scenario) { s.moveBefore("place aborted", "abort h") }},
 		{"linearizable_orders", "record differs from the request", func(s *scenario) { s.getFinalRecord("e").Amount-- }},
@@ -179,6 +222,7 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 			s.named["sold out"].getOutcome().RejectReason = jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND
 		}},
 		{"resolution", "unknown stays unknown", func(s *scenario) { s.setError("place e", codes.Unavailable) }},
+		{"documented_replies", "snapshot expires early", func(s *scenario) { s.setError("repeat read", codes.OutOfRange) }},
 		{"documented_replies", "internal error", func(s *scenario) { s.setError("repeat a", codes.Internal) }},
 		{"documented_replies", "commit without a timestamp", func(s *scenario) { s.named["repeat a"].getOutcome().CommitTs = 0 }},
 	}

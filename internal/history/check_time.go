@@ -104,6 +104,7 @@ func checkRealTime(a *analysis, result *Result) {
 			result.expect(record.StateCommitTs > record.CommitTs, "{%v} changed state before it was placed", record)
 		}
 	}
+	checkRowReads(a, result)
 }
 
 // checkRejections checks that the reason of each rejection was true at some moment between the first

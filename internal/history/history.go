@@ -35,6 +35,16 @@ type Catalog struct {
 	Coupons  map[string]bool  `json:"coupons"`
 }
 
+// selectItems returns a copy of items without those that other clients of the cluster created.
+func (c Catalog) selectItems(items []*jorvikv1.Item) (selected []*jorvikv1.Item) {
+	for _, item := range items {
+		if _, exists := c.Stock[item.ItemId]; exists {
+			selected = append(selected, item)
+		}
+	}
+	return selected
+}
+
 // History is a complete recording.
 type History struct {
 	Catalog Catalog

@@ -84,6 +84,7 @@ func newIndex(calls []*Call) *index {
 	x := &index{ordersByID: map[string]*orderCalls{}, adjustmentsByID: map[string]*adjustmentCalls{}}
 	for _, call := range calls {
 		switch request := call.Request.(type) {
+		case *jorvikv1.GetOrderRequest: // Checked as a read.
 		case interface{ GetOrderId() string }:
 			order := x.getOrder(request.GetOrderId())
 			if order.calls = append(order.calls, call); order.answer == nil && call.getOutcome() != nil {

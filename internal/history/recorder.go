@@ -22,6 +22,7 @@ import (
 type recorder struct {
 	gateways *gatewaypool.Pool
 	epoch    time.Time
+	catalog  Catalog
 
 	mutex sync.Mutex
 	calls []*Call
@@ -56,6 +57,9 @@ func (r *recorder) listCalls() []*Call {
 func (r *recorder) invoke(ctx context.Context, gateway int, request proto.Message) *Call {
 	call := r.newCall(gateway, request)
 	response, err := dispatch(ctx, r.gateways.Get(gateway), request)
+	if listing, ok := response.(*jorvikv1.ListItemsResponse); ok && err == nil {
+		listing.Items = r.catalog.selectItems(listing.Items)
+	}
 	return r.finishCall(call, response, err)
 }
 
@@ -93,7 +97,13 @@ func dispatch(ctx context.Context, gateway *gatewaypool.Gateway, request proto.M
 	case *jorvikv1.ReadSnapshotRequest:
 		return gateway.ReadSnapshot(ctx, request)
 	case *jorvikv1.ListOrdersRequest:
-		return listAllPages(ctx, gateway, request)
+		return listAllOrders(ctx, gateway, request)
+	case *jorvikv1.ListItemsRequest:
+		return listAllItems(ctx, gateway, request)
+	case *jorvikv1.GetOrderRequest:
+		return gateway.GetOrder(ctx, request)
+	case *jorvikv1.GetItemRequest:
+		return gateway.GetItem(ctx, request)
 	case *jorvikv1.AdjustStockRequest:
 		return gateway.AdjustStock(ctx, request)
 	case *jorvikv1.AdjustBalanceRequest:
@@ -106,23 +116,6 @@ func dispatch(ctx context.Context, gateway *gatewaypool.Gateway, request proto.M
 		return gateway.CreateCoupons(ctx, request)
 	default:
 		panic(fmt.Sprintf("no method takes %T", request))
-	}
-}
-
-func listAllPages(ctx context.Context, gateway *gatewaypool.Gateway, first *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
-	request, all := proto.CloneOf(first), &jorvikv1.ListOrdersResponse{}
-	for {
-		page, err := gateway.ListOrders(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if all.SnapshotTs != 0 && page.SnapshotTs != all.SnapshotTs {
-			return nil, status.Errorf(codeProtocolError, "pages have snapshot_ts %d and %d", all.SnapshotTs, page.SnapshotTs)
-		}
-		all.SnapshotTs, all.Orders = page.SnapshotTs, append(all.Orders, page.Orders...)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return all, nil
-		}
 	}
 }
 

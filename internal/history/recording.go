@@ -43,7 +43,6 @@ type Recording struct {
 	recorder
 	population
 	config    Config
-	catalog   Catalog
 	catalogTS uint64 // A snapshot after the creation of the catalog and before any order.
 
 	ctx          context.Context

@@ -58,10 +58,15 @@ func (t timeline) getValue(ts uint64) int64 {
 	return 0
 }
 
+// listChanges returns the points in (low, high].
+func (t timeline) listChanges(low, high uint64) timeline {
+	return t[t.countUpTo(low):t.countUpTo(max(low, high))]
+}
+
 // holdsWithin reports whether condition holds at some timestamp in [low, high].
 func (t timeline) holdsWithin(low, high uint64, condition func(value int64) bool) bool {
 	return condition(t.getValue(low)) ||
-		slices.ContainsFunc(t[t.countUpTo(low):t.countUpTo(max(low, high))], func(p point) bool { return condition(p.value) })
+		slices.ContainsFunc(t.listChanges(low, high), func(p point) bool { return condition(p.value) })
 }
 
 // replay is the state at every timestamp that follows from the commits.

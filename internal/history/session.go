@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,9 @@ var behaviours = []struct {
 	{120, (*session).revisitOrder},
 	{30, (*session).captureAndCancel},
 	{80, (*session).adjust},
-	{160, (*session).readFresh},
+	{130, (*session).readFresh},
+	{29, (*session).readOneRow},
+	{1, (*session).listItems},
 	{70, (*session).readOldSnapshot},
 	{20, (*session).repeatArchivedRead},
 	{3, (*session).readFutureSnapshot},
@@ -129,13 +132,24 @@ func (s *session) placeAndRead() {
 
 func (s *session) placeTwice() {
 	order := s.newOrder(s.random)
-	s.sendConcurrently(order, order)
+	reordered := proto.CloneOf(order)
+	slices.Reverse(reordered.Lines)
+	s.sendConcurrently(order, reordered)
 }
 
 func (s *session) placeWithDifferentContents() {
 	order := s.newOrder(s.random)
 	other := proto.CloneOf(order)
-	other.Amount++
+	switch s.random.IntN(4) {
+	case 0:
+		other.Amount++
+	case 1:
+		other.Lines[0].Quantity++
+	case 2:
+		other.SaleId += "-other"
+	default:
+		other.CouponCode = s.formatID("coupon", s.random.IntN(s.couponCount))
+	}
 	s.sendConcurrently(order, other)
 }
 
@@ -184,6 +198,20 @@ func (s *session) readFresh() {
 		s.timestamps.add(func(int) uint64 { return ts })
 		s.freshReads.add(call)
 	}
+}
+
+func (s *session) readOneRow() {
+	order := s.orders.pick(s.random)
+	if s.random.IntN(2) == 0 {
+		s.send(&jorvikv1.GetOrderRequest{OrderId: order.OrderId})
+	} else {
+		s.send(&jorvikv1.GetItemRequest{ItemId: order.Lines[0].ItemId})
+	}
+}
+
+// listItems scans a whole table, across the boundaries of its shards.
+func (s *session) listItems() {
+	s.send(&jorvikv1.ListItemsRequest{PageSize: 500 + s.random.Int32N(5000), PartitionCount: 1 + s.random.Uint32N(3)})
 }
 
 func (s *session) readOldSnapshot() {

@@ -1,9 +1,11 @@
 package referencestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,10 +21,17 @@ func (s *Store) PlaceOrder(_ context.Context, request *jorvikv1.PlaceOrderReques
 	if !exists {
 		decided = decision{request, s.applyOrder(request)}
 		s.decisions[request.OrderId] = decided
-	} else if decided.request != nil && !proto.Equal(decided.request, request) {
+	} else if decided.request != nil && !proto.Equal(sortLines(decided.request), sortLines(request)) {
 		return nil, status.Errorf(codes.AlreadyExists, "order %q has other contents", request.OrderId)
 	}
 	return &jorvikv1.PlaceOrderResponse{Outcome: decided.outcome}, nil
+}
+
+// sortLines returns a copy of request for comparisons, in which the order of lines does not count.
+func sortLines(request *jorvikv1.PlaceOrderRequest) *jorvikv1.PlaceOrderRequest {
+	sorted := proto.CloneOf(request)
+	slices.SortFunc(sorted.Lines, func(a, b *jorvikv1.OrderLine) int { return cmp.Compare(a.ItemId, b.ItemId) })
+	return sorted
 }
 
 // PlaceOrders implements OrderService.

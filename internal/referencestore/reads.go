@@ -52,6 +52,26 @@ func (s *Store) ReadSnapshot(_ context.Context, request *jorvikv1.ReadSnapshotRe
 	return response, err
 }
 
+// GetOrder implements OrderService.
+func (s *Store) GetOrder(_ context.Context, request *jorvikv1.GetOrderRequest) (*jorvikv1.Order, error) {
+	return getRow(s, s.orders, request.OrderId, request.SnapshotTs)
+}
+
+// GetItem implements CatalogService.
+func (s *Store) GetItem(_ context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
+	return getRow(s, s.items, request.ItemId, request.SnapshotTs)
+}
+
+func getRow[Row any](s *Store, t table[Row], key string, requestedTS uint64) (*Row, error) {
+	defer s.lock()()
+	ts, err := s.selectSnapshot(requestedTS)
+	row := t.get(key, ts)
+	if err == nil && row == nil {
+		err = status.Errorf(codes.NotFound, "%q does not exist", key)
+	}
+	return row, err
+}
+
 type listRequest interface {
 	GetSnapshotTs() uint64
 	GetPageSize() int32
