@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -21,6 +23,8 @@ type cursor struct {
 	page           *indexPage
 	blockIndex     int
 	block          wire.Reader
+	// decoded holds the cells of the current block.
+	decoded []byte
 	// buffer holds the blocks from bufferStart up to bufferEnd. Its length doubles
 	// with each read, so a lookup reads one block and a long scan whole partitions.
 	buffer                 []byte
@@ -109,10 +113,21 @@ func (c *cursor) loadBlock(index int) bool {
 		return false
 	}
 	base, start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, index), partition.getBlockOffset(c.page, index+1)
-	var payload []byte
-	payload, c.err = partition.segment.verifyChecksum(c.buffer[start-base:end-base], partition.offset+int64(start))
-	c.blockIndex, c.block = index, wire.NewReader(payload)
+	c.blockIndex, c.err = index, c.decodeBlock(partition.segment, c.buffer[start-base:end-base], partition.offset+int64(start))
 	return c.err == nil
+}
+
+func (c *cursor) decodeBlock(source *segment, block []byte, offset int64) error {
+	c.block = wire.NewReader(nil)
+	compressed, err := source.verifyChecksum(block, offset)
+	if err != nil {
+		return err
+	}
+	if c.decoded, err = s2.Decode(c.decoded, compressed); err != nil {
+		return source.newCorruptionError("malformed block", offset)
+	}
+	c.block = wire.NewReader(c.decoded)
+	return nil
 }
 
 func (c *cursor) fillBuffer(partition *partition, blockIndex int) bool {

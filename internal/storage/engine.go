@@ -29,6 +29,7 @@ type Config struct {
 // tuning holds the sizes that tests shrink. Readers depend on none of them.
 type tuning struct {
 	// A block, a partition or a segment ends with the first cell that takes it to its size.
+	// A block's size is that before compression.
 	blockSize, partitionSize int
 	segmentSize              int64
 	// writeSize is the unit in which a writer uses the disk.
@@ -48,7 +49,7 @@ var defaultTuning = tuning{
 	blockSize:     1 << 10,
 	partitionSize: 256 << 10,
 	segmentSize:   32 << 20,
-	writeSize:     512 << 10,
+	writeSize:     96 << 10,
 	mergeFanIn:    12,
 	minTierSize:   64 << 10,
 	majorRunSize:  128 << 20,

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
@@ -56,14 +57,14 @@ func FuzzStream(f *testing.F) {
 func FuzzSegment(f *testing.F) {
 	key := []byte("abcde")
 	block := appendCell(nil, Cell{key, 1, []byte("value")})
-	seed := partition{dataSize: uint32(len(block) + checksumSize), blockCount: 1, versionBounds: [2]uint64{1, 0}, lastKey: key}
+	seed := partition{dataSize: uint32(len(s2.Encode(nil, block)) + checksumSize), blockCount: 1, versionBounds: [2]uint64{1, 0}, lastKey: key}
 	f.Add(block, binary.LittleEndian.AppendUint64(nil, uint64(keyspace.GetPosition(key))<<blockOffsetBits), seed.appendRecord(nil))
 	f.Fuzz(func(t *testing.T, block, blockEntries, footer []byte) {
 		page := bytes.Repeat([]byte{255}, indexPageSize-checksumSize)
 		copy(page[filterSize:], blockEntries)
 		record := segmentRecord{number: 1}
 		var file []byte
-		for _, unit := range [][]byte{block, page, footer} {
+		for _, unit := range [][]byte{s2.Encode(nil, block), page, footer} {
 			record.footerOffset = int64(len(file))
 			file = appendChecksum(append(file, unit...), len(file), record.getChecksumSeed(record.footerOffset))
 		}

@@ -81,7 +81,7 @@ func (l *lookup) returnToPool() {
 	for _, cursor := range l.cursors {
 		blockReadCount, cursor.readCount = blockReadCount+cursor.readCount, 0
 	}
-	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer) > maxPooledBufferSize })
+	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer)+cap(cursor.decoded) > maxPooledBufferSize })
 	blockReads.Add(float64(blockReadCount))
 	indexReads.Add(float64(l.indexReadCount))
 	l.indexReadCount = 0

@@ -3,8 +3,10 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -24,11 +26,13 @@ type runWriter struct {
 	// buffer holds the bytes of the segment that follow its current size.
 	buffer []byte
 
-	// The open partition and the open block start at these offsets in buffer.
-	partitionStart, blockStart int
-	partition                  partition
-	page                       indexPage
-	keyCount                   int
+	// block holds the cells of the open block, before compression.
+	block []byte
+	// partitionStart is the open partition's offset in buffer.
+	partitionStart int
+	partition      partition
+	page           indexPage
+	keyCount       int
 }
 
 func newRunWriter(directory *segmentDirectory, afterWrite func(byteCount float64)) *runWriter {
@@ -65,8 +69,8 @@ func (w *runWriter) addCell(cell Cell) error {
 	if !bytes.Equal(cell.Key, w.partition.lastKey) {
 		w.addKey(cell)
 	}
-	w.buffer = appendCell(w.buffer, cell)
-	if len(w.buffer)-w.blockStart < w.tuning.blockSize && w.keyCount < maxPartitionKeys {
+	w.block = appendCell(w.block, cell)
+	if len(w.block) < w.tuning.blockSize && w.keyCount < maxPartitionKeys {
 		return nil
 	}
 	w.finishBlock()
@@ -104,10 +108,14 @@ func (w *runWriter) sealUnit(start int) {
 }
 
 func (w *runWriter) finishBlock() {
-	w.sealUnit(w.blockStart)
-	w.page.setBlock(int(w.partition.blockCount), keyspace.GetPosition(w.partition.lastKey), w.blockStart-w.partitionStart)
+	start := len(w.buffer)
+	// With this capacity, Encode writes in place.
+	w.buffer = slices.Grow(w.buffer, s2.MaxEncodedLen(len(w.block)))
+	w.buffer = w.buffer[:start+len(s2.Encode(w.buffer[start:], w.block))]
+	w.sealUnit(start)
+	w.page.setBlock(int(w.partition.blockCount), keyspace.GetPosition(w.partition.lastKey), start-w.partitionStart)
 	w.partition.blockCount++
-	w.blockStart = len(w.buffer)
+	w.block = w.block[:0]
 }
 
 func (w *runWriter) finishPartition() {
@@ -117,7 +125,7 @@ func (w *runWriter) finishPartition() {
 	w.partition.dataSize = uint32(pageStart - w.partitionStart)
 	w.footer = w.partition.appendRecord(w.footer)
 	w.partition, w.page, w.keyCount = partition{lastKey: w.partition.lastKey[:0]}, indexPage{}, 0
-	w.partitionStart, w.blockStart = len(w.buffer), len(w.buffer)
+	w.partitionStart = len(w.buffer)
 }
 
 func (w *runWriter) createSegment() error {
@@ -137,7 +145,7 @@ func (w *runWriter) flushBuffer() error {
 		return err
 	}
 	segment.size += int64(byteCount)
-	w.buffer, w.partitionStart, w.blockStart = w.buffer[:0], 0, 0
+	w.buffer, w.partitionStart = w.buffer[:0], 0
 	if err := w.writeBack(segment.size); err != nil {
 		return err
 	}
@@ -173,7 +181,7 @@ func (w *runWriter) finishSegment() error {
 // finishRun makes the segments and their directory entries durable.
 func (w *runWriter) finishRun() (runRecord, error) {
 	if w.keyCount > 0 {
-		if len(w.buffer) > w.blockStart {
+		if len(w.block) > 0 {
 			w.finishBlock()
 		}
 		w.finishPartition()
