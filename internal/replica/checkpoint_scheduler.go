@@ -11,7 +11,10 @@ import (
 // budget since the replica's last checkpoint. That bounds the replay after a restart,
 // and keeps the log in a few files, which are cheaper to overwrite than to extend.
 // The rest of the budget is for followers that lag.
-const logTargetDivisor = 4
+const logTargetDivisor = 8
+
+// Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
+const overdueUrgency = 1.5
 
 // checkpointSchedule is the host loop's state for one replica.
 type checkpointSchedule struct {
@@ -29,10 +32,11 @@ type checkpointSchedule struct {
 type checkpointCandidate struct {
 	replica       *replica
 	bufferedBytes int
-	isDue         bool
+	// urgency is at least 1 if the checkpoint is due.
+	urgency float64
 }
 
-// scheduleCheckpoints starts the checkpoints that are due, largest first, and
+// scheduleCheckpoints starts the checkpoints that are due, and
 // the truncations that have become possible.
 func (h *Host) scheduleCheckpoints() {
 	pinnedIndexes := map[keyspace.ShardID]uint64{}
@@ -52,18 +56,23 @@ func (h *Host) scheduleCheckpoints() {
 		if r.schedule.isRunning {
 			runningCount++
 		} else if state.isRunning && state.appliedIndex > state.checkpointIndex {
-			isDue := h.isCheckpointDue(&r.schedule, state) || pinnedIndex > state.checkpointIndex
-			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, isDue})
+			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, h.computeUrgency(&r.schedule, state, pinnedIndex)})
 			waitingBytes += state.bufferedBytes
 		} else {
 			r.schedule.logOffset = h.log.WrittenSize()
 		}
 	}
 	writeBufferBytes.Set(float64(h.bufferedBytes.Load()))
-	slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.bufferedBytes, a.bufferedBytes) })
+	// The other half of the budget absorbs the checkpoints in progress.
+	isOverBudget := func() bool { return waitingBytes > h.config.WriteBufferBytes/2 }
+	if isOverBudget() {
+		slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.bufferedBytes, a.bufferedBytes) })
+	} else {
+		slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.urgency, a.urgency) })
+	}
 	for _, candidate := range candidates {
-		// The other half of the budget absorbs the checkpoints in progress.
-		if runningCount < h.config.CheckpointConcurrency && (candidate.isDue || waitingBytes > h.config.WriteBufferBytes/2) {
+		mayRunBesideOthers := candidate.urgency >= overdueUrgency || isOverBudget()
+		if runningCount == 0 && candidate.urgency >= 1 || runningCount < h.config.CheckpointConcurrency && mayRunBesideOthers {
 			runningCount++
 			waitingBytes -= candidate.bufferedBytes
 			h.startCheckpoint(candidate.replica)
@@ -71,15 +80,23 @@ func (h *Host) scheduleCheckpoints() {
 	}
 }
 
-func (h *Host) isCheckpointDue(schedule *checkpointSchedule, state publishedState) bool {
+// computeUrgency returns the progress toward the nearest trigger of a checkpoint, as a multiple of that trigger.
+func (h *Host) computeUrgency(schedule *checkpointSchedule, state publishedState, pinnedIndex uint64) float64 {
 	if schedule.appliedIndex != state.appliedIndex {
 		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.tickCount.Load()
 	}
 	if schedule.threshold == 0 {
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
 	}
-	return state.bufferedBytes >= schedule.threshold || h.log.WrittenSize()-schedule.logOffset >= h.config.Log.SizeBudget/logTargetDivisor ||
-		state.isApplyPaused || h.tickCount.Load()-schedule.idleTick > h.countTicks(h.config.IdleCheckpointDelay)
+	urgency := max(float64(state.bufferedBytes)/float64(schedule.threshold),
+		float64(h.log.WrittenSize()-schedule.logOffset)/float64(h.config.Log.SizeBudget/logTargetDivisor))
+	switch {
+	case state.isApplyPaused || pinnedIndex > state.checkpointIndex:
+		return max(urgency, overdueUrgency)
+	case h.tickCount.Load()-schedule.idleTick > h.countTicks(h.config.IdleCheckpointDelay):
+		return max(urgency, 1)
+	}
+	return urgency
 }
 
 func (h *Host) startCheckpoint(r *replica) {
