@@ -2,4 +2,8 @@
 
 package process
 
-func requestHugePages(ByteSize) {}
+type heapPieces struct{}
+
+func requestHugePages(ByteSize) heapPieces { return heapPieces{} }
+
+func (heapPieces) populate(ByteSize) {}

@@ -39,12 +39,15 @@ func tuneGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	requestHugePages(min(budget, maxHugePageHeap, GetMachineMemory()/2))
+	heap := requestHugePages(min(budget, maxHugePageHeap, GetMachineMemory()/2))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var adjust func(struct{})
 	adjust = func(struct{}) {
 		metrics.Read(samples)
-		debug.SetGCPercent(computeGCPercent(ByteSize(samples[0].Value.Uint64()), budget))
+		liveHeap := max(ByteSize(samples[0].Value.Uint64()), runtimeMinHeap)
+		percent := computeGCPercent(liveHeap, budget)
+		debug.SetGCPercent(percent)
+		go heap.populate(liveHeap + liveHeap*ByteSize(percent)/100)
 		runtime.AddCleanup(new([64]byte), adjust, struct{}{})
 	}
 	adjust(struct{}{})
