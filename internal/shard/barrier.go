@@ -3,14 +3,20 @@ package shard
 import (
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const (
-	// pipelineDelay is how long a round must have been in flight before the next
-	// starts beside it. Below that, waiting for it makes a larger, cheaper entry.
-	pipelineDelay = 3 * time.Millisecond
+	// A round starts beside one in flight only after pipelineDelayPerLock for each
+	// lock, up to maxPipelineDelay. A busy shard thus makes larger, cheaper entries,
+	// and an idle one adds no delay.
+	pipelineDelayPerLock = 20 * time.Microsecond
+	maxPipelineDelay     = 3 * time.Millisecond
+	// maxDeferral is how long a round that no caller waits for stays open.
+	maxDeferral = 10 * time.Millisecond
 	// targetEntrySize starts a round at once.
 	targetEntrySize = 512 << 10
 	// maxUnappliedBytes bounds memory while the group cannot commit.
@@ -25,20 +31,28 @@ const (
 type barrier struct {
 	open round
 	// proposed are the rounds whose entries have not applied, oldest first.
-	proposed       []round
-	inFlightCount  int
-	unappliedBytes int
-	flushedAt      time.Duration
-	isFlushPosted  bool
+	proposed           []round
+	inFlightCount      int
+	unappliedBytes     int
+	flushedAt          time.Duration
+	compressed         []byte
+	isFlushPosted      bool
+	isDeferralTimerSet bool
 }
 
 type round struct {
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
+	// isUrgent is set if a caller waits for one of the replies.
+	isUrgent bool
 }
 
-func (l *leader) reply(r *request, reply kv.Reply) { l.open.replies.add(l, r, reply) }
+func (l *leader) reply(r *request, reply kv.Reply) {
+	l.open.replies.add(l, r, reply)
+	// Secondaries settle after their transaction's answer.
+	l.open.isUrgent = l.open.isUrgent || r.Op != kv.OpCommitSecondary && r.Op != kv.OpRollbackSecondary
+}
 
 func (l *leader) isBackedUp() bool {
 	return l.unappliedBytes > maxUnappliedBytes || len(l.queuedLoads) > maxQueuedLoads
@@ -47,17 +61,24 @@ func (l *leader) isBackedUp() bool {
 // scheduleFlush ends the open round after the batches already queued on the loop.
 func (l *leader) scheduleFlush() {
 	entrySize := l.evaluator.EntrySize()
+	pipelineDelay := min(time.Duration(l.evaluator.LockCount())*pipelineDelayPerLock, maxPipelineDelay)
 	switch {
 	case entrySize >= targetEntrySize:
 		l.flush()
-	case l.isFlushPosted || l.inFlightCount > 0 && l.now-l.flushedAt < pipelineDelay:
-	case entrySize > 0 || len(l.open.replies.messages) > 0 || len(l.open.reads) > 0:
+	case l.isFlushPosted || l.isRoundEmpty():
+	case !l.open.isUrgent && len(l.open.reads) == 0 && (entrySize == 0 || len(l.blockedReads) == 0):
+		l.setTimer(&l.isDeferralTimerSet, maxDeferral, func(l *leader) { l.open.isUrgent = !l.isRoundEmpty() })
+	case l.inFlightCount == 0 || l.now-l.flushedAt >= pipelineDelay:
 		l.isFlushPosted = true
 		l.machine.loop.Post(func() {
 			l.isFlushPosted = false
 			l.run(l.flush)
 		})
 	}
+}
+
+func (l *leader) isRoundEmpty() bool {
+	return l.evaluator.EntrySize() == 0 && len(l.open.replies.messages) == 0 && len(l.open.reads) == 0
 }
 
 func (l *leader) flush() {
@@ -77,7 +98,9 @@ func (l *leader) flush() {
 	l.proposed = append(l.proposed, closed)
 	proposalCount.Inc()
 	proposedBytes.Add(float64(len(entry)))
-	l.machine.group.Propose(entry)
+	// Compression halves the bytes that every replica receives and logs (journal/disk-bandwidth.md).
+	l.compressed = s2.Encode(l.compressed, entry)
+	l.machine.group.Propose(l.compressed)
 }
 
 // finishProposal is called when the oldest proposed entry has applied.

@@ -23,6 +23,8 @@ const (
 	table   keyspace.Table = 1
 	// stepTime lets the leader finish a request. Several fit in a lock timeout.
 	stepTime = time.Millisecond
+	// deferralTime lets the leader answer a secondary that shares no round.
+	deferralTime = 11 * time.Millisecond
 )
 
 var (
@@ -178,6 +180,7 @@ func (h *harness) send(commands ...kv.Command) kv.RequestID {
 
 func (h *harness) requireStatus(expected kv.Status, id kv.RequestID) {
 	h.t.Helper()
+	h.RunUntil(func() bool { return h.replies[id].Status != 0 }, deferralTime)
 	require.Equal(h.t, expected, h.replies[id].Status, "reply to request %d", id)
 }
 

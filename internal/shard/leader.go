@@ -85,6 +85,7 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		// Even a probe is answered only past the barrier, so that a leader without
 		// a quorum attracts no traffic.
 		l.open.replies.getMessage(l, from)
+		l.open.isUrgent = l.open.isUrgent || len(commands) == 0
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
 			if l.handleGroup(from, &reader) != nil {
 				malformedRequests.Inc()

@@ -36,6 +36,18 @@ func TestNoReplyLeavesWithoutAQuorum(t *testing.T) {
 	}
 }
 
+func TestSecondaryCommitSharesTheNextRound(t *testing.T) {
+	h := newHarness(t, 2)
+	h.send(newDecrement(10, 1))
+	h.headers = nil
+	commit := h.send(newCommit(stockKey, 10, 11))
+	h.requireNoReply(commit)
+	prewrite := h.send(newDecrement(20, 1))
+	require.Len(t, h.headers, 1)
+	h.requireStatus(kv.StatusOK, commit)
+	h.requireStatus(kv.StatusOK, prewrite)
+}
+
 func TestLostLeadershipDiscardsUncommittedEffectsAndReplies(t *testing.T) {
 	h := newHarness(t, 1)
 	h.isQuorumLost, h.headers = true, nil

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
@@ -19,7 +23,11 @@ type machine struct {
 	leader *leader
 }
 
-func (m *machine) Apply(entry []byte) {
+func (m *machine) Apply(proposal []byte) {
+	entry, err := s2.Decode(nil, proposal)
+	if err != nil {
+		panic(fmt.Sprintf("proposal of %d bytes for shard %d: %v", len(proposal), m.id, err))
+	}
 	m.State.Apply(entry)
 	if m.leader != nil {
 		m.leader.finishProposal(len(entry))
