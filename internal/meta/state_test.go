@@ -14,7 +14,7 @@ import (
 )
 
 func newInitialization(nodeCount int) *initialization {
-	initial := &initialization{ClusterID: 9, CallID: 1, Tables: []TableSpec{{Table: 1, ShardsPerNode: 1}, {Table: 2, ShardsPerNode: 1}}}
+	initial := &initialization{ClusterID: 9, CallID: 1, Tables: []TableSpec{{Table: 1, ShardsPerNode: 1}, {Table: 2, ShardsPerNode: 1}, {Table: 3, ShardsPerNode: 1}}}
 	var nodes []placement.Node
 	for i := range nodeCount {
 		initial.Nodes = append(initial.Nodes, nodeRecord{Address: keyspace.Address(fmt.Sprint("node-", i)), ID: keyspace.NodeID(i + 1)})
@@ -69,14 +69,14 @@ func TestDecommissionEndsWithTheIdentity(t *testing.T) {
 }
 
 func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
-	s := newState(200)
+	s := newState(90)
 	var cache directoryCache
 	firstPage := s.getDirectoryChanges(0)
 	require.Len(t, firstPage.Routes, directoryPageSize)
 	cache.merge(firstPage)
 	require.Nil(t, cache.published.Load())
 	cache.merge(s.getDirectoryChanges(cache.version))
-	require.Len(t, cache.published.Load().routes, 400)
+	require.Len(t, cache.published.Load().routes, 270)
 
 	// The child of a split reports before its parent.
 	child := *s.findShard(2)
@@ -87,7 +87,7 @@ func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
 	cache.merge(changes)
 	cache.merge(firstPage)
 	routes := cache.published.Load().routes
-	require.Len(t, routes, 401)
+	require.Len(t, routes, 271)
 	for i := 1; i < len(routes); i++ {
 		require.Equal(t, routes[i-1].Range.End, routes[i].Range.Start)
 	}

@@ -13,8 +13,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// targetMessageSize starts a new message, well below the transport's limit.
-const targetMessageSize = 512 << 10
+const (
+	// targetMessageSize starts a new message, well below the transport's limit.
+	targetMessageSize = 512 << 10
+	// From wideFanOut nodes on, commands gather for a whole reply latency (journal/scale.md).
+	wideFanOut    = 256
+	maxGatherTime = 150 * time.Millisecond
+)
 
 // batcher builds one message at a time in a buffer that stays in the CPU cache.
 type batcher struct {
@@ -22,6 +27,22 @@ type batcher struct {
 	now     time.Duration
 	message []byte
 	group   [prefetch.GroupSize]kv.Command
+	// flushedNodeCount is the number of destinations of the last Flush.
+	flushedNodeCount int
+	// replyLatency is a moving average over all shards.
+	replyLatency time.Duration
+}
+
+// GetGatherTime returns how long commands should gather between flushes. A flush
+// costs a packet per node and a Raft round per shard whatever it carries, so a wide
+// fan-out flushes less often, and still less when the cluster answers slowly.
+func (r *Router) GetGatherTime() time.Duration {
+	return min(r.replyLatency*time.Duration(min(r.flushedNodeCount, wideFanOut))/wideFanOut, maxGatherTime)
+}
+
+// observeLatency limits each sample, so that one stalled shard does not delay the others.
+func (b *batcher) observeLatency(sample time.Duration) {
+	b.replyLatency += (min(sample, 2*b.replyLatency+time.Millisecond) - b.replyLatency) / 64
 }
 
 // SetTime starts a task of the owner at the given time.
@@ -38,6 +59,7 @@ func (r *Router) Flush() {
 	slices.SortFunc(r.pendingShards, func(a, b *shard) int {
 		return cmp.Or(cmp.Compare(a.leader, b.leader), cmp.Compare(a.route.ID, b.route.ID))
 	})
+	r.flushedNodeCount = 0
 	for i, target := range r.pendingShards {
 		target.isPending = false
 		if target.leader == "" {
@@ -47,6 +69,7 @@ func (r *Router) Flush() {
 		r.appendBatches(target)
 		if i+1 == len(r.pendingShards) || r.pendingShards[i+1].leader != target.leader {
 			r.sendMessage(target.leader)
+			r.flushedNodeCount++
 		}
 	}
 	r.pendingShards = r.pendingShards[:0]

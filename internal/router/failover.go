@@ -16,6 +16,9 @@ const (
 	silenceTimeout = 100 * time.Millisecond
 	// The replicas of a suspect shard are probed at doubling intervals up to this.
 	maxProbeInterval = 40 * time.Millisecond
+	// probeIntervalPerShard bounds the rate of all probes together. An overloaded
+	// cluster makes every shard silent, and probes would keep it overloaded.
+	probeIntervalPerShard = time.Millisecond
 	// resendInterval recovers from a lost message, and keeps a waiter in its queue.
 	resendInterval = time.Second
 	// scanInterval is how often deadlines and resendInterval are checked.
@@ -108,9 +111,11 @@ func (r *Router) startTicking() {
 func (r *Router) tick() {
 	r.isTicking = false
 	r.reroute(&r.unrouted)
+	minProbeInterval := time.Duration(r.silentCount) * probeIntervalPerShard
+	r.silentCount = 0
 	for _, known := range r.shards {
 		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect && r.now-known.neededAt < resendInterval {
-			r.checkLeader(known)
+			r.checkLeader(known, minProbeInterval)
 			r.startTicking()
 		}
 	}
@@ -123,12 +128,16 @@ func (r *Router) tick() {
 	}
 }
 
-func (r *Router) checkLeader(target *shard) {
+func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 	silence := r.now - target.heardAt
 	if target.sentCount > 0 && silence >= 2*silenceTimeout {
 		r.markSuspect(target)
 	}
+	if target.isSuspect || target.sentCount > 0 && silence >= silenceTimeout {
+		r.silentCount++
+	}
 	switch sinceProbe := r.now - target.probedAt; {
+	case sinceProbe < minProbeInterval:
 	case target.isSuspect && sinceProbe >= target.probeInterval:
 		target.probedAt, target.probeInterval = r.now, min(max(2*target.probeInterval, tickInterval), maxProbeInterval)
 		for _, member := range target.route.Replicas {

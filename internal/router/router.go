@@ -53,6 +53,8 @@ type Router struct {
 
 	isTicking bool
 	scannedAt time.Duration
+	// silentCount is the number of shards that needed probes at the last tick.
+	silentCount int
 }
 
 // New returns a Router. Its owner passes it replies and disconnections.
@@ -136,6 +138,9 @@ func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 	switch answered := r.requests.find(id); {
 	case answered == nil:
 	case reply.Status != kv.StatusWrongShard:
+		if source.lag == math.MaxInt64 {
+			r.observeLatency(r.now - answered.sentAt)
+		}
 		source.lag = min(source.lag, r.now-answered.sentAt)
 		r.finish(answered, reply)
 	case answered.sentTo != nil:

@@ -62,6 +62,7 @@ func (w *worker) scheduleFlush() {
 		return
 	}
 	gatherTime := min(time.Duration(w.activeCount)*gatherTimePerTransaction, maxGatherTime)
+	gatherTime = max(gatherTime, w.router.GetGatherTime())
 	remaining := w.flushedAt + gatherTime - w.now
 	switch {
 	case gatherTime >= minGatherTime && remaining <= 0:

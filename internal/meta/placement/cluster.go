@@ -21,8 +21,9 @@ const (
 	// largeClusterNodeCount is the size from which the metadata group has five voters.
 	largeClusterNodeCount = 9
 	// maxShardsForNodeCount caps the shards that a table gets for the node count
-	// alone. More groups would cost memory and batch size, and spread no load.
-	maxShardsForNodeCount = 256
+	// alone. That many carry millions of orders a second, and more would only shrink
+	// the batches (journal/scale.md). Splits by size go beyond it.
+	maxShardsForNodeCount = 96
 )
 
 // TableSpec says how finely a table is split.
