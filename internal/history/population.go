@@ -52,35 +52,13 @@ func (l *recentList[T]) pick(random *rand.Rand) T {
 	return l.values[(l.count-1-age)%recentCapacity]
 }
 
-// callArchive keeps every call that is added. It is safe for concurrent use.
-type callArchive struct {
-	mutex sync.Mutex
-	calls []*Call
-}
-
-func (a *callArchive) add(call *Call) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.calls = append(a.calls, call)
-}
-
-// pick returns a uniformly chosen call, or nil if there is none.
-func (a *callArchive) pick(random *rand.Rand) *Call {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(a.calls) == 0 {
-		return nil
-	}
-	return a.calls[random.IntN(len(a.calls))]
-}
-
 // population names the rows of one recording and generates its requests.
 type population struct {
 	prefix      string
 	couponCount int
 	orders      recentList[*jorvikv1.PlaceOrderRequest]
 	timestamps  recentList[uint64] // Valid values of snapshot_ts.
-	freshReads  callArchive
+	freshReads  readArchive
 }
 
 func (p *population) formatID(kind string, number int) string {

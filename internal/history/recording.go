@@ -24,6 +24,7 @@ const (
 	maxConcurrentSessions = 1024
 	maxConcurrentCalls    = 128
 	keysPerRequest        = 1000
+	finalRepeatCount      = 2000 // Reads that Finish repeats, on both sides of the safe point.
 	probeOrderCount       = 64
 	// snapshotLifetime is the time for which a snapshot must stay readable.
 	snapshotLifetime = 10 * time.Minute
@@ -176,7 +177,7 @@ func (r *Recording) invokeAll(ctx context.Context, requests []proto.Message) ([]
 func (r *Recording) Finish(ctx context.Context) (*History, error) {
 	r.stopSessions()
 	x := newIndex(r.listCalls())
-	_, err := r.invokeAll(ctx, listResolutions(x))
+	_, err := r.invokeAll(ctx, append(listResolutions(x), r.freshReads.listSample(finalRepeatCount)...))
 	if err == nil {
 		err = r.readFinalSnapshot(ctx, x)
 	}

@@ -16,6 +16,9 @@ import (
 
 const (
 	sessionCallTimeout = 5 * time.Second
+	// maxRepeatedReadAge limits the snapshots that sessions read. Reading an older one would extend its
+	// lifetime, and keep the garbage collector away from the recording.
+	maxRepeatedReadAge = 50 * time.Second
 	// futureTS is a snapshot_ts that the oracle has not reached.
 	futureTS = math.MaxInt64
 )
@@ -44,7 +47,7 @@ var behaviours = []struct {
 	{29, (*session).readOneRow},
 	{1, (*session).listItems},
 	{70, (*session).readOldSnapshot},
-	{20, (*session).repeatArchivedRead},
+	{20, (*session).repeatRead},
 	{3, (*session).readFutureSnapshot},
 	{10, (*session).listOrders},
 	{7, (*session).createExistingRow},
@@ -216,18 +219,14 @@ func (s *session) listItems() {
 
 func (s *session) readOldSnapshot() {
 	read := s.newRecentRead()
-	if read.SnapshotTs = s.timestamps.pick(s.random); time.Since(s.epoch) < snapshotLifetime-time.Minute && s.random.IntN(20) == 0 {
+	if read.SnapshotTs = s.timestamps.pick(s.random); time.Since(s.epoch) < maxRepeatedReadAge && s.random.IntN(20) == 0 {
 		read.SnapshotTs = s.catalogTS
 	}
 	s.send(read)
 }
 
-// repeatArchivedRead reads a snapshot of any age. A long recording thus reads on both sides of the
-// garbage collector's safe point.
-func (s *session) repeatArchivedRead() {
-	if call := s.freshReads.pick(s.random); call != nil {
-		read := proto.CloneOf(call.Request.(*jorvikv1.ReadSnapshotRequest))
-		read.SnapshotTs = call.getSnapshotTS()
+func (s *session) repeatRead() {
+	if read := s.freshReads.pickSince(s.random, time.Since(s.epoch)-maxRepeatedReadAge); read != nil {
 		s.send(read)
 	}
 }
