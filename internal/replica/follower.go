@@ -112,7 +112,7 @@ func (r *replica) isAwaited(f *follower) bool {
 
 func (r *replica) hasLeaderWork() bool {
 	l := r.leadership
-	return r.commitIndex < l.lastIndex || l.confirmedRound < l.startedRound ||
+	return min(r.commitIndex, l.durableIndex) < l.lastIndex || l.confirmedRound < l.startedRound ||
 		l.transferTarget != 0 || !r.host.getCondition().canLead() ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return f.snapshot != nil || r.isAwaited(f) })
 }
@@ -128,6 +128,7 @@ func (r *replica) retransmit() {
 	r.refreshFollowers()
 	isStalled := r.commitIndex < l.lastIndex && r.commitIndex == l.recentCommit
 	l.settledCommit, l.recentCommit = max(l.recentCommit, l.firstIndex), r.commitIndex
+	r.checkDiskLag()
 	for _, f := range l.followers {
 		if f.match == f.matchAtRetry && r.isAwaited(f) {
 			f.needsProbe, isStalled = true, true

@@ -20,6 +20,8 @@ type handshake struct {
 	floor entryID
 	// hasReachedFloor ends the questions: Raft's own comparison of logs takes over.
 	hasReachedFloor bool
+	// replayIndex was the commit index then. The replica is ready once it has applied.
+	replayIndex uint64
 
 	sequence uint64
 	answers  map[keyspace.ReplicaID]answer
@@ -250,6 +252,7 @@ func (r *replica) completeHandshake(voters []keyspace.Replica) {
 func (r *replica) checkFloor() {
 	if h := &r.handshake; h.isComplete && !h.hasReachedFloor && compareEntries(r.log.getLastEntry(), h.floor) >= 0 {
 		h.hasReachedFloor, h.answers, h.voters, h.awaited = true, nil, nil, nil
+		h.replayIndex = r.commitIndex
 	}
 }
 

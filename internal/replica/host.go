@@ -31,10 +31,13 @@ type Host struct {
 	bufferedBytes atomic.Int64
 	// storeFailureEndTick is the tick until which a failed store operation counts as a disk fault.
 	storeFailureEndTick atomic.Int64
-	hasDiskFault        atomic.Bool
-	isLogBacklogged     atomic.Bool
-	isDraining          atomic.Bool
-	snapshotLimiter     snapshotLimiter
+	// slowDiskTicks is the number of fast ticks for which a slow disk still counts as a fault.
+	slowDiskTicks   atomic.Int64
+	hasDiskFault    atomic.Bool
+	hasApplyBacklog atomic.Bool
+	isLogBacklogged atomic.Bool
+	isDraining      atomic.Bool
+	snapshotLimiter snapshotLimiter
 
 	// mutex guards the fields below. No message is sent while it is held.
 	mutex    sync.RWMutex
@@ -191,6 +194,7 @@ func (h *Host) runCallback(callback func()) {
 func (h *Host) tick() {
 	h.tickCount.Add(1)
 	h.checkDisk()
+	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
 	h.scheduleCheckpoints()
@@ -212,29 +216,6 @@ func (h *Host) scheduleTick() {
 	h.mutex.RUnlock()
 	sincePhase := time.Duration((uint64(h.config.Runtime.WallTime().UnixNano()+int64(interval/2)) + phase) % uint64(interval))
 	h.loop.After(interval-min(max(sincePhase-interval/2, -interval/4), interval/4), h.tick)
-}
-
-// checkDisk makes the leaders hand over while the disk is stalled, full or failing.
-func (h *Host) checkDisk() {
-	h.log.Probe(5 * h.config.DiskStallTimeout)
-	health := h.log.GetHealth()
-	h.isLogBacklogged.Store(health.PendingBytes > 2*int64(h.config.MaxUncommittedBytes))
-	hasFault := health.Err != nil || health.PendingAge > h.config.DiskStallTimeout ||
-		h.tickCount.Load() < h.storeFailureEndTick.Load()
-	if h.hasDiskFault.Swap(hasFault) == hasFault {
-		return
-	}
-	if hasFault {
-		pathDiskFault.Record()
-		h.config.Logger.Warn("the disk is stalled or failing; handing over leadership", "write_age", health.PendingAge, "error", health.Err)
-	} else {
-		h.config.Logger.Info("the disk has recovered")
-	}
-	h.notifyReplicas((*replica).checkLiveness)
-}
-
-func (h *Host) getCondition() nodeCondition {
-	return nodeCondition{hasDiskFault: h.hasDiskFault.Load(), isDraining: h.isDraining.Load()}
 }
 
 // countTicks converts duration to heartbeat intervals.

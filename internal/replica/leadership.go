@@ -20,6 +20,8 @@ type leadership struct {
 	firstIndex, lastIndex uint64
 	// durableIndex is the last entry on this node's disk.
 	durableIndex uint64
+	// diskLag grows while the followers commit entries well before that disk has them, and shrinks otherwise.
+	diskLag time.Duration
 	// urgentIndex is the last entry whose commit the followers must learn at once.
 	urgentIndex uint64
 	// proposed is the descriptor of the last command that this leader proposed or inherited.
@@ -133,7 +135,9 @@ func (r *replica) startConfirmationRound() {
 	}
 }
 
-// startReadIndex starts a heartbeat round with a context that is never reused.
+// startReadIndex starts a heartbeat round with a context that is unique in the term.
+// Raft keeps a request across terms only if it came before the term's first commit,
+// and no round starts before that entry has applied.
 func (r *replica) startReadIndex() (round uint64) {
 	r.leadership.startedRound++
 	// A follower would forward the request, and its leader's answer would prove nothing (S5).
@@ -222,5 +226,6 @@ func (r *replica) chooseSuccessor() keyspace.ReplicaID {
 }
 
 func (r *replica) canSucceed(f *follower) bool {
-	return !f.IsLearner && r.isCaughtUp(f) && r.host.getPeerStatus(f.Replica).canLead()
+	status := r.host.getPeerStatus(f.Replica)
+	return !f.IsLearner && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
 }

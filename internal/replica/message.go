@@ -105,13 +105,6 @@ type heartbeat struct {
 	claims        []leaderClaim
 }
 
-// nodeCondition holds a node's reasons not to lead.
-type nodeCondition struct {
-	hasDiskFault, isDraining bool
-}
-
-func (c nodeCondition) canLead() bool { return c == nodeCondition{} }
-
 // leaderClaim stands in for the Raft heartbeat of one group.
 type leaderClaim struct {
 	route
@@ -122,7 +115,7 @@ type leaderClaim struct {
 
 func appendHeartbeat(buffer []byte, h heartbeat) []byte {
 	buffer = appendBool(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), h.requestsReply)
-	buffer = appendBool(appendBool(buffer, h.condition.hasDiskFault), h.condition.isDraining)
+	buffer = appendBool(appendBool(appendBool(buffer, h.condition.hasDiskFault), h.condition.isDraining), h.condition.hasApplyBacklog)
 	return appendList(buffer, h.claims, func(buffer []byte, c leaderClaim) []byte {
 		return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
 	})
@@ -131,7 +124,7 @@ func appendHeartbeat(buffer []byte, h heartbeat) []byte {
 func readHeartbeat(reader *wire.Reader) heartbeat {
 	return heartbeat{
 		token: reader.Uint64(), echo: reader.Uint64(), requestsReply: reader.Byte() != 0,
-		condition: nodeCondition{reader.Byte() != 0, reader.Byte() != 0},
+		condition: nodeCondition{reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0},
 		claims: readList(reader, func(reader *wire.Reader) leaderClaim {
 			return leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 		}),

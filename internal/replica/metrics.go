@@ -68,6 +68,7 @@ var (
 	pathVoterAdded            = coverage.NewPath("replica_voter_added")
 	pathInitializationSkipped = coverage.NewPath("replica_initialization_skipped")
 	pathDiskFault             = coverage.NewPath("replica_disk_fault")
+	pathSlowDisk              = coverage.NewPath("replica_slow_disk")
 	pathStoreFailure          = coverage.NewPath("replica_store_failure")
 	pathReplicaLost           = coverage.NewPath("replica_lost")
 	pathReplicaRemoved        = coverage.NewPath("replica_removed")

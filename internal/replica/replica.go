@@ -100,8 +100,9 @@ type replica struct {
 	leaderContactTick atomic.Int64
 	// retainedIndex is the index after which some member still needs the log.
 	retainedIndex atomic.Uint64
-	// schedule belongs to the host loop.
-	schedule checkpointSchedule
+	// schedule and commitAtTick belong to the host loop.
+	schedule     checkpointSchedule
+	commitAtTick uint64
 }
 
 func newReplica(h *Host, id keyspace.ReplicaID, m membership) *replica {

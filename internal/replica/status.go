@@ -49,7 +49,7 @@ type FollowerStatus struct {
 // publishedState is what other loops may read of a replica. It is copied after every flush.
 type publishedState struct {
 	phase phase
-	// isRunning is true while Raft runs, and hasRejoined from the end of S15 on.
+	// isRunning is true while Raft runs, and hasRejoined after S15 and the replay of the log.
 	isRunning, hasRejoined, isApplyPaused bool
 	// membership is the newest known, and descriptor the applied one.
 	membership membership
@@ -79,8 +79,9 @@ func (r *replica) publishState() {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.published = publishedState{
-		phase: r.phase, isRunning: r.node != nil, hasRejoined: r.handshake.hasReachedFloor, isApplyPaused: r.isApplyPaused,
-		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited,
+		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
+		hasRejoined: r.handshake.hasReachedFloor && r.applied.Index >= r.handshake.replayIndex,
+		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -159,10 +160,10 @@ func (h *Host) listAwaitedVoters(state publishedState) []keyspace.Replica {
 }
 
 // CheckReadiness returns nil if the disk is healthy and every replica has
-// finished its rejoin handshake. Otherwise the error names what it waits for.
+// rejoined and replayed its log. Otherwise the error names what it waits for.
 func (h *Host) CheckReadiness() error {
 	if h.hasDiskFault.Load() {
-		return errors.New("the disk is stalled, full or failing")
+		return errors.New("the disk is slow, stalled, full or failing")
 	}
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()

@@ -126,6 +126,16 @@ func (h *Host) SetDiskFull(isFull bool) { h.isDiskFull = isFull }
 // disk, for duration from now.
 func (h *Host) StallDisk(duration time.Duration) { h.diskStallEndTime = h.simulator.now + duration }
 
+// SlowDisk stalls the disk again and again for duration from now, so that each
+// write takes about latency.
+func (h *Host) SlowDisk(latency, duration time.Duration) {
+	if duration > 0 {
+		h.StallDisk(latency)
+		period := latency + h.simulator.config.MaxBackgroundDelay
+		h.simulator.After(period, func() { h.SlowDisk(latency, duration-period) })
+	}
+}
+
 func (h *Host) requireDown(operation string) {
 	if h.process != nil {
 		panic(fmt.Sprintf("simenv: %s on host %q while its process is alive", operation, h.address))

@@ -23,6 +23,13 @@ func (f *injector) stallDisk() {
 	s.StallDisk(duration)
 }
 
+func (f *injector) slowDisk() {
+	s, duration := f.drawServer(), f.DrawDuration(time.Second, 5*time.Second)
+	latency := f.DrawDuration(20*time.Millisecond, 600*time.Millisecond)
+	f.logFault("slow disk", "host", s.Address(), "latency", latency, "duration", duration)
+	s.SlowDisk(latency, duration)
+}
+
 func (f *injector) fillDisk() {
 	s, duration := f.drawServer(), f.drawFaultDuration()
 	f.logFault("fill disk", "host", s.Address(), "duration", duration)

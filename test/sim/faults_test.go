@@ -42,6 +42,7 @@ func (f *injector) injectRandomFaults() {
 		{2, f.replayMessages},
 
 		{1, f.stallDisk},
+		{1, f.slowDisk},
 		{1, f.fillDisk},
 		{2, f.restoreOldDisk},
 		{1, f.rollBackRecentAcknowledgements},
