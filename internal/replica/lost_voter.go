@@ -15,20 +15,19 @@ import (
 // steps that the lost voter's vote and acknowledgement would have allowed:
 // append a membership change in a new term, and commit it.
 
-// findLostPartner returns the other voter if this replica is one of two and that one is lost.
-func (r *replica) findLostPartner() (partner keyspace.Replica, isFound bool) {
+// findPartner returns the other voter if this replica is one of two.
+func (r *replica) findPartner() (partner keyspace.Replica, isFound bool) {
 	voters := listVoters(r.appliedMembership.Descriptor)
 	if len(voters) != 2 || !r.canCampaign() || r.membership.Epoch != r.appliedMembership.Epoch {
 		return keyspace.Replica{}, false
 	}
-	partner = voters[slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID != r.id })]
-	return partner, r.isLost(partner)
+	return voters[slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID != r.id })], true
 }
 
 // replaceLostPartner takes one step at each election timeout, and reports whether it applies.
 func (r *replica) replaceLostPartner() bool {
-	partner, isFound := r.findLostPartner()
-	if !isFound {
+	partner, isFound := r.findPartner()
+	if !isFound || !r.isLost(partner) {
 		return false
 	}
 	if r.pendingWriteCount > 0 || r.applied.Index < r.commitIndex {

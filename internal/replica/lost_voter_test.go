@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -21,6 +22,19 @@ func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 		require.Len(t, listVoters(c.waitForLeader(0).group.Descriptor()), 3)
 		c.rebuildLostMember(c.nodes[erased])
 	}
+}
+
+func TestOneOfTwoVotersNamesTheSilentOther(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	survivor, silent := c.nodes[0], c.nodes[1]
+	c.changeMember(Demote, c.nodes[2])
+	silent.LosePower()
+	require.False(t, c.tryWrite(0, 5*time.Second))
+	require.Equal(t, []keyspace.Address{silent.Address()}, listAddresses(survivor.getStatus(firstShard).AwaitedVoters))
+	require.ErrorContains(t, survivor.host.CheckReadiness(), "declare-lost")
+	survivor.host.DeclareLost(silent.Address(), func(err error) { require.NoError(t, err) })
+	c.write(0)
+	require.NoError(t, survivor.host.CheckReadiness())
 }
 
 func TestRemovalDoesNotCommitOnTheRemovedVotersCopy(t *testing.T) {

@@ -26,7 +26,8 @@ type Status struct {
 	// applied, on any leader. The difference of two samples gives the load.
 	ProposalCount, ProposalBytes uint64
 
-	// AwaitedVoters have yet to answer this replica's rejoin handshake (S15).
+	// AwaitedVoters have yet to answer this replica's rejoin handshake (S15), or
+	// are the silent one of two voters. Declaring them lost ends the wait.
 	AwaitedVoters []keyspace.Replica
 	// Followers lists the other members, on a leader only.
 	Followers []FollowerStatus
@@ -57,6 +58,8 @@ type publishedState struct {
 	leader     keyspace.Replica
 	// awaited lists the voters that the handshake asks.
 	awaited []keyspace.Replica
+	// partner is the only other voter, while there is no leader.
+	partner keyspace.Replica
 
 	term, commitIndex, appliedIndex, checkpointIndex uint64
 	proposalCount, proposalBytes                     uint64
@@ -72,6 +75,10 @@ type publishedFollower struct {
 
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
+	var partner keyspace.Replica
+	if r.leaderID == 0 {
+		partner, _ = r.findPartner()
+	}
 	if r.leadership != nil {
 		r.refreshFollowers()
 		r.retainedIndex.Store(r.findRetainedIndex())
@@ -81,7 +88,7 @@ func (r *replica) publishState() {
 	r.published = publishedState{
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.handshake.hasReachedFloor && r.applied.Index >= r.handshake.replayIndex,
-		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited,
+		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited, partner: partner,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -154,6 +161,11 @@ func (h *Host) GetReplicas() []Status {
 // listAwaitedVoters leaves out the live voters once Raft runs: below the floor
 // a replica is held up only by one that it cannot reach.
 func (h *Host) listAwaitedVoters(state publishedState) []keyspace.Replica {
+	if state.isRunning && state.partner.ID != 0 {
+		if status := h.getPeerStatus(state.partner); status.isSilent && !status.isLost() {
+			return []keyspace.Replica{state.partner}
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(state.awaited), func(voter keyspace.Replica) bool {
 		return state.isRunning && h.getPeerStatus(voter).isLive
 	})
@@ -170,7 +182,7 @@ func (h *Host) CheckReadiness() error {
 		switch awaited := h.listAwaitedVoters(state); {
 		case state.phase == phaseLost:
 			return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
-		case state.hasRejoined || state.phase >= phaseRemoved:
+		case state.hasRejoined && len(awaited) == 0 || state.phase >= phaseRemoved:
 		case len(awaited) > 0:
 			return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, listAddresses(awaited))
 		default:
