@@ -22,7 +22,7 @@ const (
 	outcomesFile  = "outcomes.json"
 
 	// couponCount makes the coupon table outgrow splitSizeBytes.
-	couponCount    = 800
+	couponCount    = 2000
 	splitSizeBytes = 16 << 10
 
 	// backgroundWorkTime is enough for a few messages, and too short for a checkpoint.
