@@ -29,8 +29,8 @@ import (
 const (
 	// drainTimeout exceeds the time within which the coordinator finishes an order.
 	drainTimeout = 20 * time.Second
-	// drainGracePeriod is how long clients may still send after they are asked to leave.
-	drainGracePeriod = 2 * time.Second
+	// defaultGracePeriod is how long clients may still send after they are asked to leave.
+	defaultGracePeriod = 2 * time.Second
 	// flushTimeout is for responses that are queued when the last call returns.
 	flushTimeout = 2 * time.Second
 	// pollInterval is how often readiness, and the end of a drain, are checked.
@@ -78,9 +78,10 @@ type Gateway struct {
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
 	// draining is done once Close has been called.
-	draining   context.Context
-	startDrain context.CancelFunc
-	goroutines sync.WaitGroup
+	draining    context.Context
+	gracePeriod time.Duration
+	startDrain  context.CancelFunc
+	goroutines  sync.WaitGroup
 }
 
 // Start starts a gateway. It serves at once, and is ready when it has reached
@@ -88,7 +89,7 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	system, limits := loop.NewSystem(), computeLimits(config.MemoryBudget)
 	g := &Gateway{
-		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits,
+		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits, gracePeriod: defaultGracePeriod,
 		pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
 	}
 	g.draining, g.startDrain = context.WithCancel(context.Background())
@@ -133,7 +134,7 @@ func (g *Gateway) runPeriodicTasks() {
 }
 
 // Close closes the listeners, answers the calls and orders that arrive on open
-// connections within drainGracePeriod, and stops the gateway.
+// connections within the grace period, and stops the gateway.
 func (g *Gateway) Close() error {
 	g.startDrain()
 	flushing, endFlush := context.WithCancel(context.Background())
@@ -168,7 +169,7 @@ func (g *Gateway) Close() error {
 // next one may be on the wire.
 func (g *Gateway) waitForHTTPClients() {
 	_ = g.httpListener.Close() // It fails only if the listener has failed.
-	for deadline := time.Now().Add(drainGracePeriod); g.httpListener.openCount.Load() > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(g.gracePeriod); g.httpListener.openCount.Load() > 0 && time.Now().Before(deadline); {
 		time.Sleep(pollInterval)
 	}
 }

@@ -74,6 +74,7 @@ func TestHTTPRoutes(t *testing.T) {
 
 func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	f := startFixture(t)
+	f.gateway.gracePeriod = waitTimeout
 	client := http.Client{Transport: new(http.Transport)}
 	placeOrder := func() *http.Response {
 		response, err := client.Post(f.baseURL+"/v1/orders", "application/json", strings.NewReader(orderJSON))

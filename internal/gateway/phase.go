@@ -13,7 +13,7 @@ import (
 
 const (
 	// phaseTimeout and the coordinator's timeout together stay below 20 s.
-	phaseTimeout = 3 * time.Second
+	phaseTimeout = 5 * time.Second
 	// After a failed query, calls fail at once for phaseRetryInterval. Otherwise each
 	// message that is queued on a stream would wait for phaseTimeout in turn.
 	phaseRetryInterval = 250 * time.Millisecond

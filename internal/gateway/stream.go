@@ -134,7 +134,7 @@ func (s *orderStream) acceptBatch(batch *orderBatch) bool {
 // startDrain asks the client to close its side. Ending the stream at once would
 // leave the orders that are on the wire without a result.
 func (s *orderStream) startDrain() {
-	time.AfterFunc(drainGracePeriod, func() { s.stopAccepting(errDraining) })
+	time.AfterFunc(s.gateway.gracePeriod, func() { s.stopAccepting(errDraining) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsDrainNotice = true

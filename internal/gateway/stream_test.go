@@ -118,6 +118,7 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 	f := startFixture(t)
 	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
 	f.createCatalog(stock, 10*stock)
+	f.gateway.gracePeriod = waitTimeout
 	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}
 	store, err := client.New(client.Config{Addresses: addresses, DisableRetries: true, FailoverTimeout: waitTimeout})
 	require.NoError(t, err)

@@ -55,12 +55,15 @@ type placeFunc func(context.Context, *jorvikv1.PlaceOrderRequest) (*jorvikv1.Pla
 type callTransport struct{ calls *pool[send] }
 
 func newCallTransport(l *lane, place placeFunc) *callTransport {
+	// Each gRPC call registers with its context under a mutex, so the lanes do not share one.
+	ctx, cancel := context.WithCancel(l.ctx)
+	context.AfterFunc(l.ctx, cancel)
 	return &callTransport{newPool(l.ctx, &l.background, func(s send) {
 		var o order
 		request := &jorvikv1.PlaceOrderRequest{}
 		l.generate(int64(s.index), &o)
 		l.fillRequest(&o, request)
-		response, err := place(l.ctx, request)
+		response, err := place(ctx, request)
 		if err != nil {
 			l.handleReplies([]reply{newErrorReply(s, err)})
 			return
