@@ -14,6 +14,10 @@ import (
 // campaigns anyway, since its log may be the only one that can win.
 const lastResortAttempt = 5
 
+// maxCampaignBacklog is a number of committed entries that a healthy follower
+// may have yet to sync when its leader fails.
+const maxCampaignBacklog = 32
+
 // election is the state of a replica that knows no leader.
 type election struct {
 	timer loop.Timer
@@ -75,6 +79,11 @@ func (r *replica) handleElectionTimeout() {
 		r.scheduleFlush()
 		return
 	}
+	if r.isReplaying() {
+		r.setElectionTimer(r.getElectionStagger())
+		r.scheduleFlush()
+		return
+	}
 	isEligible := r.host.getCondition().canLead() || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
@@ -87,6 +96,12 @@ func (r *replica) handleElectionTimeout() {
 		r.askMembers(r.membership.Replicas)
 	}
 	r.scheduleFlush()
+}
+
+// isReplaying reports a backlog that rules out a campaign: Raft would first read
+// all of it in search of membership changes, and the winner could not serve yet.
+func (r *replica) isReplaying() bool {
+	return r.commitIndex > r.applied.Index+uint64(len(r.applyQueue))+maxCampaignBacklog
 }
 
 // canCampaign applies S15 rule 2 to the vote requests that this replica would send.

@@ -86,7 +86,7 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.receiveVoteRequest(message)
 	case raftpb.MsgTimeoutNow:
-		if r.canCampaign() && r.host.getCondition().canLead() {
+		if r.canCampaign() && r.host.getCondition().canLead() && !r.isReplaying() {
 			r.callWithDiskReads(func() { r.step(message) })
 		}
 	default:

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
 // The latency is well below DiskStallTimeout. All durations are simulated.
@@ -50,23 +53,48 @@ func TestLeaderStaysUnlessItsDiskIsPersistentlyTheSlowest(t *testing.T) {
 	}
 }
 
-func TestNodeThatReplaysItsLogIsUnreadyAndTakesNoLeadership(t *testing.T) {
+const replayEntryCount = 300
+
+// newClusterWithLongReplay returns a cluster whose nodes take seconds to apply their logs after a restart.
+func newClusterWithLongReplay(t *testing.T) *cluster {
 	c := newCluster(t, clusterOptions{})
-	leader, restarted := c.nodes[0], c.nodes[1]
-	for range 60 {
-		c.waitForLeader(0).write(0, maxApplyBytes/2, func() {})
-		c.RunFor(5 * time.Millisecond)
+	for range replayEntryCount {
+		c.waitForLeader(0).write(0, maxApplyBytes/16, func() {})
+		c.RunFor(2 * time.Millisecond)
 	}
 	c.waitForConvergence()
-	commitIndex := leader.getStatus(firstShard).CommitIndex
-
 	// With this budget, applying waits for a checkpoint after every few entries.
 	c.tune = func(config *Config) { config.WriteBufferBytes, config.Log.SizeBudget = 1, 1<<30 }
+	return c
+}
+
+// Each campaign makes Raft read every committed entry that has not applied.
+func TestNoReplicaCampaignsDuringItsReplay(t *testing.T) {
+	c := newClusterWithLongReplay(t)
+	for _, n := range c.nodes {
+		n.Kill()
+		n.start()
+	}
+	c.Intercept(func(message simenv.Message) bool {
+		for _, n := range c.nodes {
+			if n.Address() == message.From && decodeRaftMessage(message).GetType() == raftpb.MsgPreVote {
+				require.Greater(t, n.getStatus(firstShard).AppliedIndex, uint64(replayEntryCount*3/4))
+			}
+		}
+		return true
+	})
+	c.write(0)
+}
+
+func TestNodeThatReplaysItsLogIsUnreadyAndTakesNoLeadership(t *testing.T) {
+	c := newClusterWithLongReplay(t)
+	leader, restarted := c.nodes[0], c.nodes[1]
+	commitIndex := leader.getStatus(firstShard).CommitIndex
 	restarted.Kill()
 	restarted.start()
 	c.waitUntil("the start of the replay", func() bool { return restarted.getStatus(firstShard).AppliedIndex > 1 })
 	c.RunFor(500 * time.Millisecond)
-	require.Less(t, restarted.getStatus(firstShard).AppliedIndex, commitIndex/2)
+	require.Less(t, restarted.getStatus(firstShard).AppliedIndex, commitIndex, "the replay must still be running")
 	require.Zero(t, leader.getStatus(firstShard).Followers[0].LagEntries)
 
 	require.ErrorContains(t, restarted.host.CheckReadiness(), "catching up")
