@@ -47,3 +47,27 @@ unless `HeartbeatInterval` and `FailureTimeout` are lowered.
 The handshake needs the membership changes among the unapplied entries. The first version read those
 entries from the disk one at a time, for every question. A restart under 20,000 orders/s was not ready
 after 20 s. The entries' types have to come from an index in memory.
+
+## Slow nodes
+
+Fault tests on six separate 4-core virtual machines at 40,000 orders/s found three stalls that the
+simulation had not, because applying and reading cost no simulated time. None gave a wrong answer.
+
+| Observed | Cause | Change |
+|---|---|---|
+| One disk at 400 to 500 ms per fsync raised the cluster's p50 from 31 ms to 400 to 1,300 ms, for as long as it lasted. | With `AsyncStorageWrites`, Raft hands out only entries that are durable locally, so a leader waits for its own disk even after both followers have committed. The stall limit was 1 s. | A leader whose disk trails the commit index by 50 to 100 ms, for a net second, marks its node's disk as faulty. |
+| Orders stalled for 0.5 to 3.2 s about 7 s after each restart. | Leadership went to a replica that had the log but had not applied it. | Heartbeats report an apply backlog, and readiness waits for the replay. |
+| After a restart of all servers with 80 replicas each, they were ready after 63 to 68 s. | Each `MsgHup` scans all unapplied entries for membership changes, from the disk. | No campaign during a replay. |
+
+For the slow disk, a lower absolute limit was considered and not built. Where servers share one disk, a
+burst would mark them in turn and move every leadership back and forth. The comparison with the followers
+moves nothing when all disks are slow (`TestLeaderStaysUnlessItsDiskIsPersistentlyTheSlowest`). The mark
+must outlast the handover, or the balancer returns the shards at once: it is kept while most samples of
+the log's write age exceed 50 ms.
+
+For the backlog, a follower could have ignored the transfer request instead. The leader stops serving
+when it sends that request, so each refusal would cost its 450 ms timeout.
+
+A first form of the third change, alone, was measured once each on one shared 32-core machine: 6 servers,
+100,000 orders/s, all killed and restarted. The stall fell from 8.9 s to 2.9 s, and the log read per server
+from 392 to 787 MiB to 198 to 242 MiB.
