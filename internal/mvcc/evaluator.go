@@ -90,6 +90,9 @@ func (e *Evaluator) Prefetch(commands []*kv.Command) {
 	for i, command := range commands {
 		if row := *buckets[i]; row != nil {
 			prefetch.Object(row.next)
+			if row.counter.maxCommitTS != 0 {
+				e.commits.prefetchSlot(row, command.StartTS)
+			}
 			if !command.Op.IsPrewrite() {
 				prefetch.Object(e.FindLock(row, command.StartTS))
 			}

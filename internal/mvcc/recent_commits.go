@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 const (
@@ -29,31 +30,73 @@ type recentCommits struct {
 	rotatedAt   time.Duration
 }
 
+// commitGeneration is an open-addressing table. Unlike a map, it can be prefetched.
 type commitGeneration struct {
-	// bitmaps holds 64 consecutive start_ts of one key per entry, because a
-	// coordinator draws consecutive ones.
-	bitmaps     map[uint64]uint64
+	slots       []commitSlot
+	usedCount   int
 	maxCommitTS keyspace.Timestamp
 }
 
+// commitSlot holds 64 consecutive start_ts of one key, because a coordinator draws
+// consecutive ones. It is empty if bitmap is zero.
+type commitSlot struct{ entry, bitmap uint64 }
+
+func (g *commitGeneration) getHomeSlot(entry uint64) *commitSlot {
+	return &g.slots[entry&uint64(len(g.slots)-1)]
+}
+
+// findSlot returns the slot of entry, or the empty one where it belongs.
+func (g *commitGeneration) findSlot(entry uint64) *commitSlot {
+	for i := entry; ; i++ {
+		if slot := g.getHomeSlot(i); slot.bitmap == 0 || slot.entry == entry {
+			return slot
+		}
+	}
+}
+
+func (g *commitGeneration) setBits(entry, bits uint64) {
+	if 2*g.usedCount >= len(g.slots) {
+		g.grow()
+	}
+	slot := g.findSlot(entry)
+	if slot.bitmap == 0 {
+		g.usedCount++
+	}
+	slot.entry, slot.bitmap = entry, slot.bitmap|bits
+}
+
+func (g *commitGeneration) grow() {
+	old := g.slots
+	g.slots = make([]commitSlot, max(2*len(old), 16))
+	for _, slot := range old {
+		if slot.bitmap != 0 {
+			*g.findSlot(slot.entry) = slot
+		}
+	}
+}
+
 func locateCommit(row *Row, startTS keyspace.Timestamp) (entry, bit uint64) {
-	return row.hash + uint64(startTS/64), 1 << (startTS % 64)
+	const oddMultiplier = 0x9e3779b97f4a7c15 // Scatters the entries of a hot key.
+	return row.hash + uint64(startTS/64)*oddMultiplier, 1 << (startTS % 64)
 }
 
 func (c *recentCommits) add(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) {
 	current := &c.generations[0]
-	if now-c.rotatedAt >= generationDuration || len(current.bitmaps) >= generationSize {
+	if now-c.rotatedAt >= generationDuration || current.usedCount >= generationSize {
 		expired := c.generations[1]
-		clear(expired.bitmaps)
+		clear(expired.slots)
 		c.floor, c.rotatedAt = max(c.floor, expired.maxCommitTS), now
-		c.generations = [2]commitGeneration{{bitmaps: expired.bitmaps}, *current}
+		c.generations = [2]commitGeneration{{slots: expired.slots}, *current}
 	}
-	if current.bitmaps == nil {
-		current.bitmaps = map[uint64]uint64{}
-	}
-	entry, bit := locateCommit(row, startTS)
-	current.bitmaps[entry] |= bit
+	current.setBits(locateCommit(row, startTS))
 	current.maxCommitTS = max(current.maxCommitTS, commitTS)
+}
+
+func (c *recentCommits) prefetchSlot(row *Row, startTS keyspace.Timestamp) {
+	if current := &c.generations[0]; len(current.slots) > 0 {
+		entry, _ := locateCommit(row, startTS)
+		prefetch.Object(current.getHomeSlot(entry))
+	}
 }
 
 // mayContain reports whether the attempt startTS may have committed on row.
@@ -67,7 +110,7 @@ func (c *recentCommits) mayContain(row *Row, startTS keyspace.Timestamp) bool {
 	}
 	entry, bit := locateCommit(row, startTS)
 	for i := range c.generations {
-		if generation := &c.generations[i]; startTS <= generation.maxCommitTS && generation.bitmaps[entry]&bit != 0 {
+		if generation := &c.generations[i]; startTS <= generation.maxCommitTS && generation.findSlot(entry).bitmap&bit != 0 {
 			pathDuplicateCounter.Record()
 			return true
 		}
