@@ -3,17 +3,13 @@ package workload
 import (
 	"bufio"
 	"context"
-	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
@@ -47,6 +43,7 @@ type httpConnection struct {
 	reader        *bufio.Reader
 	usedAt        time.Time
 	request, body []byte
+	response      httpResponse
 }
 
 // openHTTPPool connects before the measurement, as a service's pool has before a sale. It has a
@@ -61,7 +58,7 @@ func openHTTPPool(ctx context.Context, config Config, peakRate float64) *httpPoo
 		dialers.Go(func() error {
 			connection := &httpConnection{gatewayIndex: index}
 			// A gateway closes a connection without a first request sooner. An order repeats a failed dial.
-			_, _, _ = p.sendRequest(connection, "GET /healthz")
+			_ = p.sendRequest(connection, "GET /healthz")
 			p.idle <- connection
 			return nil
 		})
@@ -73,25 +70,15 @@ func openHTTPPool(ctx context.Context, config Config, peakRate float64) *httpPoo
 func (p *httpPool) placeOrder(_ context.Context, order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 	connection := <-p.idle
 	connection.body = appendOrderJSON(connection.body[:0], order)
-	statusCode, body, err := p.sendRequest(connection, "POST /v1/orders")
-	p.idle <- connection
-	switch {
-	case err != nil:
+	defer func() { p.idle <- connection }()
+	if err := p.sendRequest(connection, "POST /v1/orders"); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
-	case statusCode == http.StatusOK:
-		placed := &jorvikv1.PlaceOrderResponse{}
-		return placed, protojson.Unmarshal(body, placed)
-	case statusCode == http.StatusTooManyRequests:
-		return nil, status.Error(codes.ResourceExhausted, string(body))
-	case statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout:
-		return nil, status.Error(codes.Unavailable, string(body))
-	default:
-		return nil, status.Errorf(codes.Unknown, "HTTP status %d: %s", statusCode, body)
 	}
+	return connection.response.decodePlacement()
 }
 
-// sendRequest sends c.body. After a failure, c connects to the next gateway.
-func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusCode int, body []byte, err error) {
+// sendRequest sends c.body, and fills c.response. After a failure, c connects to the next gateway.
+func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (err error) {
 	now := time.Now()
 	if now.Sub(c.usedAt) > maxHTTPIdleTime {
 		c.disconnect()
@@ -99,7 +86,7 @@ func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusC
 	c.usedAt = now
 	if c.socket == nil {
 		if err := p.connect(c); err != nil {
-			return 0, nil, err
+			return err
 		}
 	}
 	c.request = append(append(append(c.request[:0], methodAndPath...), " HTTP/1.1\r\nHost: "...), c.address...)
@@ -108,20 +95,14 @@ func (p *httpPool) sendRequest(c *httpConnection, methodAndPath string) (statusC
 	}
 	c.request = append(c.request, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	c.request = append(append(strconv.AppendInt(c.request, int64(len(c.body)), 10), "\r\n\r\n"...), c.body...)
-	var response *http.Response
 	if _, err = c.socket.Write(c.request); err == nil {
-		response, err = http.ReadResponse(c.reader, nil)
+		err = c.response.read(c.reader)
 	}
-	if err == nil {
-		defer response.Body.Close()
-		statusCode = response.StatusCode
-		body, err = io.ReadAll(response.Body)
-	}
-	if err != nil || response.Close {
+	if err != nil || c.response.endsConnection {
 		c.disconnect()
 		c.gatewayIndex++
 	}
-	return statusCode, body, err
+	return err
 }
 
 func (p *httpPool) connect(c *httpConnection) error {
@@ -145,10 +126,20 @@ func (c *httpConnection) disconnect() {
 
 // appendOrderJSON relies on the generator's identifiers, which need no escapes.
 func appendOrderJSON(buffer []byte, order *jorvikv1.PlaceOrderRequest) []byte {
-	buffer = fmt.Appendf(buffer, `{"order_id":"%s","shopper_id":"%s","coupon_code":"%s","sale_id":"%s","amount":%d,"lines":[`,
-		order.OrderId, order.ShopperId, order.CouponCode, order.SaleId, order.Amount)
+	appendString := func(prefix, value string) { buffer = append(append(buffer, prefix...), value...) }
+	appendInteger := func(prefix string, value int64) { buffer = strconv.AppendInt(append(buffer, prefix...), value, 10) }
+	appendString(`{"order_id":"`, order.OrderId)
+	appendString(`","shopper_id":"`, order.ShopperId)
+	appendString(`","coupon_code":"`, order.CouponCode)
+	appendString(`","sale_id":"`, order.SaleId)
+	appendInteger(`","amount":`, order.Amount)
+	separator := `,"lines":[`
 	for _, line := range order.Lines {
-		buffer = fmt.Appendf(buffer, `{"item_id":"%s","quantity":%d,"per_shopper_limit":%d},`, line.ItemId, line.Quantity, line.PerShopperLimit)
+		appendString(separator, `{"item_id":"`)
+		appendString(line.ItemId, `"`)
+		appendInteger(`,"quantity":`, line.Quantity)
+		appendInteger(`,"per_shopper_limit":`, line.PerShopperLimit)
+		separator = "},"
 	}
-	return append(buffer[:len(buffer)-1], "]}"...)
+	return append(buffer, "}]}"...)
 }
