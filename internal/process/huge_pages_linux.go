@@ -9,7 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const pieceSize = 32 * MiB
+const (
+	pieceSize    = 32 * MiB
+	hugePageSize = 2 * MiB
+)
 
 // heapPieces holds ascending addresses in the heap, each of pieceSize bytes. The runtime
 // allocates from the lowest address, and never unmaps its heap.
@@ -39,8 +42,10 @@ func requestHugePages(size ByteSize) (pieces heapPieces) {
 // page can take milliseconds in a virtual machine, and would otherwise stall an event loop.
 func (p heapPieces) populate(size ByteSize) { p.advise(size, unix.MADV_POPULATE_WRITE) }
 
+// advise makes one call per page, because a call holds the lock that every mmap waits for.
 func (p heapPieces) advise(size ByteSize, advice uintptr) {
-	for _, address := range p[:min(len(p), int(size/pieceSize)+1)] {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(pieceSize), advice) // Fails only on a kernel without the advice.
+	for offset := ByteSize(0); offset < size && int(offset/pieceSize) < len(p); offset += hugePageSize {
+		address := p[offset/pieceSize] + uintptr(offset%pieceSize)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(hugePageSize), advice) // Fails only on a kernel without the advice.
 	}
 }
