@@ -55,6 +55,13 @@ groups:
           summary: "The p99 latency of orders is {{ $value | humanizeDuration }}."
   - name: jorvik-storage
     rules:
+      - alert: JorvikGarbageCollectionStalled
+        # The gauge is 0 until the first collection.
+        expr: time() - max(jorvik_meta_safe_point_timestamp_seconds > 0) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "History is kept from {{ $value | humanizeDuration }} ago. A client keeps reading an old snapshot, or a shard has no leader."
       - alert: JorvikLogWritesFailing
         expr: increase(jorvik_raftlog_write_errors_total[1m]) > 0
         labels: {severity: critical}

@@ -30,19 +30,79 @@ not timed.
 
 ## Unary gRPC and HTTP
 
-CPU time of the whole gateway process at 30,000 orders/s, on 3 servers
-(`jorvik bench --accounts 100000 --rate 30000 --duration 8s --interface NAME`). One run each, at a load
-average of 75 from other work, so only the differences mean much.
+The targets are 180,000 unary calls and 90,000 HTTP requests a second on 32 cores that also hold the
+servers and the load generator: at most 177 and 355 µs an order in all, and about 70% of that for a
+p99 of 50 ms (calculated). The first versions cost 191 and 390 µs, and could not hold 100,000 and
+60,000 a second.
 
-| Interface | µs per order | Above the stream |
+All figures are from `bench/run.sh --binary ./jorvik -- --interface NAME --rate RATE --accounts 300000`,
+6 to 15 s a run, on a 32-core VM at load averages of 30 to 700 from other work. CPU time is usable
+there; latency is not.
+
+### The load generator cost more than the gateway
+
+| Sender | Generator, µs an order | Note |
 |---|---|---|
-| Stream | 55 | |
-| Unary gRPC | 85 | 30 |
-| HTTP/JSON | 174 | 119 |
+| Unary through grpc-go (`--interface stub`) | 66, 67, 113 | Three overloaded runs. A tenth was the mutex of one shared context; with a context per lane, 63. |
+| Unary as HTTP/2 frames (`unary`) | 11 to 18 | The same calls on the wire. |
+| `http.Transport` and protojson | 196 | At 40,000/s, one run |
+| A fixed pool of sockets | 90 to 105 | At 40,000/s, six runs; 63 at 90,000/s |
+| The pool, with responses parsed in place | 54 | At 90,000/s, one run. Half is the kernel. |
 
-In the HTTP profile, 30% of the samples are `net/http` outside the handler, 18% the scheduler, 12%
-protojson and about 11% the rest of the transcoder. A hand-written JSON path for one route could save
-at most those last two, and would be a second definition of the API, so it was not built.
+None of this makes the store faster. It measures the store instead of the client library, and `stub`
+stays to show what a Go caller of the plain stub gets on the same cores. The last step was found with
+`GODEBUG=gctrace=1`: the generator collected every 0.8 s, for 65 to 83 ms, scanning 4,500 goroutines.
+
+### A direct JSON path
+
+An earlier version of this entry rejected it as a second definition of the API. It is now only a
+shortcut: it accepts the plain form of an order, and hands everything else, every error included, to
+protojson. Fuzz tests compare the two.
+
+| `go test ./internal/gateway -run '^$' -bench OrderJSON` | protojson | Shortcut |
+|---|---|---|
+| Decode | 8.2 µs, 45 allocations | 0.9 µs, 3 |
+| Encode | 3.9 µs, 23 allocations | 0.2 µs, 1 |
+
+With the transcoder's routing and metadata also bypassed, alternately at 40,000/s with one generator:
+
+| Gateway | µs an order | p99, ms |
+|---|---|---|
+| Transcoder | 181, 173, 178 | 118, 57, 144 |
+| Direct path (chosen) | 139, 146, 160 | 68, 42, 39 |
+
+At 90,000/s the gateway costs 85 to 95 µs: a quarter system calls, a fifth the scheduler, and about
+18 µs the transaction. fasthttp was not tried: it has no HTTP/2, and would leave the first two.
+
+### Stream workers
+
+A unary call holds a goroutine for its whole transaction. With 64 workers a core most calls found none,
+and 10% of the profile was stack growth. Alternately:
+
+| Workers a core | Gateway, µs an order | p99, ms |
+|---|---|---|
+| 64, at 120,000/s | 68, 62, 66 | 477, 467, 188 |
+| 512, at 120,000/s | 60, 64, 64 | 215, 122, 305 |
+| 256, at 160,000/s | 57, 56, 56 | 598, 264, 459 |
+| 512, at 160,000/s (chosen) | 57, 56, 55 | 191, 219, 216 |
+
+The gain in CPU time is within the noise, because the collector scans and shrinks the idle workers'
+stacks. 512 was chosen for its smaller stalls. After that the profile is flat: 53 µs an order against
+18 on a stream, and the difference is grpc-go's.
+
+### What remains: the collector
+
+At 180,000/s a gateway allocates about 6 KB an order, most of it in grpc-go, and collects once a second.
+Marking takes 20 to 50 ms, and nearly stops the calls, since each goroutine assists. One run each:
+
+| Variant | Marking | p99 of the calm seconds, ms | Verdict |
+|---|---|---|---|
+| Default | 23 to 31 ms, each second | 60 to 106 | |
+| `GODEBUG=gcshrinkstackoff=1` | 14 to 20 ms, each second | 41 to 56 | Not settable from inside the program. |
+| 2 GiB of heap headroom, not 512 MiB | 33 to 64 ms, every 4.5 s | 24 to 39, and 87 to 197 with a collection | Not adopted: 1.5 GiB more for every gateway. |
+
+All three also had a stall of about a second, early in the run and on both gateways at once. Its cause
+was not found. Streams at the same rate showed 0.2 s.
 
 ## Backpressure
 
@@ -65,9 +125,29 @@ lines, because a caller that rebuilds a cart from a map for a retry means the sa
 
 The first version refused unary calls with UNAVAILABLE from the moment of SIGTERM. That reports "unknown"
 for calls that were already on the wire and could be served; GOAWAY and the closed listener stop new
-ones anyway. They are now served. A stream has no such boundary: with SIGTERM to one of two gateways at
-20,000 orders/s, 213 orders were left without a result and were resent by the client, the slowest
-answered after 52 ms.
+ones anyway. They are now served.
+
+A stream has no such boundary: with SIGTERM to one of two gateways at 20,000 orders/s, 213 orders were
+left without a result. The gateway now sends a `draining` notice and serves the stream for 2 s more, in
+which the client closes its side. `http.Server.Shutdown` has the same race, because it closes a
+connection between two requests: a rolling restart of three gateways and three servers at 2,000
+orders/s an interface left 35 HTTP orders unknown, and none on streams or unary calls. HTTP connections
+now get the same 2 s, and responses with `Connection: close`.
+
+## Restores
+
+The first version only asked operators to keep traffic away. But a retried order whose record has not
+been restored yet would commit twice, and an interrupted restore looked like a complete cluster.
+
+| Option | Verdict |
+|---|---|
+| Gateways poll a marker, and `restore` waits for them | A paused or new gateway misses it. |
+| A flag in the metadata group | Sound, but it needs a new command and directory field there. |
+| One key, decided as an order ID is: a restore inserts it, the first write fences it (chosen) | No race and no new protocol. A gateway caches "open" for good. |
+
+The chosen key would make a starting gateway depend on one shard, so "open" is repeated in three other
+tables. The fences also hold the oldest readable snapshot: restored counters exist only from the
+backup's timestamp on, so an older snapshot showed orders without their stock.
 
 ## `--fault-abandon-rate`
 

@@ -91,9 +91,10 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 		store.Close()
 		transport := "over TLS"
 		if config.TLS == nil {
-			transport = "without TLS"
+			transport = "without TLS (--ca-file enables it)"
 		}
-		return nil, fmt.Errorf("no gateway is reachable at %s %s, and nothing was sent: %w", strings.Join(config.Addresses, ","), transport, err)
+		return nil, fmt.Errorf("no gateway is reachable at %s %s, and nothing was sent; --address takes a gateway's gRPC port\n%w",
+			strings.Join(config.Addresses, ","), transport, err)
 	}
 	return store, nil
 }

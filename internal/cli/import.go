@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -71,6 +72,9 @@ so repeating an import is safe.
 		report.bar = newProgressBar(cmd, "importing", staged.RowCount, progressbar.OptionShowIts())
 		err = importRows(cmd.Context(), store, staged, report)
 		_ = report.bar.Finish()
+		if _, isRejection := errors.AsType[*csvimport.ValidationError](err); isRejection {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %d of %d rows are confirmed, and repeating the import is safe:\n%w",
 				args[0], report.CreatedCount+report.ExistingCount, report.RowCount, err)
@@ -138,6 +142,9 @@ func (r *importReport) format(name string) string {
 		text += fmt.Sprintf("\n%d already existed and were left unchanged: %q", r.ExistingCount, r.ExistingIDs)
 		if r.ExistingCount > int64(len(r.ExistingIDs)) {
 			text += " and others"
+		}
+		if name == "items" || name == "accounts" {
+			text += "\nTo add to existing rows, use `jorvik import adjustments`."
 		}
 	}
 	if r.DuplicateCount > 0 {

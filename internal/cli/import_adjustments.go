@@ -49,7 +49,8 @@ func importAdjustments(ctx context.Context, store *client.Client, staged *csvimp
 		}
 	}
 	if rejections.ProblemCount > 0 {
-		return rejections
+		return fmt.Errorf("%d of %d rows failed, which is final for their request IDs; the others are applied:\n%w",
+			rejections.ProblemCount, staged.RowCount, rejections)
 	}
 	return nil
 }
@@ -99,7 +100,7 @@ func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimp
 		}
 	}
 	if problems.ProblemCount > 0 {
-		return problems
+		return fmt.Errorf("nothing was imported:\n%w", problems)
 	}
 	return nil
 }

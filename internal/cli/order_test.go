@@ -118,3 +118,11 @@ func TestExitStatusSeparatesUnknownFromFailure(t *testing.T) {
 	gateway.Stop()
 	assert.Contains(t, s.run(1, place).stderr, "nothing was sent")
 }
+
+func TestIntegerFlagsWithLeadingZerosAreDecimal(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "account adjust --request-id @deposit --shopper-id @bob --delta 0100")
+	s.run(0, "order place --order-id @1 --shopper-id @bob --item @lamp --amount 050")
+	assert.Equal(t, "60", s.getField("account get --shopper-id @bob", "balance"))
+}

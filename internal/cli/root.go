@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 var grpcErrorPrefix = regexp.MustCompile(`rpc error: code = (\w+) desc = `)
@@ -29,6 +31,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return exitSuccess
 	}
 	fmt.Fprintln(stderr, "jorvik:", grpcErrorPrefix.ReplaceAllString(err.Error(), "$1: "))
+	if status.Code(err) == codes.Unauthenticated {
+		fmt.Fprintln(stderr, "Set JORVIK_TOKEN, or pass --token.")
+	}
 	// An error without an exit status comes from cobra's validation of flags and arguments.
 	if exit, ok := errors.AsType[*exitError](err); ok && exit.status != exitUsage {
 		return exit.status
@@ -71,6 +76,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 	)
 	assignExitStatuses(root)
+	useDecimalFlags(root)
 	return root
 }
 

@@ -20,6 +20,8 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		"status --address missing-port":      "--address",
 		"status --timeout 0s":                "--timeout",
 		"--json order --json get":            "order-id",
+		"item adjust --delta 0x10":           "decimal integer",
+		"order list --limit -1":              "out of range",
 		"import items":                       "accepts 1 arg",
 		"order list --state lost":            "expected held, captured or cancelled",
 		"item adjust --item-id a --delta 1":  "request-id",

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,6 +27,9 @@ type Header struct {
 // findHeader returns the first line of prefix that has every column of one of schemas, and the offset
 // of the line after it. The header determines the delimiter, so data rows cannot mislead the choice.
 func findHeader(prefix []byte, schemas []Schema) (header Header, dataOffset int, err error) {
+	if bytes.HasPrefix(prefix, []byte("PK\x03\x04")) {
+		return Header{}, 0, errors.New(`the file is a workbook or a ZIP archive; save it as "CSV UTF-8"`)
+	}
 	lineNumber := int64(0)
 	for line := range bytes.Lines(prefix) {
 		if lineNumber++; lineNumber > maxTitleLineCount+1 {

@@ -63,7 +63,8 @@ func (r *rowReader) readRow() (Row, error) {
 		r.source.byteCount = 0
 		cells, err := r.records.Read()
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok && r.source.byteCount <= maxRecordBytes {
-			return Row{}, &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: parseError.Err}
+			cause := fmt.Errorf(`%w; enclose a cell that contains a quote in quotes, and double that quote: "12"" pizza"`, parseError.Err)
+			return Row{}, &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: cause}
 		}
 		if err != nil {
 			if r.source.byteCount > maxRecordBytes {
@@ -80,6 +81,9 @@ func (r *rowReader) readRow() (Row, error) {
 			continue
 		}
 		row, err := r.parseRow(cells)
+		if err == nil {
+			err = r.checkNoRowIsQuoted(cells)
+		}
 		if err != nil {
 			return Row{}, &LineError{Line: r.lastLine, Cause: err}
 		}
@@ -94,7 +98,7 @@ func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 			len(cells), header.columnCount, header.delimiter)
 	}
 	if len(cells) <= max(header.idIndex, header.targetIndex, header.valueIndex) {
-		return Row{}, fmt.Errorf("the row has %d cells, and the header has %d", len(cells), header.columnCount)
+		return Row{}, fmt.Errorf("the row has only %d of the header's %d cells", len(cells), header.columnCount)
 	}
 	row.Line = r.lastLine
 	if row.ID, err = parseIdentifier(schema.IDColumn, cells[header.idIndex]); err != nil {
@@ -109,6 +113,20 @@ func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 		row.Value, err = schema.parseValue(cells[header.valueIndex])
 	}
 	return row, err
+}
+
+// checkNoRowIsQuoted detects a stray pair of quotes, which makes the rows between them part of one cell.
+func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
+	for _, cell := range cells {
+		_, laterLines, _ := strings.Cut(cell, "\n")
+		for line := range strings.Lines(laterLines) {
+			lineCells := strings.Split(strings.TrimSpace(line), string(r.header.delimiter))
+			if _, err := r.parseRow(lineCells); err == nil && len(lineCells) == r.header.columnCount {
+				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
+			}
+		}
+	}
+	return nil
 }
 
 func isNotEmpty(cell string) bool { return cell != "" }

@@ -19,15 +19,16 @@ type Schema struct {
 	TargetColumn    string // A second identifier.
 	ValueColumn     string // An integer.
 	AllowsNegatives bool
+	IsMoney         bool
 }
 
 // The kinds of file.
 var (
 	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock"}
-	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance"}
+	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance", IsMoney: true}
 	Coupons            = Schema{IDColumn: "coupon_code"}
 	StockAdjustments   = Schema{IDColumn: "request_id", TargetColumn: "item_id", ValueColumn: "delta", AllowsNegatives: true}
-	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true}
+	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true, IsMoney: true}
 )
 
 func (s Schema) getColumns() []string {
@@ -62,8 +63,12 @@ func parseIdentifier(column, cell string) (string, error) {
 }
 
 func (s Schema) parseValue(cell string) (int64, error) {
-	// Data frames write 5 as 5.0. More zeros could be a thousands group or major currency units.
-	value, err := strconv.ParseInt(strings.Replace(strings.TrimSuffix(cell, ".0"), "\u2212", "-", 1), 10, 64)
+	// Data frames write 5 as 5.0. More zeros could be a thousands group, and money could be in major units.
+	digits := cell
+	if !s.IsMoney {
+		digits = strings.TrimSuffix(cell, ".0")
+	}
+	value, err := strconv.ParseInt(strings.Replace(digits, "\u2212", "-", 1), 10, 64)
 	switch {
 	case cell == "":
 		return 0, fmt.Errorf("%s is required", s.ValueColumn)

@@ -63,11 +63,13 @@ func TestStageNamesLineAndCause(t *testing.T) {
 	const header = "title\r\nitem_id,stock\r\nrug,1\r\n"
 	for _, test := range []struct{ text, expectedError string }{
 		{"", "no header"},
+		{"PK\x03\x04\x14", "save it as"},
+		{"item_id,stock,name\na,1,\"12 inch\nb,2,foo\nc,3,14\"\n", `line 2: a quoted cell spans several lines, and contains "b,2,foo"`},
 		{"item,stock\nlamp,5\n", `expected a CSV line with the columns "item_id,stock"`},
 		{"item_id,stock,Stock\n", `line 1: column "Stock" appears twice`},
 		{header + "rug,2\n", `line 4: duplicate item_id "rug" has stock 2 here, but stock 1 on line 3`},
 		{header + "lamp,1,000\n", "line 4: the row has 3 cells"},
-		{header + "lamp\n", "line 4: the row has 1 cells"},
+		{header + "lamp\n", "line 4: the row has only 1 of the header's 2 cells"},
 		{header + "lamp,\"1,000\"\n", `line 4: stock "1,000" is not a plain integer`},
 		{header + "lamp,1.000\n", `line 4: stock "1.000" is not a plain integer`},
 		{header + "lamp,-1\n", "line 4: stock is -1"},
@@ -91,6 +93,11 @@ func TestStageNamesLineAndCause(t *testing.T) {
 		require.NoError(t, err)
 		assert.Empty(t, entries)
 	}
+}
+
+func TestStageRefusesMoneyWithDecimals(t *testing.T) {
+	_, err := Stage(t.Context(), strings.NewReader("shopper_id,balance\nalice,20.0\n"), Accounts)
+	assert.ErrorContains(t, err, "minor units")
 }
 
 func TestStageFailsOnReadError(t *testing.T) {

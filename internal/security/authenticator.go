@@ -19,7 +19,7 @@ var (
 	// ErrUnauthenticated reports a missing or unknown token.
 	ErrUnauthenticated = errors.New("a valid token is required, as the header 'Authorization: Bearer TOKEN'")
 	// ErrPermissionDenied reports a token whose role is insufficient.
-	ErrPermissionDenied = errors.New("permission denied")
+	ErrPermissionDenied = errors.New("insufficient role")
 )
 
 // Authenticator checks callers' tokens against a file, and follows changes to
