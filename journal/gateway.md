@@ -101,8 +101,10 @@ Marking takes 20 to 50 ms, and nearly stops the calls, since each goroutine assi
 | `GODEBUG=gcshrinkstackoff=1` | 14 to 20 ms, each second | 41 to 56 | Not settable from inside the program. |
 | 2 GiB of heap headroom, not 512 MiB | 33 to 64 ms, every 4.5 s | 24 to 39, and 87 to 197 with a collection | Not adopted: 1.5 GiB more for every gateway. |
 
-All three also had a stall of about a second, early in the run and on both gateways at once. Its cause
-was not found. Streams at the same rate showed 0.2 s.
+All three also had a stall of about a second, early in the run and on both gateways at once. It starts
+on a server: about 40 shard rounds took 0.13 to 0.5 s while no fsync exceeded 64 ms, and over 10,000 orders
+then waited for the congested shards. Why those rounds were slow was not found. Streams at the same rate
+showed 0.2 s.
 
 ## Backpressure
 
