@@ -115,3 +115,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: JorvikTokenFileInvalid
+        expr: increase(jorvik_token_reload_errors_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its token file, so revoked tokens stay valid. Its log names the line."

@@ -89,8 +89,14 @@ func TestBackupDuringSaleRestoresIntoLargerCluster(t *testing.T) {
 	assert.Contains(t, target.run(1, "restore", path+".damaged").stderr, "corrupt")
 	assert.Empty(t, target.run(0, "export items --json").stdout)
 
+	// An interrupted restore is evident, and can be resumed.
+	store, err := client.New(client.Config{Addresses: []string{target.address}})
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Restore(t.Context(), summary.SnapshotTS, nil))
+	assert.Contains(t, target.run(1, "audit").stderr, "a restore is in progress")
 	target.run(0, "restore", path)
-	target.run(0, "restore", path)
+	assert.Contains(t, target.run(1, "restore", path).stderr, "has finished")
 	target.run(0, "audit")
 	for _, table := range []string{"orders", "items", "accounts", "coupons"} {
 		expected := source.run(0, fmt.Sprintf("export %s --concurrency 1 --snapshot-ts %d", table, summary.SnapshotTS)).stdout

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -34,8 +35,13 @@ The first run creates the CA. Keep its key off the nodes. API callers need only 
 				return newUsageError("--days is %d, expected 1 to %d", dayCount, maxCertificateDays)
 			}
 			request.Lifetime = time.Duration(dayCount) * 24 * time.Hour
+			caKeyPath := filepath.Join(request.CADirectory, security.CAKeyFile)
+			_, caError := os.Lstat(caKeyPath)
 			if err := security.CreateCertificate(request); err != nil {
 				return err
+			}
+			if caError != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "created a new certificate authority, whose key is %s; all members of a cluster need the same one\n", caKeyPath)
 			}
 			for _, name := range []string{security.CACertificateFile, security.NodeCertificateFile, security.NodeKeyFile} {
 				fmt.Fprintln(cmd.OutOrStdout(), filepath.Join(request.Directory, name))

@@ -45,6 +45,7 @@ func TestGatewayIsNotReadyWithoutItsCluster(t *testing.T) {
 	f := startGateway(t, seeds, func(*Config) {})
 	stopCluster()
 	waitUntil(t, func() bool { return f.sendHTTP("GET", "/readyz", "").statusCode == http.StatusServiceUnavailable })
+	require.Contains(t, f.sendHTTP("GET", "/v1/status", "").body, "the metadata group has no reachable leader")
 }
 
 func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -13,8 +16,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
-// statisticsTimeout keeps a shard without a leader from delaying the status.
-const statisticsTimeout = time.Second
+const (
+	metadataTimeout = 5 * time.Second
+	// statisticsTimeout keeps a shard without a leader from delaying the status.
+	statisticsTimeout = time.Second
+)
+
+var errNoMetadataLeader = status.Error(codes.Unavailable, "the metadata group has no reachable leader; each server's /readyz names the nodes that it waits for")
 
 func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvikv1.GetStatusResponse, error)) {
 	if request.ItemId != "" {
@@ -23,32 +31,34 @@ func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvi
 			return
 		}
 	}
-	g.metadata.GetStatus(func(cluster meta.Status, err error) {
-		if err != nil {
-			done(nil, order.ConvertError(err))
-			return
-		}
-		if request.ItemId != "" {
-			position := order.GetStockPosition(request.ItemId)
-			cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
-		}
-		isRestoring := make(chan bool, 1)
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
-			defer cancel()
-			phase, _ := g.phase.getPhase(ctx) // The shards that did not answer have their own warning.
-			isRestoring <- phase == order.PhaseRestoring
-		}()
-		go func() {
-			response := buildStatus(cluster)
-			g.collectLockStatistics(cluster.Shards, response)
-			response.Warnings = listWarnings(response)
-			if <-isRestoring {
-				response.Warnings = append(response.Warnings, restoreNotice)
-			}
-			done(response, nil)
-		}()
-	})
+	go func() { done(g.fetchStatus(request.ItemId)) }()
+}
+
+func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), metadataTimeout)
+	defer cancel()
+	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
+	if err != nil {
+		return nil, errNoMetadataLeader
+	}
+	if itemID != "" {
+		position := order.GetStockPosition(itemID)
+		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
+	}
+	isRestoring := make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
+		defer cancel()
+		phase, _ := g.phase.getPhase(ctx) // The shards that did not answer have their own warning.
+		isRestoring <- phase == order.PhaseRestoring
+	}()
+	response := buildStatus(cluster)
+	g.collectLockStatistics(cluster.Shards, response)
+	response.Warnings = listWarnings(response)
+	if <-isRestoring {
+		response.Warnings = append(response.Warnings, restoreNotice)
+	}
+	return response, nil
 }
 
 func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {

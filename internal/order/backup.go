@@ -69,6 +69,10 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			respond(err)
 			return
 		}
+		if len(rows) == 0 && !request.Finish {
+			s.checkRestoring(respond)
+			return
+		}
 		s.Coordinator.Restore(rows, snapshotTS, func(err error) {
 			switch {
 			case err != nil:
@@ -79,6 +83,17 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 				respond(nil)
 			}
 		})
+	})
+}
+
+// checkRestoring keeps a repeated restore from reporting success on a cluster
+// that may have changed since the first.
+func (s *Service) checkRestoring(done func(error)) {
+	s.GetClusterState(func(state ClusterState, err error) {
+		if state.Phase == PhaseOpen {
+			err = status.Error(codes.FailedPrecondition, "an earlier restore of this backup has finished; to return to the backup, restore it into a new cluster")
+		}
+		done(err)
 	})
 }
 

@@ -83,7 +83,7 @@ func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
 
 // ErrOverloaded is the API's error for a request that was refused before it
 // changed anything.
-var ErrOverloaded = status.Error(codes.ResourceExhausted, "refused under overload; nothing was changed")
+var ErrOverloaded = status.Error(codes.ResourceExhausted, "overload, or a needed shard has no leader; this send changed nothing")
 
 // ConvertError returns the API's error for an error of a lower layer.
 func ConvertError(err error) error {

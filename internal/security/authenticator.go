@@ -88,6 +88,7 @@ func (a *Authenticator) reloadIfDue() {
 		return
 	}
 	if err := a.reload(); err != nil {
+		tokenReloadErrors.Inc()
 		slog.Error("cannot reload tokens; the previous ones stay valid", "error", err)
 	}
 }

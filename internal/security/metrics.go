@@ -9,3 +9,8 @@ var certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "jorvik_certificate_expiry_timestamp_seconds",
 	Help: "Unix time at which the loaded node certificate expires, or 0 without TLS.",
 })
+
+var tokenReloadErrors = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_token_reload_errors_total",
+	Help: "Reloads of the token file that failed, and left the previous tokens valid.",
+})
