@@ -86,12 +86,13 @@ func TestOldDiskWithLongerLogFromEarlierTerm(t *testing.T) {
 	c.waitForConvergence()
 	require.Less(t, c.nodes[0].getLog().getLastIndex(), staleLastIndex)
 
-	getBumpCount := watchPath("rejoin_old_disk")
+	getBumpCount, getGuardCount := watchPath("rejoin_old_disk"), watchPath("rejoin_unverified_commit")
 	c.nodes[0].restoreDisk(image)
 	c.nodes[0].start()
 	c.waitForConvergence()
 	c.write(0)
 	require.NotZero(t, getBumpCount())
+	require.Zero(t, getGuardCount(), "rule 1 deposes the leader before its first heartbeat")
 }
 
 func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
