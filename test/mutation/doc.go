@@ -2,5 +2,5 @@
 // safety rule at a time in a build overlay, which leaves the source unchanged, and
 // requires a seed to fail.
 //
-//	go test ./test/mutation -v -timeout 0 -seeds 2000
+//	go test ./test/mutation -v -timeout 0 -seeds 10000
 package mutation

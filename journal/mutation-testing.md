@@ -1,0 +1,86 @@
+# Can the simulation fail?
+
+## Problem
+
+Thousands of passing seeds say little unless a broken rule would have failed one. A checker can be too
+lenient, and a fault mix can miss the ordering that a rule exists for.
+
+## Method
+
+`test/mutation` breaks one rule at a time through the go command's `-overlay`, so no broken copy of the
+source is kept. An edit whose text no longer matches fails, and so does a build error. A run stops after
+ten failed seeds, plus those already running.
+
+```sh
+go test ./test/mutation -v -timeout 0 -seeds 2000     # 630 s on 12 cores of a busy 32-vCPU virtual machine
+```
+
+## Results
+
+All 36 mutations were caught. The last column is the most frequent report.
+
+| Rule | Mutation | Failed seeds | First | Reported as |
+|---|---|---|---|---|
+| S1 | `commit_ts` requested with the prewrites | 14 of 45 | 8 | wrong snapshot |
+| S2 | Only the latest version counts as committed | 10 of 218 | 19 | wrong snapshot |
+| S2 | A commit succeeds without its lock | 19 of 26 | 1 | two outcomes |
+| S3 | Rollback after an unanswered commit | 11 of 88 | 4 | wrong snapshot |
+| S4 | No rollback record without a lock | 12 of 52 | 1 | wrong snapshot |
+| S4 | The record is only in the leader's memory | 17 of 38 | 1 | wrong snapshot |
+| S5 | Reads without a quorum round | 8 of 2,000 | 226 | wrong snapshot |
+| S5 | Replies before their entry commits | 12 of 86 | 4 | two outcomes |
+| S5 | A quorum round does not wait for earlier proposals | 13 of 44 | 3 | wrong snapshot |
+| S6 | A fence leaves another attempt's lock | 16 of 32 | 4 | two outcomes |
+| S7 | Rejection without a fence | 21 of 21 | 1 | two outcomes |
+| S7 | Rejection before its fence is durable | 21 of 23 | 1 | two outcomes |
+| S8 | The fingerprint omits the lines | 14 of 34 | 1 | one outcome for two contents |
+| S9 | No check for a repeated delta | 13 of 35 | 2 | wrong snapshot |
+| S9 | The floor is lost at a leader change | 11 of 213 | 2 | wrong snapshot |
+| S9 | The floor is lost at a checkpoint | 10 of 818 | 173 | wrong snapshot |
+| S9 | The floor is not raised when commits expire | 10 of 102 | 4 | wrong snapshot |
+| S10 | Deltas at one `commit_ts` overwrite each other | 13 of 34 | 3 | wrong snapshot |
+| S11 | Reads ignore locks | 20 of 25 | 1 | wrong snapshot |
+| S11 | Reads ignore the safe point | 10 of 121 | 20 | wrong snapshot |
+| S12 | A new term ignores the previous bound | 10 of 348 | 26 | timestamp goes back |
+| S12 | Timestamps without a quorum round | 10 of 138 | 4 | timestamp goes back |
+| S13 | Collection without settling locks | 2 of 2,000 | 1,612 | wrong snapshot |
+| S13 | Prewrites below the safe point | 1 of 2,000 | 89 | wrong snapshot |
+| S13 | Collection drops fences | 13 of 40 | 9 | two outcomes |
+| S15 | No handshake | 10 of 145 | 11 | replicas diverge |
+| S15 | Votes below the floor | 10 of 364 | 11 | replicas diverge |
+| S15 | A leader keeps a forgotten acknowledgement | 10 of 66 | 3 | panic in Raft |
+| Escrow | Locked decrements are ignored | 11 of 28 | 2 | the bound's assertion |
+| Escrow | "Sold out" while a unit may return | 17 of 24 | 2 | untrue rejection |
+| Split | The child starts without locks and floor | 10 of 113 | 4 | wrong snapshot |
+| fsync | None for the log | 15 of 23 | 1 | a server refuses its log |
+| fsync | None for the log's directory | 13 of 38 | 3 | a server refuses its log |
+| fsync | None for a store's segment | 18 of 64 | 3 | no recovery |
+| fsync | Acknowledgement before it | 10 of 1,243 | 56 | replicas diverge |
+| Log | Truncated past the checkpoint | 13 of 56 | 1 | no recovery |
+
+The 100 seeds of `go test ./...` would probably miss the five mutations near or below 1%. Each of those
+was therefore run against the scripted tests too:
+
+| Mutation | Caught by |
+|---|---|
+| S5, reads without a quorum round | `TestNoReplyLeavesWithoutAQuorum` |
+| S9, floor lost at a checkpoint | `TestRules` |
+| S13, collection without settling locks | `TestCollectionSettlesALockThatASplitMoves`, `TestSafePointIsAcknowledgedOnlyAfterOlderLocksSettle` |
+| S13, prewrites below the safe point | `TestSafePointRefusesPrewriteOnceRollbackRecordIsCollected` |
+| Acknowledgement before the fsync | `TestVoteRequestWaitsForDurableTerm` and two others |
+
+## What the first round showed
+
+The first round ran up to 1,000 seeds each.
+
+- **One mutation survived**: S15 rule 1 without its higher term. A second guard, on the commit index of a
+  heartbeat, deposes the same leader. The path counts showed it: that guard ran 464 times, against 15 in
+  10,000 unmutated seeds. The mutation now removes both, and `TestOldDiskWithLongerLogFromEarlierTerm`
+  requires that the second guard is not needed.
+- **S8 failed only 10 of 906 seeds.** A reused ID had entirely new contents, so any field told them apart.
+  Changing one field at a time raised that to 14 of 34.
+- **The split's mutation was caught for the wrong reason.** It dropped locks at every restart too, and the
+  replay panicked on an empty slot. It now touches only the split, and the checker finds it.
+- **A script for S13 passed under its mutation, twice.** First its collection ran so often that no replica
+  was ever idle, so none wrote a checkpoint. Then its capture took 3 s, which was a real fault
+  ([simulation.md](simulation.md)). A script needs its mutation as much as a random test does.

@@ -1,0 +1,75 @@
+# Simulating the whole cluster
+
+## Problem
+
+Most safety rules exist for orderings that real processes rarely produce: a prewrite that arrives after its
+own rollback, a power loss between two directory operations, a deposed leader that one gateway still
+reaches. SIGKILL also keeps unsynced writes, so it cannot test an fsync.
+
+## Decisions
+
+The alternatives here were not built.
+
+- **The production code runs, not a model.** Every core package takes its clock, randomness, network and
+  disk from `loop`. The price is that it may not use goroutines or map order;
+  `TestSeedReplaysIdentically` compares a hash of every event and message of two runs.
+- **The checker is exact.** Each commit has a timestamp, so it replays them and compares every answer,
+  where a linearizability search would have to guess the order.
+- **Each seed omits some faults and calls, and favors others.** A burst of calls precedes each fault, so
+  that the fault finds transactions at every step.
+- **The disk is our own.** Pebble's crashable file system depends on map order. Sharing pages between
+  copies of a disk took ten parallel seeds from 7 GB to 1.2 GB.
+- **Rare paths are counted, and required.** A fault mix that stops reaching one fails the test.
+
+## Runs
+
+`go test ./test/sim -v -timeout 0 -run TestSeeds -seed FIRST -seeds 10000`, on a shared 32-vCPU virtual
+machine. 10,000 seeds took 380 to 660 s on 12 cores. The code changed between the rows.
+
+| Seeds | Result |
+|---|---|
+| 1 to 10,000 | 2 failed, both through an error in the checker (1 below) |
+| 10,001 to 20,000, with splits and moves as faults | All passed |
+| 1 to 1,500, with slow disks | 1 failed (2 below) |
+| 20,001 to 30,000 | All passed |
+
+## What it found
+
+No run in this table gave a wrong answer. [rejoin-handshake.md](rejoin-handshake.md) has the earlier finds.
+
+1. **The checker was wrong.** A reused order ID had by chance the same lines in another order. The API
+   ignores that order, and the checker did not. It now compares sorted lines, which also makes it reject
+   `ALREADY_EXISTS` for such a request, and the workload shuffles the lines of every duplicate.
+2. **A shard waited for an operator without saying so.** One voter was paused and demoted, and one of the
+   other two was then lost for good. That needs `declare-lost`, but the survivor named no awaited server,
+   so the simulated operator did nothing. Teaching that operator the case would have hidden the same gap
+   from real ones. The survivor now names its silent partner.
+3. **A capture or cancellation retried without pause for 3 s** if the order's gateway had died before
+   committing the secondaries. Its prewrite yielded to the older lock without waiting, so nothing settled
+   that lock before the sweep. Every seed passed, because the answer was right. The sign was in the counts
+   all along, 30 conflicts a seed, but I noticed only when a script took 3 s. A retry now reads its keys,
+   which settles them: conflicts in 400 seeds fell from 12,170 to 1,984.
+
+I had assumed that the planner's splits and moves sufficed, and the first run did count 53,310 splits. But
+a split's child had to rejoin (S15 rule 6) only 66 times. With splits requested in the middle of bursts that
+became 681, and 16,318 times a child opened with live locks.
+
+## What it missed
+
+Three stalls showed only on real machines, since computing and reading take no simulated time and slow
+answers are not failures here ([raft-hosting.md](raft-hosting.md#slow-nodes)). `storage_merge_abandoned` is
+never reached, because merges are synchronous; the store's own tests cover it.
+
+## The Raft library's obligations
+
+| Obligation | How it is met |
+|---|---|
+| Responses and vote requests follow the fsync | `TestVoteRequestWaitsForDurableTerm`, and the mutation that acknowledges early |
+| Snapshots and applies have no order; each snapshot must be reported | Snapshots bypass Raft, and restart the replica |
+| Proposals are lost silently, or forwarded | Forwarding is off, and a dropped proposal ends the leader's view |
+| A single voter confirms reads before it has committed in its term | No leader serves before its whole log has applied |
+| A second pending membership change becomes an empty entry | A change waits for the last one to apply |
+| `Applied` may not exceed the stored commit index | The start raises the commit index to the checkpoint's |
+| Limits default to unlimited; election jitter cannot be seeded | All limits are set, and Raft is never ticked |
+
+Pebble's obligations do not apply: the product uses only its file system interface.
