@@ -20,7 +20,8 @@ const (
 	formatFileLayout  = "jorvik raft log %d %x\n"
 	segmentFileSuffix = ".segment"
 	// readSize is the size of sequential reads.
-	readSize = 1 << 20
+	readSize      = 1 << 20
+	maxZeroedSize = 1 << 20
 )
 
 // segmentFile holds one segment at a time. Its name says nothing about that
@@ -58,14 +59,21 @@ func (l *Log) openSegmentFile(number uint64) (*segmentFile, error) {
 	return &segmentFile{path: path, handle: handle, size: info.Size()}, nil
 }
 
-// createSegmentFile durably creates an empty file. Filling it with zeros first
-// would double the writes of a log that is growing (journal/raft-log.md).
-func (l *Log) createSegmentFile(number uint64) (*segmentFile, error) {
+// createSegmentFile durably creates a file for a segment of targetSize. A small one
+// is filled with zeros, because an fsync after an append also writes metadata
+// (journal/scale.md). That would double the writes of a busy log (journal/raft-log.md).
+func (l *Log) createSegmentFile(number uint64, targetSize int64) (*segmentFile, error) {
 	file, err := l.openSegmentFile(number)
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+	if targetSize <= maxZeroedSize {
+		err = file.writeAndSync(growAligned(nil, int(targetSize))[:targetSize], 0)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(l.config.FS, l.config.Directory)
+	}
+	if err != nil {
 		return nil, errors.Join(err, l.removeSegmentFile(file))
 	}
 	return file, nil

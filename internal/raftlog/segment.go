@@ -108,7 +108,7 @@ func (l *Log) takeFreeFile() (*segmentFile, error) {
 		return file, nil
 	}
 	l.writer.lastFileNumber++
-	return l.createSegmentFile(l.writer.lastFileNumber)
+	return l.createSegmentFile(l.writer.lastFileNumber, l.writer.targetSize)
 }
 
 func (l *Log) getMinSegmentSize() int64 { return min(minSegmentSize, l.config.SegmentSize) }
@@ -149,11 +149,11 @@ func (l *Log) prepareFreeFile() {
 	}
 	l.writer.isPreparing = true
 	l.writer.lastFileNumber++
-	number := l.writer.lastFileNumber
+	number, targetSize := l.writer.lastFileNumber, l.writer.targetSize
 	l.loop.Background(func() {
 		// A failure costs only latency. The writer reports it if it persists.
 		_ = l.runIO(func() error {
-			file, err := l.createSegmentFile(number)
+			file, err := l.createSegmentFile(number, targetSize)
 			if err == nil {
 				l.addFreeFile(file)
 			}
