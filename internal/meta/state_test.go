@@ -69,14 +69,14 @@ func TestDecommissionEndsWithTheIdentity(t *testing.T) {
 }
 
 func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
-	s := newState(90)
+	s := newState(384)
 	var cache directoryCache
 	firstPage := s.getDirectoryChanges(0)
 	require.Len(t, firstPage.Routes, directoryPageSize)
 	cache.merge(firstPage)
 	require.Nil(t, cache.published.Load())
 	cache.merge(s.getDirectoryChanges(cache.version))
-	require.Len(t, cache.published.Load().routes, 270)
+	require.Len(t, cache.published.Load().routes, 288)
 
 	// The child of a split reports before its parent.
 	child := *s.findShard(2)
@@ -87,7 +87,7 @@ func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
 	cache.merge(changes)
 	cache.merge(firstPage)
 	routes := cache.published.Load().routes
-	require.Len(t, routes, 271)
+	require.Len(t, routes, 289)
 	for i := 1; i < len(routes); i++ {
 		require.Equal(t, routes[i-1].Range.End, routes[i].Range.Start)
 	}

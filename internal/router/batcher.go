@@ -16,8 +16,8 @@ import (
 const (
 	// targetMessageSize starts a new message, well below the transport's limit.
 	targetMessageSize = 512 << 10
-	// From wideFanOut nodes on, commands gather for a whole reply latency (journal/scale.md).
-	wideFanOut    = 256
+	// For wideFanOut nodes, commands gather for one reply latency (journal/scale.md).
+	wideFanOut    = 96
 	maxGatherTime = 150 * time.Millisecond
 )
 
@@ -37,7 +37,7 @@ type batcher struct {
 // costs a packet per node and a Raft round per shard whatever it carries, so a wide
 // fan-out flushes less often, and still less when the cluster answers slowly.
 func (r *Router) GetGatherTime() time.Duration {
-	return min(r.replyLatency*time.Duration(min(r.flushedNodeCount, wideFanOut))/wideFanOut, maxGatherTime)
+	return min(r.replyLatency*time.Duration(r.flushedNodeCount)/wideFanOut, maxGatherTime)
 }
 
 // observeLatency limits each sample, so that one stalled shard does not delay the others.

@@ -24,17 +24,27 @@ const (
 	// alone. That many carry millions of orders a second, and more would only shrink
 	// the batches (journal/scale.md). Splits by size go beyond it.
 	maxShardsForNodeCount = 96
+	// In a large cluster a node leads a shard of two of the four busy tables, or of
+	// one. Each shard that it leads costs a packet to every gateway per round.
+	maxHalvingCount     = 2
+	minHalvedShardCount = 22
 )
 
 // TableSpec says how finely a table is split.
 type TableSpec struct {
 	Table keyspace.Table
-	// ShardsPerNode times the node count is the table's shard count, at least one.
+	// ShardsPerNode times the node count is the table's shard count in a small cluster, at least one.
 	ShardsPerNode float64
 }
 
 func (t TableSpec) getShardCount(nodeCount int) int {
-	return min(max(int(math.Round(t.ShardsPerNode*float64(nodeCount))), 1), maxShardsForNodeCount)
+	count := max(int(math.Round(t.ShardsPerNode*float64(nodeCount))), 1)
+	for range maxHalvingCount {
+		if count/2 >= minHalvedShardCount {
+			count /= 2
+		}
+	}
+	return min(count, maxShardsForNodeCount)
 }
 
 // GetVoterCount returns the number of voters that a shard should have.
