@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -185,4 +186,38 @@ func TestShardWithABacklogIsUnreachableUntilItDrains(t *testing.T) {
 	h.requireBatches()
 	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[40:]...)
 	require.True(t, h.isReachable(0))
+}
+
+// newWideHarness has shardCount shards of one position each, with a leader of its own.
+func newWideHarness(t *testing.T, shardCount int) (h *harness, requests []*request) {
+	var routes []keyspace.Route
+	for position := range keyspace.Position(shardCount) {
+		routes = append(routes, newRoute(shardID+keyspace.ShardID(position), position, position+1, keyspace.Address(fmt.Sprint("leader-", position))))
+		requests = append(requests, &request{position: position})
+	}
+	return newHarness(t, routes...), requests
+}
+
+func TestGatherTimeFollowsFanOutAndLatency(t *testing.T) {
+	const latency = 8 * time.Millisecond
+	for shardCount, expected := range map[int]time.Duration{6: latency / 16, 96: latency} {
+		h, requests := newWideHarness(t, shardCount)
+		for range 1000 / shardCount {
+			h.sendRequests(defaultTimeout, requests...)
+			h.RunFor(latency)
+			for i, route := range h.routes {
+				h.deliverReplies(route.Leader, kv.ReplyHeader{Shard: route.ID, Term: 1}, kv.StatusOK, requests[i])
+			}
+		}
+		require.InEpsilon(t, expected, h.router.GetGatherTime(), 0.05)
+	}
+}
+
+func TestProbeRateIsBoundedWhenEveryShardIsSilent(t *testing.T) {
+	h, requests := newWideHarness(t, 500)
+	h.sendRequests(defaultTimeout, requests...)
+	h.RunFor(time.Second)
+	h.messageCount = 0
+	h.RunFor(2 * time.Second)
+	require.InEpsilon(t, 2*1000*3, h.messageCount, 0.3, "1,000 shards a second, of three replicas each")
 }

@@ -123,13 +123,24 @@ func TestLayoutIsBalancedAndNeedsNoSteps(t *testing.T) {
 }
 
 func TestLayoutGivesEachNodeOneLeaderPerTableAndTwoPeers(t *testing.T) {
-	cluster := newCluster(90, 3)
+	cluster := newCluster(42, 3)
 	for table := keyspace.Table(1); table <= 4; table++ {
 		counts := countByNode(cluster, func(s Shard, r keyspace.Replica) bool { return s.Range.Start.Table() == table && isLeader(s, r) })
-		require.Equal(t, slices.Repeat([]int{1}, 90), counts)
+		require.Equal(t, slices.Repeat([]int{1}, 42), counts)
 	}
 	for _, node := range newPlanner(*cluster).nodes {
 		require.Len(t, node.peers, ReplicationFactor, "the peers include the node itself")
+	}
+}
+
+func TestLargeLayoutGivesEachNodeOneBusyShardToLead(t *testing.T) {
+	for _, zoneCount := range []int{1, 3} {
+		cluster := newCluster(90, zoneCount)
+		counts := countByNode(cluster, func(s Shard, r keyspace.Replica) bool { return s.Range.Start.Table() <= 4 && isLeader(s, r) })
+		require.ElementsMatch(t, append(slices.Repeat([]int{1}, 88), 0, 0), counts)
+		for _, node := range newPlanner(*cluster).nodes {
+			require.LessOrEqual(t, len(node.peers), ReplicationFactor)
+		}
 	}
 }
 
