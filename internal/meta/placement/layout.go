@@ -36,14 +36,15 @@ func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 	for i := range cluster.Nodes {
 		cluster.Nodes[i].Health = Stable
 	}
-	for tableIndex, spec := range tables {
+	for _, spec := range tables {
+		alike := slices.DeleteFunc(slices.Clone(tables), func(other TableSpec) bool { return other.ShardsPerNode != spec.ShardsPerNode })
 		shardCount, keys := spec.getShardCount(len(nodes)), spec.Table.Range()
 		getBoundary := func(index int) keyspace.Position {
 			return keys.Start + (keys.End-keys.Start)*keyspace.Position(index)/keyspace.Position(shardCount)
 		}
 		for i := range shardCount {
-			// The offset per table spreads tables that have fewer shards than nodes.
-			leaderIndex := (i*len(tables) + tableIndex) * len(nodes) / (shardCount * len(tables))
+			// The offset per table interleaves tables that have fewer shards than nodes.
+			leaderIndex := (i*len(alike) + slices.Index(alike, spec)) * len(nodes) / (shardCount * len(alike))
 			id := keyspace.MetaShardID + 1 + keyspace.ShardID(len(cluster.Shards))
 			descriptor := newDescriptor(id, keyspace.Range{Start: getBoundary(i), End: getBoundary(i + 1)}, getCopyset(cluster.Nodes, leaderIndex))
 			cluster.Shards = append(cluster.Shards, Shard{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address})
