@@ -36,7 +36,7 @@ const (
 	// pollInterval is how often readiness, and the end of a drain, are checked.
 	pollInterval = 50 * time.Millisecond
 	// Each coordinator loop batches on its own, so more loops mean smaller messages.
-	coresPerCoordinatorLoop = 8
+	coresPerCoordinatorLoop = 6
 )
 
 // Config configures a gateway, which takes ownership of the listeners.

@@ -26,8 +26,8 @@ const (
 	maxHeaderSize        = 16 << 10
 	// A unary call occupies a worker until its transaction ends. Workers keep their
 	// grown stacks; a call that finds none idle gets a new goroutine. A core serves
-	// about 15,000 calls a second, for about 30 ms each.
-	streamWorkersPerCore = 512
+	// about 15,000 calls a second, for about 17 ms each. Every idle stack lengthens a collection.
+	streamWorkersPerCore = 256
 )
 
 var serviceNames = []string{

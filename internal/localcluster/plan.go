@@ -21,9 +21,9 @@ const (
 	defaultNodeCount = 3
 	maxSeedCount     = 5
 	minMemoryBudget  = 48 * process.MiB
-	// coreOversubscription lets a busy process use several times its even share of
+	// coreOversubscription lets a busy process use twice its even share of
 	// the cores. Beyond that, idle threads only spin and collect garbage.
-	coreOversubscription = 4
+	coreOversubscription = 2
 )
 
 type manifest struct {
