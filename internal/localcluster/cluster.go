@@ -213,7 +213,7 @@ func getAddresses(processes []Process) []string {
 // inside the module, as tests do.
 func BuildBinary(directory string) (string, error) {
 	path := filepath.Join(directory, "jorvik")
-	build := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-o", path, "github.com/jorvik-market/jorvik/cmd/jorvik")
+	build := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-pgo=off", "-o", path, "github.com/jorvik-market/jorvik/cmd/jorvik")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w: %s", err, output)
 	}
