@@ -127,12 +127,18 @@ func (l *lookup) probeFilters(cache *pageCache) error {
 		}
 	}
 	l.loadSum = uint64(sum)
+	isPrefetched := false
 	for index := range l.probes {
 		probe := &l.probes[index]
 		if probe.line == nil {
+			startTime := time.Now()
 			page, err := l.loadIndexPage(probe, cache)
 			if err != nil {
 				return err
+			}
+			if !isPrefetched && time.Since(startTime) > slowReadTime {
+				isPrefetched = true
+				prefetchIndexPages(l.probes[index+1:])
 			}
 			probe.line = page.getLine(&probe.key.filterKey)
 		}
@@ -152,6 +158,18 @@ func (l *lookup) probeFilters(cache *pageCache) error {
 		}
 	}
 	return nil
+}
+
+// prefetchIndexPages starts reading the pages that are not cached. A new leader has
+// none, and reading them one at a time took seconds (journal/scale.md).
+func prefetchIndexPages(probes []probe) {
+	for _, next := range probes {
+		if next.run.slots[next.partitionIndex].page.Load() == nil {
+			partition := &next.run.partitions[next.partitionIndex]
+			// The read that follows reports any error.
+			_ = partition.segment.file.Prefetch(partition.offset+int64(partition.dataSize), indexPageSize)
+		}
+	}
 }
 
 func (l *lookup) loadIndexPage(probe *probe, cache *pageCache) (*indexPage, error) {
