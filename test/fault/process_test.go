@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
 	"github.com/jorvik-market/jorvik/internal/workload"
@@ -155,5 +156,45 @@ func (s *scenario) requireCommits(config client.Config) (stop func()) {
 		group.Wait()
 		store.Close()
 		assert.Positive(s.t, orderCount.Load())
+	}
+}
+
+// The cluster is idle, so no uncommitted entry delays the deposed leader's reply. Only the quorum
+// round of the read itself prevents a stale answer (S5).
+func TestDeposedLeaderAnswersNoRead(t *testing.T) {
+	network := newNetwork(t)
+	c := startCluster(t, localcluster.Config{Advertise: network.startProxy})
+	// The read needs a timestamp at once, so the oracle must keep its leader.
+	var prefix, leader string
+	for leader == "" || leader == c.findOracle() {
+		prefix = workload.NewPrefix()
+		leader = c.findVoters(prefix + "-item")[0]
+	}
+	c.createCatalog(prefix, 10)
+	reader, err := client.New(client.Config{Addresses: c.GatewayAddresses()[1:], Timeout: recoveryTimeout})
+	require.NoError(t, err)
+	defer reader.Close()
+	requireStock(t, reader, prefix, 10)
+	c.waitUntilUnlocked()
+
+	c.pause(leader)
+	network.partition(func(from, to string) bool { return partitionKinds["reachable_only_by_gateways"](leader, from, to) })
+	writer, err := client.New(client.Config{Addresses: c.GatewayAddresses()[:1], Timeout: recoveryTimeout})
+	require.NoError(t, err)
+	defer writer.Close()
+	// The writer learns the new routes first, so that it leaves no prewrite in the leader's socket.
+	requireStock(t, writer, prefix, 10)
+	require.Equal(t, client.StatusCommitted, writer.PlaceOrder(t.Context(), newOrder(prefix, 1)).Status)
+	c.resume(leader)
+	requireStock(t, reader, prefix, 9)
+}
+
+// requireStock repeats its read, because each of a gateway's coordinator loops has its own routes.
+func requireStock(t *testing.T, store *client.Client, prefix string, expected int64) {
+	for range 64 {
+		response, err := store.ReadSnapshot(t.Context(), &jorvikv1.ReadSnapshotRequest{ItemIds: []string{prefix + "-item"}})
+		require.NoError(t, err)
+		require.Len(t, response.Items, 1)
+		require.Equal(t, expected, response.Items[0].Stock)
 	}
 }
