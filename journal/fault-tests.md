@@ -1,0 +1,112 @@
+# The independent check under faults
+
+The promises of the README and `docs/` are listed in [guarantees.md](../docs/guarantees.md). They were
+checked by a reader who wrote none of the product: `jorvik verify` recorded calls and replies while
+`jorvik bench` supplied load and faults were injected from outside. **No run gave a wrong answer.** Three
+availability faults were found and fixed.
+
+## Separate virtual machines
+
+Six servers of 4 cores with `--memory 4GiB`, and two machines of 8 cores, each with a gateway,
+`jorvik verify --rate 700` and one of two `jorvik bench` workers. The network was tunnelled, and the
+healthy p50 was 30 to 45 ms. The servers were commit b9d022b, before the fixes below.
+
+| Run | Load | Faults | Committed | Recorded calls |
+|---|---|---|---|---|
+| A | `zipf`, 40,000/s, 150 s | Power loss, pauses, partitions, a kill | 5.7 M | 462,000 |
+| B | `zipf`, 40,000/s, 170 s | Clock jumps; slow, full and erased disks | 6.7 M | 524,000 |
+| C | `sellout`, 40,000/s, 170 s | Power loss during a partition and with a full disk; a replaced machine | 2.2 M | 514,000 |
+| D | `zipf`, 30,000/s, 240 s | 25 random faults, among them packet loss and killed gateways; 19 splits, 176 moves | 6.2 M | 694,000 |
+| E | `zipf`, 15,000/s, 860 s | Three disks full for 110 s, an old disk, power loss; about 110 splits; garbage collection | 12.4 M | 2,621,000 |
+
+Every checker passed in each run. `jorvik audit` was clean after C (15.0 million orders) and after E
+(19.0 million). D and E ran on a new cluster, with `--split-size 48MiB --dead-node-delay 8s
+--fault-abandon-rate 0.001`.
+
+Each figure is one observation, from runs A to C. The slowest order includes the drain of the backlog,
+so commits resumed somewhat earlier.
+
+| Fault | Slowest order | Start until ready |
+|---|---|---|
+| The oracle's leader is killed | 0.4 s | 1.2 s |
+| One server loses power | 0.9 s | 1.2 s |
+| The oracle's leader is paused | 1.3 s | |
+| A shard leader is paused | 1.8 s | |
+| A server is cut off: both ways, outbound, inbound | 1.4, 1.3, 1.2 s | |
+| Clocks jump by +1 h and −2 h on the oracle's leader, ±1 day on servers, −10 and +15 min on gateways | no stall attributed to them, but see below | |
+| A disk is limited to 2 MiB/s | 1.5 s | |
+| A disk is limited to 20 operations/s | slow throughout | |
+| A disk is full | 2.0 s | |
+| A disk is erased under load | 0.7 s | 12.6 s |
+| All servers lose power | 9.4 s, 12.3 s | up to 4.8 s, 7.8 s |
+
+Both one-way partitions, and the oracle's pause, also refused about 25,000 orders each.
+
+**What these runs do not show.** Their power loss discards the page cache, but keeps direct I/O, which
+the Raft log uses. So they test the syncs of the stores and directories, and not the log's. That one is
+tested only on the simulated disk.
+
+## Faults found
+
+| Symptom | Cause | Fix | Confirmed by |
+|---|---|---|---|
+| One disk with 400 to 500 ms fsyncs raised the cluster's p50 from 31 to about 500 ms for all 15 s. | It stayed under the 1 s stall timeout, and Raft applies only what the leader's own disk has. | b81dc4c: a leader hands over when its disk trails the followers'. | `internal/replica/slow_node_test.go` |
+| Orders stalled for 0.5 to 3 s, about 7 s after a restart. | Leadership returned to a server that had the log but had not applied it. | b81dc4c: no handover to a server with an apply backlog. | the same |
+| After all servers lost power, they were ready after up to 68 s with 80 replicas each. One alone took 2 s. | Every campaign read the whole unapplied log ([library-review.md](library-review.md)). | c365e59: no campaign during a replay. | the table below |
+
+The first guess for the third was that each replica rereads the entries of all others, since they are
+interleaved. The bytes read did not support that. On one machine (32 shared cores, six servers, `zipf` at
+100,000/s, all killed once; one run each):
+
+| Build | Stall | Ready | Refused | Log read per server |
+|---|---|---|---|---|
+| de90b3b | 8.9 s | 4.2 s | 321,240 | 392 to 787 MiB |
+| The same, without campaigns during a replay | 2.9 s | 2.3 s | 9,255 | 198 to 242 MiB |
+| a1aba38, with the fix and other changes | 2.4 s | 1.8 s | 0 | 237 to 315 MiB |
+
+A clock that went back 15 minutes made gRPC close a client's healthy connections once. 20,000 orders
+were unknown, and all resolved. It is a defect of the library, and stays.
+
+## One machine
+
+32 cores, shared with other work, so only the verdicts count. Every run passed, with a clean audit.
+
+| Run | Commit |
+|---|---|
+| `go test ./test/fault -long`, with `-seed 9101` and with `-seed 9102` | 204bc1d, 39f0af6 |
+| `zipf` and `hot` at 120,000/s for 60 s each: random kills, pauses, SIGTERM, old and erased disks, splits | de90b3b |
+| `carts` at 100,000/s for 55 s: the same kinds, and all servers killed; 22 splits, 37 moves | a1aba38 |
+| `zipf` at 3,000/s for 16 minutes, with faults on all but the metadata voters. The safe point passed the first 5 minutes of the recording. | de90b3b |
+| A backup during kills and pauses, restored while two servers were killed. All four exports were equal. | 39f0af6 |
+
+Garbage collection was never combined with 100,000 orders/s: it starts after 11 minutes, and the shared
+machine allowed two at that rate.
+
+## Can the checks fail?
+
+The checkers replay every commit and compare each read exactly, which held up in review. The traffic had
+gaps, now closed: `GetItem`, `GetOrder`, a partitioned table scan, reordered lines, contents that differ in
+anything but the amount, old snapshots, and the Go client under faults.
+
+The first attempt to read old snapshots defeated itself. A read extends its snapshot's lifetime, so in run
+E it held the safe point at the recording's start, and only earlier history was collected. Old reads are
+now repeated once, at the end.
+
+Binaries with one rule broken, from `test/mutation`, were then given to `go test ./test/fault -binary`, once each:
+
+| Broken rule | Result |
+|---|---|
+| S1: `commit_ts` is requested with the prewrites | `snapshot_reads` in 22 scenarios |
+| S3: rollback after an unanswered commit | `TestOutageLongerThanGatewayTimeout` |
+| S5: reads without a quorum round | **Missed.** Under traffic a pending entry always delays the reply. `TestDeposedLeaderAnswersNoRead` was added, and catches it in 8 of 8 runs. |
+| S7: rejection without a fence | `one_outcome` in 23 scenarios |
+| S8: the fingerprint omits the lines | `linearizable_orders` in 23 scenarios |
+| S9: no check for a repeated delta | **Missed.** It needs a prewrite that arrives again after its commit, which TCP rarely produces. |
+| S11: reads ignore locks | `snapshot_reads` in 23 scenarios |
+| S12: timestamps without a quorum round | `TestPauseLeaderWithGateway` |
+| S15: no handshake | The cluster did not recover in the old-disk scenario; no wrong answer was recorded. |
+| S15: the leader keeps a forgotten acknowledgement | A server panics in both old-disk scenarios. |
+| S15: votes below the floor | **Missed.** It needs a leader to fail between a handshake and the catch-up. |
+
+The two that remain depend on message timing. The simulation catches both: S9 in 13 of 36 seeds, and the
+votes below the floor in 10 of 366.
