@@ -19,7 +19,8 @@ const (
 	// probeIntervalPerShard bounds the rate of all probes together. An overloaded
 	// cluster makes every shard silent, and probes would keep it overloaded.
 	probeIntervalPerShard = time.Millisecond
-	// resendInterval recovers from a lost message, and keeps a waiter in its queue.
+	// resendInterval recovers from a lost message, and keeps a waiter in its queue. It
+	// counts from when the shard's backlog should have let the command through.
 	resendInterval = time.Second
 	// scanInterval is how often deadlines and resendInterval are checked.
 	scanInterval = 100 * time.Millisecond
@@ -158,7 +159,7 @@ func (r *Router) scanRequests() {
 		case scanned.handler == nil:
 		case r.now >= scanned.deadline:
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && !scanned.sentTo.isCongested() && r.now-scanned.sentAt >= resendInterval:
+		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && r.now-scanned.sentAt-resendInterval >= scanned.sentTo.lag:
 			pathResend.Record()
 			scanned.clearSent()
 			r.route(scanned)

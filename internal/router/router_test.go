@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -186,6 +187,29 @@ func TestShardWithABacklogIsUnreachableUntilItDrains(t *testing.T) {
 	h.requireBatches()
 	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[40:]...)
 	require.True(t, h.isReachable(0))
+}
+
+func TestLostCommandIsRepeatedWhileTheShardStaysCongested(t *testing.T) {
+	const lagSteps = 6
+	h := newOneShardHarness(t)
+	lost := h.sendRequest(0)
+	h.takeBatches()
+	var steps [][]*request
+	for step := range 30 {
+		requests := make([]*request, 100)
+		for i := range requests {
+			requests[i] = &request{}
+		}
+		h.sendRequests(defaultTimeout, requests...)
+		steps = append(steps, requests)
+		h.RunFor(50 * time.Millisecond)
+		if step >= lagSteps {
+			h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, steps[step-lagSteps]...)
+			require.False(t, h.isReachable(0))
+		}
+	}
+	batches, _ := h.takeBatches()
+	require.True(t, slices.ContainsFunc(batches, func(each batch) bool { return slices.Contains(each.ids, lost.id) }))
 }
 
 // newWideHarness has shardCount shards of one position each, with a leader of its own.
