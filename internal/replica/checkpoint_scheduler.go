@@ -7,11 +7,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// A replica checkpoints before the node's log has grown by 1/logTargetDivisor of its
-// budget since the replica's last checkpoint. That bounds the replay after a restart,
+// A replica checkpoints when the node's log has grown by a quarter of its budget, or by
+// maxLogGrowth, since the replica's last checkpoint. That bounds the replay after a restart,
 // and keeps the log in a few files, which are cheaper to overwrite than to extend.
 // The rest of the budget is for followers that lag.
-const logTargetDivisor = 8
+const maxLogGrowth = 256 << 20
 
 // Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
 const overdueUrgency = 1.5
@@ -89,7 +89,7 @@ func (h *Host) computeUrgency(schedule *checkpointSchedule, state publishedState
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
 	}
 	urgency := max(float64(state.bufferedBytes)/float64(schedule.threshold),
-		float64(h.log.WrittenSize()-schedule.logOffset)/float64(h.config.Log.SizeBudget/logTargetDivisor))
+		float64(h.log.WrittenSize()-schedule.logOffset)/float64(min(h.config.Log.SizeBudget/4, maxLogGrowth)))
 	switch {
 	case state.isApplyPaused || pinnedIndex > state.checkpointIndex:
 		return max(urgency, overdueUrgency)
