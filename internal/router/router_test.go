@@ -2,9 +2,9 @@ package router_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
-	"slices"
 
 	"github.com/stretchr/testify/require"
 
