@@ -67,13 +67,13 @@ interleaved. The bytes read did not support that. On one machine (32 shared core
 A clock that went back 15 minutes made gRPC close a client's healthy connections once. 20,000 orders
 were unknown, and all resolved. It is a defect of the library, and stays.
 
-## Open: the lock timeout feeds on itself
+## The lock timeout fed on itself
 
 `TestAbandonedAttempts -long -seed 9102` failed at 39f0af6: with 20% of attempts abandoned, an order for a
 nearly sold-out item got no answer in 90 s. Other work stalled the disk at the time, but seed 9101 had
 also waited up to 71 s, and a quieter machine still shows the effect.
 
-The timeout is twice the 99th percentile of healthy lock lifetimes. A lifetime includes the time that its
+The timeout is twice the 99th percentile of healthy lock lifetimes. A lifetime included the time that its
 attempt waited behind an orphan on another key, so a few such waits can double the timeout in each window.
 A trial build used four times the median instead. The two builds ran that test side by side, twice:
 
@@ -81,6 +81,10 @@ A trial build used four times the median instead. The two builds ran that test s
 |---|---|---|
 | 2 × p99 | 1,432 ms, 1,840 ms | 8.2 s, 1.8 s |
 | 4 × median | 112 ms, 128 ms | 0.57 s, 0.63 s |
+
+The median only moves the threshold: the loop returns once half of the attempts wait. The fix removes
+the loop instead. A shard marks the reply to a prewrite that waited, the coordinator marks that attempt's
+commits, and no shard samples them. With seed 9102 the longest wait was then 0.33 s.
 
 With `jorvik verify --rate 1500` alone, both builds had stalls of 7 to 8 s at 20% abandoned, so the timeout
 may not be the only cause. At 1% the stalls were no more frequent than at 0%. The median is untested at

@@ -59,13 +59,29 @@ type Command struct {
 	Op Op
 	Lock
 	CommitTS keyspace.Timestamp
+	// HasWaited is set if one of the attempt's prewrites waited for a lock.
+	HasWaited bool
 	// EncodedLock is set by Decode for a prewrite.
 	EncodedLock []byte
 }
 
+// Flags in the byte of an Op or a Status.
+const (
+	hasWaited = 0x40
+	// hasPayload marks a status that is followed by CommitTS and Value.
+	hasPayload = 0x80
+)
+
+func encodeWait(isSet bool) byte {
+	if isSet {
+		return hasWaited
+	}
+	return 0
+}
+
 // Append appends the command's encoding.
 func (c *Command) Append(buffer []byte) []byte {
-	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op))
+	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op)|encodeWait(c.HasWaited))
 	if c.Op.IsPrewrite() {
 		buffer, start := wire.BeginSection(buffer)
 		return wire.EndSection(c.Lock.Append(buffer), start)
@@ -79,7 +95,8 @@ func (c *Command) Append(buffer []byte) []byte {
 
 // Decode replaces the command with the next one in reader, whose input it aliases.
 func (c *Command) Decode(reader *wire.Reader) error {
-	*c = Command{ID: RequestID(reader.Uvarint()), Op: Op(reader.Byte())}
+	id, op := RequestID(reader.Uvarint()), reader.Byte()
+	*c = Command{ID: id, Op: Op(op &^ hasWaited), HasWaited: op&hasWaited != 0}
 	if c.Op < OpPrewrite || c.Op >= opCount {
 		return wire.ErrMalformed
 	}
@@ -99,28 +116,28 @@ func (c *Command) Decode(reader *wire.Reader) error {
 
 // Reply is the answer to one command.
 type Reply struct {
-	Status   Status
-	CommitTS keyspace.Timestamp
-	Value    []byte
+	Status Status
+	// HasWaited is set if the command waited for a lock.
+	HasWaited bool
+	CommitTS  keyspace.Timestamp
+	Value     []byte
 }
-
-// hasPayload marks a status byte that is followed by CommitTS and Value.
-const hasPayload = 0x80
 
 // Append appends the encoding of the reply to request id.
 func (r *Reply) Append(buffer []byte, id RequestID) []byte {
 	buffer = wire.AppendUvarint(buffer, id)
+	status := byte(r.Status) | encodeWait(r.HasWaited)
 	if r.CommitTS == 0 && len(r.Value) == 0 {
-		return append(buffer, byte(r.Status))
+		return append(buffer, status)
 	}
-	buffer = wire.AppendUint64(append(buffer, byte(r.Status)|hasPayload), r.CommitTS)
+	buffer = wire.AppendUint64(append(buffer, status|hasPayload), r.CommitTS)
 	return wire.AppendBytes(buffer, r.Value)
 }
 
 // Decode replaces the reply with the next one in reader, whose input it aliases.
 func (r *Reply) Decode(reader *wire.Reader) (RequestID, error) {
 	id, status := RequestID(reader.Uvarint()), reader.Byte()
-	*r = Reply{Status: Status(status &^ hasPayload)}
+	*r = Reply{Status: Status(status &^ (hasPayload | hasWaited)), HasWaited: status&hasWaited != 0}
 	if status&hasPayload != 0 {
 		r.CommitTS, r.Value = keyspace.Timestamp(reader.Uint64()), reader.Bytes()
 	}

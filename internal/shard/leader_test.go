@@ -48,6 +48,23 @@ func TestSecondaryCommitSharesTheNextRound(t *testing.T) {
 	h.requireStatus(kv.StatusOK, prewrite)
 }
 
+func TestWaitsForOtherLocksDoNotRaiseTheLockTimeout(t *testing.T) {
+	const lifetime = 400 * time.Millisecond
+	for _, hasWaited := range []bool{false, true} {
+		h := newHarness(t, 2)
+		h.send(newDecrement(10, 1))
+		h.RunFor(lifetime)
+		commit := newCommit(stockKey, 10, 11)
+		commit.HasWaited = hasWaited
+		waiter := h.send(commit, newDecrement(20, 1), newDecrement(30, 1))
+		h.RunFor(lifetime / 4)
+		require.Equal(t, hasWaited, len(h.resolutions) > 0)
+		h.waitForResolution(20).done(0, nil)
+		h.requireStatus(kv.StatusOK, waiter)
+		require.True(t, h.replies[waiter].HasWaited)
+	}
+}
+
 func TestLostLeadershipDiscardsUncommittedEffectsAndReplies(t *testing.T) {
 	h := newHarness(t, 1)
 	h.isQuorumLost, h.headers = true, nil

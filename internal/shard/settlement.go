@@ -126,9 +126,10 @@ func (l *leader) finishSettlement(key []byte, startTS, commitTS keyspace.Timesta
 }
 
 // sampleLifetime records how long a lock lived until its own coordinator
-// committed it.
+// committed it. The lifetime of an attempt that waited may include a lock timeout,
+// which would then raise itself.
 func (l *leader) sampleLifetime(row *mvcc.Row, r *request) {
-	if lock := l.evaluator.FindLock(row, r.StartTS); lock != nil && r.client.address != "" {
+	if lock := l.evaluator.FindLock(row, r.StartTS); lock != nil && r.client.address != "" && !r.HasWaited {
 		l.timeout.add(l.now-lock.GrantedAt, l.now)
 	}
 }

@@ -93,6 +93,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 	queue.removeWaiters(func(w *request) bool {
 		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
 		if reply.Status != mvcc.MustWait {
+			reply.HasWaited = true
 			l.reply(w, reply)
 		}
 		return reply.Status != mvcc.MustWait

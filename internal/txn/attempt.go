@@ -54,6 +54,7 @@ type attempt struct {
 	startTS, commitTS keyspace.Timestamp
 	retryCount        uint8
 	abandonStep       step
+	hasWaited         bool
 	// firstKey is prewritten alone, so that the attempt may wait for it without
 	// holding up an older transaction.
 	firstKey int
@@ -117,6 +118,7 @@ func (a *attempt) prewriteUnlockedKeys() {
 
 func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 	if reply.Status == kv.StatusOK {
+		a.hasWaited = a.hasWaited || reply.HasWaited
 		a.handleLock(index)
 		return
 	}

@@ -25,7 +25,7 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 // FillCommand implements router.Handler.
 func (a *attempt) FillCommand(tag int, command *kv.Command) {
 	index := tag >> opBits
-	command.Op, command.StartTS, command.CommitTS = kv.Op(tag), a.startTS, a.commitTS
+	command.Op, command.StartTS, command.CommitTS, command.HasWaited = kv.Op(tag), a.startTS, a.commitTS, a.hasWaited
 	if !command.Op.IsPrewrite() {
 		command.Key, command.Value, command.Primary = a.Mutations[index].Key, nil, nil
 		if command.Op == kv.OpFence {
