@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
       - alert: JorvikNoMetadataLeader
-        expr: max(jorvik_meta_is_leader) == 0
+        expr: absent(jorvik_meta_is_leader == 1)
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	_ "github.com/jorvik-market/jorvik/internal/cli" // registers every metric
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 // An alert on a renamed metric or label value would never fire, and never fail.
 func TestAlertsUseExportedSeries(t *testing.T) {
-	families, err := prometheus.DefaultGatherer.Gather()
+	families, err := prometheus.Gatherers{prometheus.DefaultGatherer, metrics.ServerRegistry, metrics.GatewayRegistry}.Gather()
 	require.NoError(t, err)
 	isExported := map[string]bool{}
 	for _, family := range families {

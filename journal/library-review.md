@@ -12,7 +12,7 @@ not write the code. It was a reading, except where a measurement is named.
 | raft | A `ReadIndex` context is never reused. | The round number restarts in each term, and `reset` keeps `pendingReadIndexMessages`. An old request could confirm a new term's rounds. | Safe, because no round starts before the term's first entry has applied. The comment now says so. |
 | gRPC | `RESOURCE_EXHAUSTED` means that the call placed nothing. | `RecvMsg` ends a stream with that status for an oversized message, while earlier orders of the stream still commit. | The Go client was right. The API page now says that a stream's status decides none of its orders. |
 | gRPC | Keepalive is independent of the wall clock. | It compares `UnixNano` values. After a client's clock went back, it closed its healthy connections once. | Not fixed: the orders are unknown and retried. Listed in the guarantees. |
-| gRPC | The server sets `TCP_USER_TIMEOUT`. | Only on a `*net.TCPConn`, which the gateway's connection limiter wraps. | Not fixed: the keepalive ping drops a dead client, after 80 s. |
+| gRPC | The server sets `TCP_USER_TIMEOUT`. | Only on a `*net.TCPConn`, which the gateway's connection limiter wraps. | Fixed: the gateway sets it, to 20 s (`TestGRPCConnectionsHaveUserTimeout`). Before, the keepalive ping dropped a dead client after 80 s. |
 
 None of them gave a wrong answer.
 

@@ -24,6 +24,8 @@ const (
 	connectionWindowSize = 16 << 20
 	socketBufferSize     = 128 << 10
 	maxHeaderSize        = 16 << 10
+	// keepaliveTimeout is how long a client may leave a ping or data unacknowledged.
+	keepaliveTimeout = 20 * time.Second
 	// A unary call occupies a worker until its transaction ends. Workers keep their
 	// grown stacks; a call that finds none idle gets a new goroutine. A core serves
 	// about 15,000 calls a second, for about 17 ms each. Every idle stack lengthens a collection.
@@ -49,7 +51,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(g.limits.callCount)/8))),
 		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
 	}
 	if g.config.Authenticator.IsEnabled() {
 		options = append(options, grpc.InTapHandle(g.authenticateStream))

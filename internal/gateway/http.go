@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -21,7 +22,7 @@ var pageFiles embed.FS
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
 
 func (g *Gateway) newHTTPHandler() http.Handler {
-	mux := process.NewMux(process.Check{Name: "gateway", Run: g.CheckReady})
+	mux := process.NewMux(metrics.GatewayRegistry, process.Check{Name: "gateway", Run: g.CheckReady})
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, jorvikv1.OpenAPI)

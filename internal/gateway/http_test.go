@@ -72,6 +72,12 @@ func TestHTTPRoutes(t *testing.T) {
 	}
 }
 
+func TestMetricsOmitThoseOfServers(t *testing.T) {
+	body := startFixture(t).sendHTTP("GET", "/metrics", "").body
+	require.Contains(t, body, "jorvik_transport_")
+	require.NotRegexp(t, `jorvik_(meta|raftlog|replica|shard|storage)_`, body)
+}
+
 func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	f := startFixture(t)
 	f.gateway.gracePeriod = waitTimeout

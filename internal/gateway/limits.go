@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"net"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -54,41 +52,4 @@ func admitCall(count *atomic.Int64, limit int64) bool {
 	count.Add(-1)
 	refusedCalls.Inc()
 	return false
-}
-
-// limitedListener closes the connections above its limit at once, so that their
-// clients try another gateway. netutil.LimitListener would leave them waiting.
-type limitedListener struct {
-	net.Listener
-	limit     int64
-	openCount atomic.Int64
-}
-
-type limitedConnection struct {
-	net.Conn
-	release func()
-}
-
-func limitConnections(listener net.Listener, limit int64) *limitedListener {
-	return &limitedListener{Listener: listener, limit: limit}
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.openCount.Load() < l.limit {
-			l.openCount.Add(1)
-			return &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.openCount.Add(-1) })}, nil
-		}
-		refusedConnections.Inc()
-		_ = connection.Close()
-	}
-}
-
-func (c *limitedConnection) Close() error {
-	c.release()
-	return c.Conn.Close()
 }

@@ -4,15 +4,16 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
-var refusedConnections = promauto.NewCounter(prometheus.CounterOpts{
+var refusedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_gateway_refused_connections_total",
 	Help: "Connections closed at once because the listener was at its limit.",
 })
 
-var refusedCalls = promauto.NewCounter(prometheus.CounterOpts{
+var refusedCalls = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_gateway_refused_calls_total",
 	Help: "Calls and streams refused because the gateway was at its limit of either.",
 })
@@ -28,7 +29,7 @@ var (
 // the order path updates no collector.
 var orderMetrics = new(orderCollector)
 
-func init() { prometheus.MustRegister(orderMetrics) }
+func init() { metrics.GatewayRegistry.MustRegister(orderMetrics) }
 
 type orderCollector struct {
 	mutex  sync.Mutex
@@ -52,12 +53,12 @@ func (c *orderCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- latencyDescription
 }
 
-func (c *orderCollector) Collect(metrics chan<- prometheus.Metric) {
+func (c *orderCollector) Collect(samples chan<- prometheus.Metric) {
 	c.mutex.Lock()
 	totals := c.totals
 	c.mutex.Unlock()
 	for kind, count := range totals.results {
-		metrics <- prometheus.MustNewConstMetric(ordersDescription, prometheus.CounterValue, float64(count), resultKindNames[kind])
+		samples <- prometheus.MustNewConstMetric(ordersDescription, prometheus.CounterValue, float64(count), resultKindNames[kind])
 	}
 	buckets := make(map[float64]uint64, len(latencyBounds))
 	var cumulativeCount uint64
@@ -65,5 +66,5 @@ func (c *orderCollector) Collect(metrics chan<- prometheus.Metric) {
 		cumulativeCount += totals.latencies[bucket]
 		buckets[bound] = cumulativeCount
 	}
-	metrics <- prometheus.MustNewConstHistogram(latencyDescription, totals.countLatencies(), totals.latencySeconds, buckets)
+	samples <- prometheus.MustNewConstHistogram(latencyDescription, totals.countLatencies(), totals.latencySeconds, buckets)
 }

@@ -2,14 +2,14 @@ package meta
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta/placement"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 func newLeaderGauge(name, help string) prometheus.Gauge {
-	return promauto.NewGauge(prometheus.GaugeOpts{Name: "jorvik_meta_" + name, Help: help + " Zero except on the metadata leader."})
+	return metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_meta_" + name, Help: help + " Zero except on the metadata leader."})
 }
 
 var (
@@ -19,10 +19,10 @@ var (
 	underReplicatedShards = newLeaderGauge("under_replicated_shards", "Shards with fewer than three live voters.")
 	safePointSeconds      = newLeaderGauge("safe_point_timestamp_seconds", "Unix time of the garbage collection safe point.")
 
-	placementSteps = promauto.NewCounterVec(prometheus.CounterOpts{
+	placementSteps = metrics.Server.NewCounterVec(prometheus.CounterOpts{
 		Name: "jorvik_meta_placement_steps_total", Help: "Placement steps sent, including repeats.",
 	}, []string{"kind"})
-	failedCollections = promauto.NewCounter(prometheus.CounterOpts{
+	failedCollections = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_meta_failed_garbage_collections_total", Help: "Garbage collection rounds that did not finish.",
 	})
 )

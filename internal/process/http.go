@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -23,11 +24,12 @@ type Check struct {
 }
 
 // NewMux returns the routes of every process: /healthz, /readyz, /metrics and /debug/pprof/.
-func NewMux(checks ...Check) *http.ServeMux {
+// /metrics exports roleMetrics and the default registry.
+func NewMux(roleMetrics prometheus.Gatherer, checks ...Check) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newCheckHandler(nil))
 	mux.Handle("GET /readyz", newCheckHandler(checks))
-	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{}))
 	mux.Handle("GET /debug/pprof/", requireLocalClient(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", requireLocalClient(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", requireLocalClient(pprof.Trace))

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -30,7 +31,7 @@ func serveRequest(handler http.Handler, url, remoteAddress string, header http.H
 
 func TestReadinessNamesFailedCheck(t *testing.T) {
 	diskErr := errors.New("no space left")
-	mux := NewMux(Check{"joined", func() error { return nil }}, Check{"disk", func() error { return diskErr }})
+	mux := NewMux(metrics.ServerRegistry, Check{"joined", func() error { return nil }}, Check{"disk", func() error { return diskErr }})
 	response := serveRequest(mux, "/readyz", "", nil)
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Equal(t, "disk: no space left\n", response.Body.String())
@@ -41,7 +42,7 @@ func TestReadinessNamesFailedCheck(t *testing.T) {
 
 func TestProfilesAreLocal(t *testing.T) {
 	const local, url = "127.0.0.1:50000", "http://127.0.0.1:7401/debug/pprof/goroutine"
-	mux := NewMux()
+	mux := NewMux(metrics.ServerRegistry)
 	require.Equal(t, http.StatusOK, serveRequest(mux, url, local, nil).Code)
 	require.Equal(t, http.StatusForbidden, serveRequest(mux, url, "192.0.2.1:50000", nil).Code)
 	require.Equal(t, http.StatusForbidden, serveRequest(mux, url, local, http.Header{"X-Forwarded-For": {"192.0.2.1"}}).Code)
@@ -57,7 +58,7 @@ func TestMetricsOverTLSIncludeRarePaths(t *testing.T) {
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer ServeHTTP(listener, credentials.Public, NewMux(), slog.Default()).Close()
+	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry), slog.Default()).Close()
 
 	pathTest.Record()
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}

@@ -2,30 +2,30 @@ package raftlog
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 var (
-	syncDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+	syncDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name:    "jorvik_raftlog_sync_duration_seconds",
 		Help:    "Time to write and fsync one round of the Raft log.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 	})
-	writtenBytes = promauto.NewCounter(prometheus.CounterOpts{
+	writtenBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_raftlog_written_bytes_total",
 		Help: "Bytes written to the Raft log, with padding.",
 	})
-	readBytes = promauto.NewCounter(prometheus.CounterOpts{
+	readBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_raftlog_read_bytes_total",
 		Help: "Bytes read from the Raft log for entries that were not cached.",
 	})
-	writeErrors = promauto.NewCounter(prometheus.CounterOpts{
+	writeErrors = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_raftlog_write_errors_total",
 		Help: "Rounds of the Raft log whose write or fsync failed.",
 	})
-	retainedBytes = promauto.NewGauge(prometheus.GaugeOpts{
+	retainedBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_raftlog_retained_bytes",
 		Help: "Size of the Raft log segments that a restart would replay.",
 	})

@@ -2,35 +2,35 @@ package replica
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 var (
-	appliedProposals = promauto.NewCounter(prometheus.CounterOpts{
+	appliedProposals = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_replica_applied_proposals_total", Help: "Proposals applied by this node's replicas.",
 	})
-	appliedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	appliedBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_replica_applied_bytes_total", Help: "Size of the proposals applied by this node's replicas.",
 	})
-	electionsWon = promauto.NewCounter(prometheus.CounterOpts{
+	electionsWon = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_replica_elections_won_total", Help: "Times that a replica on this node became the leader.",
 	})
-	malformedMessages = promauto.NewCounter(prometheus.CounterOpts{
+	malformedMessages = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_replica_malformed_messages_total", Help: "Messages from peers that could not be decoded.",
 	})
-	snapshotSentBytes = promauto.NewCounter(prometheus.CounterOpts{
+	snapshotSentBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_replica_snapshot_sent_bytes_total", Help: "Snapshot data sent, with retransmissions.",
 	})
-	writeBufferBytes = promauto.NewGauge(prometheus.GaugeOpts{
+	writeBufferBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_replica_write_buffer_bytes", Help: "Applied data that no checkpoint holds yet.",
 	})
-	checkpointSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	checkpointSeconds = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_replica_checkpoint_duration_seconds", Help: "Duration of a checkpoint.",
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 	})
-	splitPauseSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	splitPauseSeconds = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_replica_split_pause_seconds", Help: "Time for which a split paused a replica.",
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 	})

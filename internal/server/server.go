@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -57,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return errors.New("reading the Raft log")
 	}}
-	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(readiness), config.Logger)
+	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(metrics.ServerRegistry, readiness), config.Logger)
 	defer httpServer.Close()
 
 	memory := node.PlanMemory(int64(config.MemoryBudget))

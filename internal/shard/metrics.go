@@ -2,11 +2,12 @@ package shard
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 func newCounter(name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	return metrics.Server.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 }
 
 var (
@@ -17,9 +18,9 @@ var (
 	droppedPrewrites  = newCounter("jorvik_shard_dropped_prewrites_total", "Prewrites dropped because the shard was backed up.")
 	malformedRequests = newCounter("jorvik_shard_malformed_requests_total", "Shard requests that could not be decoded.")
 
-	roundDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+	roundDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_shard_round_duration_seconds", Help: "Time from a proposal or ReadIndex to the release of its replies.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
-	lockGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_locks", Help: "Locks on the shards that this node leads."})
+	lockGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_locks", Help: "Locks on the shards that this node leads."})
 )

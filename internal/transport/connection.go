@@ -77,7 +77,7 @@ func (t *TCP) openConnection(socket net.Conn, isDialer, isBulk bool) (*connectio
 func (c *connection) runHandshake(isDialer, isBulk bool) (Hello, error) {
 	t := c.network
 	if socket, isTCP := c.stream.(*net.TCPConn); isTCP {
-		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), setAcknowledgmentTimeout(socket)); err != nil {
+		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), SetUserTimeout(socket, acknowledgmentTimeout)); err != nil {
 			return Hello{}, err
 		}
 	}

@@ -3,18 +3,20 @@ package transport
 import (
 	"errors"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func setAcknowledgmentTimeout(socket *net.TCPConn) error {
+// SetUserTimeout closes socket once sent data has been unacknowledged for timeout.
+func SetUserTimeout(socket *net.TCPConn, timeout time.Duration) error {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
 	var optionErr error
 	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds()))
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
 }

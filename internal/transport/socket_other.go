@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
-// setAcknowledgmentTimeout does nothing: TCP_USER_TIMEOUT exists only on Linux.
-func setAcknowledgmentTimeout(*net.TCPConn) error { return nil }
+// SetUserTimeout does nothing: TCP_USER_TIMEOUT exists only on Linux.
+func SetUserTimeout(*net.TCPConn, time.Duration) error { return nil }

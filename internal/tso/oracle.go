@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
@@ -34,7 +34,7 @@ const (
 var (
 	pathClockJump = coverage.NewPath("oracle_clock_jump_limited")
 
-	issuedTimestamps = promauto.NewCounter(prometheus.CounterOpts{
+	issuedTimestamps = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
 	})
 )
