@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -26,8 +25,6 @@ const (
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
-	// maxEchoedIDSize admits order IDs that are invalid only for their length.
-	maxEchoedIDSize = 4 * jorvikv1.MaxIdentifierSize
 )
 
 // placementResult is the result of batch.orders[index].
@@ -37,6 +34,8 @@ type placementResult struct {
 	outcome order.Outcome
 	err     error
 }
+
+func (r *placementResult) getRequest() *jorvikv1.PlaceOrderRequest { return r.batch.orders[r.index] }
 
 // orderStream serves one PlaceOrders call. One goroutine receives orders; the
 // call's own goroutine sends, in each message, the results queued since the last.
@@ -211,47 +210,3 @@ func (s *orderStream) exchangeResults(sent []placementResult) (results []placeme
 	s.queue, s.needsDrainNotice = sent[:0], false
 	return results, needsDrainNotice
 }
-
-// resultEncoder reuses its messages. SendMsg has serialized a response when it
-// returns, since the server has no stats handler or tracing that would keep it.
-type resultEncoder struct {
-	response jorvikv1.PlaceOrdersResponse
-	messages []*resultMessages
-}
-
-type resultMessages struct {
-	result  jorvikv1.PlaceOrderResult
-	outcome jorvikv1.Outcome
-}
-
-func (e *resultEncoder) buildResponse(results []placementResult) *jorvikv1.PlaceOrdersResponse {
-	for len(e.messages) < len(results) {
-		e.messages = append(e.messages, new(resultMessages))
-	}
-	// Unused messages must not keep the memory of old batches alive.
-	for index := len(results); index < len(e.response.Results); index++ {
-		e.messages[index].result.OrderId = ""
-	}
-	e.response.Results = e.response.Results[:0]
-	for index := range results {
-		e.response.Results = append(e.response.Results, e.messages[index].fill(&results[index]))
-	}
-	return &e.response
-}
-
-func (m *resultMessages) fill(result *placementResult) *jorvikv1.PlaceOrderResult {
-	m.result = jorvikv1.PlaceOrderResult{OrderId: result.getRequest().OrderId, Sequence: result.batch.firstSequence + uint64(result.index)}
-	if result.err == nil {
-		m.result.Outcome = result.outcome.CopyTo(&m.outcome)
-		return &m.result
-	}
-	failure := status.Convert(result.err)
-	m.result.ErrorCode, m.result.ErrorMessage = int32(failure.Code()), failure.Message()
-	// Invalid UTF-8 would make the client's decoder reject the other results too.
-	if len(m.result.OrderId) > maxEchoedIDSize || !utf8.ValidString(m.result.OrderId) {
-		m.result.OrderId = ""
-	}
-	return &m.result
-}
-
-func (r *placementResult) getRequest() *jorvikv1.PlaceOrderRequest { return r.batch.orders[r.index] }

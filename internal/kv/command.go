@@ -49,6 +49,15 @@ const (
 // IsPrewrite reports whether the operation carries a whole Lock.
 func (o Op) IsPrewrite() bool { return o <= OpPrewriteFirst }
 
+// IsCommit reports whether the operation carries a CommitTS.
+func (o Op) IsCommit() bool { return o == OpCommitPrimary || o == OpCommitSecondary }
+
+// IsRollback reports whether the operation rolls back a primary or a secondary.
+func (o Op) IsRollback() bool { return o == OpRollbackPrimary || o == OpRollbackSecondary }
+
+// IsSecondary reports whether the operation commits or rolls back a secondary.
+func (o Op) IsSecondary() bool { return o == OpCommitSecondary || o == OpRollbackSecondary }
+
 // RequestID pairs a command with its reply, within one router session.
 type RequestID uint64
 
@@ -67,14 +76,14 @@ type Command struct {
 
 // Flags in the byte of an Op or a Status.
 const (
-	hasWaited = 0x40
-	// hasPayload marks a status that is followed by CommitTS and Value.
-	hasPayload = 0x80
+	flagHasWaited = 0x40
+	// flagHasPayload marks a status that is followed by CommitTS and Value.
+	flagHasPayload = 0x80
 )
 
 func encodeWait(isSet bool) byte {
 	if isSet {
-		return hasWaited
+		return flagHasWaited
 	}
 	return 0
 }
@@ -87,7 +96,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		return wire.EndSection(c.Lock.Append(buffer), start)
 	}
 	buffer = wire.AppendUint64(wire.AppendBytes(buffer, c.Key), c.StartTS)
-	if c.Op == OpCommitPrimary || c.Op == OpCommitSecondary {
+	if c.Op.IsCommit() {
 		return wire.AppendUvarint(buffer, c.CommitTS-c.StartTS)
 	}
 	return wire.AppendBytes(buffer, c.Value)
@@ -96,7 +105,7 @@ func (c *Command) Append(buffer []byte) []byte {
 // Decode replaces the command with the next one in reader, whose input it aliases.
 func (c *Command) Decode(reader *wire.Reader) error {
 	id, op := RequestID(reader.Uvarint()), reader.Byte()
-	*c = Command{ID: id, Op: Op(op &^ hasWaited), HasWaited: op&hasWaited != 0}
+	*c = Command{ID: id, Op: Op(op &^ flagHasWaited), HasWaited: op&flagHasWaited != 0}
 	if c.Op < OpPrewrite || c.Op >= opCount {
 		return wire.ErrMalformed
 	}
@@ -106,40 +115,10 @@ func (c *Command) Decode(reader *wire.Reader) error {
 	}
 	c.Key = readKey(reader)
 	c.StartTS = keyspace.Timestamp(reader.Uint64())
-	if c.Op != OpCommitPrimary && c.Op != OpCommitSecondary {
+	if !c.Op.IsCommit() {
 		c.Value = readValue(reader)
 	} else if c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint()); c.CommitTS <= c.StartTS {
 		reader.Fail()
 	}
 	return reader.Err()
-}
-
-// Reply is the answer to one command.
-type Reply struct {
-	Status Status
-	// HasWaited is set if the command waited for a lock.
-	HasWaited bool
-	CommitTS  keyspace.Timestamp
-	Value     []byte
-}
-
-// Append appends the encoding of the reply to request id.
-func (r *Reply) Append(buffer []byte, id RequestID) []byte {
-	buffer = wire.AppendUvarint(buffer, id)
-	status := byte(r.Status) | encodeWait(r.HasWaited)
-	if r.CommitTS == 0 && len(r.Value) == 0 {
-		return append(buffer, status)
-	}
-	buffer = wire.AppendUint64(append(buffer, status|hasPayload), r.CommitTS)
-	return wire.AppendBytes(buffer, r.Value)
-}
-
-// Decode replaces the reply with the next one in reader, whose input it aliases.
-func (r *Reply) Decode(reader *wire.Reader) (RequestID, error) {
-	id, status := RequestID(reader.Uvarint()), reader.Byte()
-	*r = Reply{Status: Status(status &^ (hasPayload | hasWaited)), HasWaited: status&hasWaited != 0}
-	if status&hasPayload != 0 {
-		r.CommitTS, r.Value = keyspace.Timestamp(reader.Uint64()), reader.Bytes()
-	}
-	return id, reader.Err()
 }

@@ -1,7 +1,5 @@
 package kv
 
-import "github.com/jorvik-market/jorvik/internal/keyspace"
-
 // MutationKind is what a transaction does to one key. A key is always a value
 // or always a counter. A transaction's primary is a value.
 type MutationKind uint8
@@ -43,26 +41,4 @@ type Mutation struct {
 	Delta      int64
 	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
 	Bound int64
-}
-
-// RowKind says what a key holds.
-type RowKind uint8
-
-// The kinds of rows.
-const (
-	RowAbsent RowKind = iota
-	RowValue
-	RowCounter
-	RowFence
-)
-
-// Row is a key's content at a snapshot.
-type Row struct {
-	Key  []byte
-	Kind RowKind
-	// CommitTS is that of the version of a RowValue.
-	CommitTS keyspace.Timestamp
-	// Value is the content of a RowValue or a RowFence.
-	Value   []byte
-	Counter int64
 }

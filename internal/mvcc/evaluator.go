@@ -117,7 +117,7 @@ func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
 		return false
 	}
 	kind := command.Kind
-	if command.Op == kv.OpCommitSecondary || command.Op == kv.OpRollbackSecondary {
+	if command.Op.IsSecondary() {
 		lock := e.FindLock(row, command.StartTS)
 		if lock == nil {
 			// The attempt's prewrite may be waiting for the load; do not overtake it.

@@ -33,9 +33,6 @@ type Row struct {
 // Key returns the row's key.
 func (r *Row) Key() []byte { return r.key }
 
-// IsLoaded reports whether the row's history is known.
-func (r *Row) IsLoaded() bool { return r.isLoaded }
-
 // OldestLock returns the row's first lock, or nil. Lock.NextInRow continues.
 func (r *Row) OldestLock() *Lock { return r.locks.first }
 

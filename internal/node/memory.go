@@ -9,8 +9,8 @@ const (
 	MinMemoryBudget     = 48 * mebibyte
 	defaultMemoryBudget = 256 * mebibyte
 
-	// rowCacheBytesPerRow allows for 64 bytes in each of four led shards.
-	rowCacheBytesPerRow = 4 * 64
+	// bytesPerCachedCounter allows for 64 bytes in each of four led shards.
+	bytesPerCachedCounter = 4 * 64
 )
 
 // MemoryPlan divides a node's memory budget. The shares add up to about half of
@@ -19,7 +19,7 @@ type MemoryPlan struct {
 	WriteBufferBytes    int
 	CheckpointBytes     int
 	MaxUncommittedBytes int
-	RowCacheSize        int
+	CounterCacheSize    int
 	// StoreCacheBytes and PeerQueueBytes are for the caller's Engine and Network.
 	StoreCacheBytes int64
 	PeerQueueBytes  int
@@ -36,7 +36,7 @@ func PlanMemory(budget int64) MemoryPlan {
 		WriteBufferBytes:    int(budget / 4),
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
-		RowCacheSize:        int(budget / 16 / rowCacheBytesPerRow),
+		CounterCacheSize:    int(budget / 16 / bytesPerCachedCounter),
 		StoreCacheBytes:     budget * 3 / 16,
 		PeerQueueBytes:      int(getShare(16, 8, 32)),
 		Log: raftlog.Config{

@@ -111,7 +111,7 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, RowCacheSize: memory.RowCacheSize,
+		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, CounterCacheSize: memory.CounterCacheSize,
 	})
 	hostConfig := replica.Config{
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,

@@ -36,12 +36,8 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 			return a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0])), 1, !isMarkerKey(rows[0].Key), nil
 		},
 	}
-	listPage(s, request, rows, func(p page[[]byte], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, rows, done, func(p page[[]byte]) *jorvikv1.BackupResponse {
+		return &jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 

@@ -13,47 +13,31 @@ import (
 
 // ListItems implements CatalogService.ListItems.
 func (s *Service) ListItems(request *jorvikv1.ListItemsRequest, done func(*jorvikv1.ListItemsResponse, error)) {
-	listPage(s, request, newLedgerListing("items", TableStock, ledger.buildItem), func(p page[*jorvikv1.Item], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.ListItemsResponse{SnapshotTs: p.snapshotTS, Items: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, newLedgerListing("items", TableStock, ledger.buildItem), done, func(p page[*jorvikv1.Item]) *jorvikv1.ListItemsResponse {
+		return &jorvikv1.ListItemsResponse{SnapshotTs: p.snapshotTS, Items: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 
 // ListAccounts implements CatalogService.ListAccounts.
 func (s *Service) ListAccounts(request *jorvikv1.ListAccountsRequest, done func(*jorvikv1.ListAccountsResponse, error)) {
-	listPage(s, request, newLedgerListing("accounts", TableShopper, ledger.buildAccount), func(p page[*jorvikv1.Account], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.ListAccountsResponse{SnapshotTs: p.snapshotTS, Accounts: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, newLedgerListing("accounts", TableShopper, ledger.buildAccount), done, func(p page[*jorvikv1.Account]) *jorvikv1.ListAccountsResponse {
+		return &jorvikv1.ListAccountsResponse{SnapshotTs: p.snapshotTS, Accounts: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 
 // ListCoupons implements CatalogService.ListCoupons.
 func (s *Service) ListCoupons(request *jorvikv1.ListCouponsRequest, done func(*jorvikv1.ListCouponsResponse, error)) {
 	coupons := newValueListing(newTableRange("coupons", TableCoupon, TableCoupon), tagNone, decodeCouponRow, nil)
-	listPage(s, request, coupons, func(p page[*jorvikv1.Coupon], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.ListCouponsResponse{SnapshotTs: p.snapshotTS, Coupons: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, coupons, done, func(p page[*jorvikv1.Coupon]) *jorvikv1.ListCouponsResponse {
+		return &jorvikv1.ListCouponsResponse{SnapshotTs: p.snapshotTS, Coupons: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 
 // ListHolds implements OrderService.ListHolds.
 func (s *Service) ListHolds(request *jorvikv1.ListHoldsRequest, done func(*jorvikv1.ListHoldsResponse, error)) {
 	holds := newValueListing(newTableRange("holds", TableShopper, TableShopper), tagHold, decodeHoldRow, nil)
-	listPage(s, request, holds, func(p page[*jorvikv1.Hold], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.ListHoldsResponse{SnapshotTs: p.snapshotTS, Holds: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, holds, done, func(p page[*jorvikv1.Hold]) *jorvikv1.ListHoldsResponse {
+		return &jorvikv1.ListHoldsResponse{SnapshotTs: p.snapshotTS, Holds: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 
@@ -71,12 +55,8 @@ func (s *Service) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jor
 	orders := newValueListing(newTableRange(scope, TableOrder, TableOrder), tagNone, decodeOrderRow, func(order *jorvikv1.Order) bool {
 		return matchesFilters(order, request)
 	})
-	listPage(s, request, orders, func(p page[*jorvikv1.Order], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(&jorvikv1.ListOrdersResponse{SnapshotTs: p.snapshotTS, Orders: p.elements, NextPageToken: p.nextPageToken}, nil)
+	respondWithPage(s, request, orders, done, func(p page[*jorvikv1.Order]) *jorvikv1.ListOrdersResponse {
+		return &jorvikv1.ListOrdersResponse{SnapshotTs: p.snapshotTS, Orders: p.elements, NextPageToken: p.nextPageToken}
 	})
 }
 

@@ -121,6 +121,17 @@ func listPage[T any](s *Service, request pageRequest, l listing[T], done func(pa
 	p.scanRows()
 }
 
+// respondWithPage is listPage for a call whose response is built from the page alone.
+func respondWithPage[T, Response any](s *Service, request pageRequest, l listing[T], done func(*Response, error), buildResponse func(page[T]) *Response) {
+	listPage(s, request, l, func(p page[T], err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(buildResponse(p), nil)
+	})
+}
+
 func (p *pager[T]) applyRequest(request pageRequest) (err error) {
 	index, count := keyspace.Position(request.GetPartitionIndex()), keyspace.Position(max(request.GetPartitionCount(), 1))
 	switch {

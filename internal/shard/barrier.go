@@ -6,7 +6,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const (
@@ -51,7 +50,7 @@ type round struct {
 func (l *leader) reply(r *request, reply kv.Reply) {
 	l.open.replies.add(l, r, reply)
 	// Secondaries settle after their transaction's answer.
-	l.open.isUrgent = l.open.isUrgent || r.Op != kv.OpCommitSecondary && r.Op != kv.OpRollbackSecondary
+	l.open.isUrgent = l.open.isUrgent || !r.Op.IsSecondary()
 }
 
 func (l *leader) isBackedUp() bool {
@@ -120,52 +119,4 @@ func (l *leader) release(confirmed round) {
 		confirmed.replies.send(l)
 		l.executeReads(confirmed.reads)
 	})
-}
-
-// outbox collects replies into one message per client.
-type outbox struct {
-	messages []replyMessage
-	// lastIndex is the message used last; a batch's replies are consecutive.
-	lastIndex int
-	sizeHint  int
-}
-
-type replyMessage struct {
-	to   client
-	data []byte
-}
-
-func (o *outbox) getMessage(l *leader, to client) *replyMessage {
-	if o.lastIndex < len(o.messages) && o.messages[o.lastIndex].to == to {
-		return &o.messages[o.lastIndex]
-	}
-	for o.lastIndex = 0; o.lastIndex < len(o.messages); o.lastIndex++ {
-		if o.messages[o.lastIndex].to == to {
-			return &o.messages[o.lastIndex]
-		}
-	}
-	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
-	o.messages = append(o.messages, replyMessage{to, header.Append(make([]byte, 0, 32+o.sizeHint))})
-	return &o.messages[o.lastIndex]
-}
-
-func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
-	if r.client.address != "" {
-		message := o.getMessage(l, r.client)
-		message.data = reply.Append(message.data, r.ID)
-	}
-}
-
-func (o *outbox) getMeanSize() int {
-	total := 0
-	for _, message := range o.messages {
-		total += len(message.data)
-	}
-	return total / max(len(o.messages), 1)
-}
-
-func (o *outbox) send(l *leader) {
-	for _, message := range o.messages {
-		l.machine.service.config.Network.Send(message.to.address, transport.ChannelShardReply, message.data)
-	}
 }

@@ -50,7 +50,7 @@ type request struct {
 func newLeader(m *machine) *leader {
 	l := &leader{machine: m, now: m.service.config.Runtime.Now(), clients: map[client]time.Duration{}}
 	_, l.term = m.group.Leader()
-	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.RowCacheSize, l.now)
+	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
 	l.scheduleTimers()
 	return l
 }
@@ -156,7 +156,7 @@ func (l *leader) evaluateOrQueue(row *mvcc.Row, r *request) {
 // tryEvaluate answers the request, or returns false if it must wait for a lock.
 func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 	lockCount := l.evaluator.LockCount()
-	if r.Op == kv.OpCommitPrimary || r.Op == kv.OpCommitSecondary {
+	if r.Op.IsCommit() {
 		l.sampleLifetime(row, r)
 	}
 	reply := l.evaluator.Evaluate(row, &r.Command, l.now)
@@ -165,7 +165,7 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 	}
 	l.reply(r, reply)
 	if row.WaiterCount > 0 {
-		if r.Op == kv.OpRollbackPrimary || r.Op == kv.OpRollbackSecondary {
+		if r.Op.IsRollback() {
 			l.removePrewrites(row, r.StartTS)
 		}
 		if l.evaluator.LockCount() < lockCount {

@@ -13,7 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-const defaultRowCacheSize = 1 << 20
+const defaultCounterCacheSize = 1 << 20
 
 // Resolver asks a primary for the fate of an attempt, and rolls the attempt
 // back there if it has none (S2, S4).
@@ -27,8 +27,8 @@ type Config struct {
 	Runtime  loop.Runtime
 	Network  transport.Network
 	Resolver Resolver
-	// RowCacheSize is the most counters that each leader caches, at 64 bytes each.
-	RowCacheSize int
+	// CounterCacheSize is the most counters that each leader caches, at 64 bytes each.
+	CounterCacheSize int
 }
 
 // Service receives the shard requests of one node and hands each batch to its shard.
@@ -41,7 +41,7 @@ type Service struct {
 
 // NewService returns a Service that handles transport.ChannelShardRequest.
 func NewService(config Config) *Service {
-	config.RowCacheSize = cmp.Or(config.RowCacheSize, defaultRowCacheSize)
+	config.CounterCacheSize = cmp.Or(config.CounterCacheSize, defaultCounterCacheSize)
 	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}}
 	config.Network.Handle(transport.ChannelShardRequest, s.handleRequest)
 	return s

@@ -33,6 +33,13 @@ type mutation struct {
 	edits []edit
 }
 
+// An edit that no longer matches its source would be noticed only in a long run.
+func TestEditsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
+	}
+}
+
 func TestSimulationDetectsMutation(t *testing.T) {
 	if *seedCountFlag == 0 {
 		t.Skip("it takes minutes; select it with -seeds")

@@ -105,7 +105,7 @@ var mutations = []mutation{
 		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},
 	}},
 	{"no fsync of the log's directory", []edit{
-		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory); err", "error(nil); err"},
+		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "error(nil)"},
 	}},
 	{"no fsync of a store's segment", []edit{
 		{"storage/writer.go", "file.SyncData(), ", ""},

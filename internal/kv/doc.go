@@ -1,0 +1,3 @@
+// Package kv is the protocol between coordinators and shards: commands,
+// replies and their binary encoding.
+package kv

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// outbox collects replies into one message per client.
+type outbox struct {
+	messages []replyMessage
+	// lastIndex is the message used last; a batch's replies are consecutive.
+	lastIndex int
+	sizeHint  int
+}
+
+type replyMessage struct {
+	to   client
+	data []byte
+}
+
+func (o *outbox) getMessage(l *leader, to client) *replyMessage {
+	if o.lastIndex < len(o.messages) && o.messages[o.lastIndex].to == to {
+		return &o.messages[o.lastIndex]
+	}
+	for o.lastIndex = 0; o.lastIndex < len(o.messages); o.lastIndex++ {
+		if o.messages[o.lastIndex].to == to {
+			return &o.messages[o.lastIndex]
+		}
+	}
+	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
+	o.messages = append(o.messages, replyMessage{to, header.Append(make([]byte, 0, 32+o.sizeHint))})
+	return &o.messages[o.lastIndex]
+}
+
+func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
+	if r.client.address != "" {
+		message := o.getMessage(l, r.client)
+		message.data = reply.Append(message.data, r.ID)
+	}
+}
+
+func (o *outbox) getMeanSize() int {
+	total := 0
+	for _, message := range o.messages {
+		total += len(message.data)
+	}
+	return total / max(len(o.messages), 1)
+}
+
+func (o *outbox) send(l *leader) {
+	for _, message := range o.messages {
+		l.machine.service.config.Network.Send(message.to.address, transport.ChannelShardReply, message.data)
+	}
+}
