@@ -44,7 +44,7 @@ type Config struct {
 	ListConcurrency int
 	// DisableRetries sends each request at most once, which exposes every refusal and lost reply. It
 	// is off because retries are safe and hide failovers. Turn it on to measure a gateway's own
-	// behaviour, or if the caller has its own retry policy. See journal/client-batching.md.
+	// behavior, or if the caller has its own retry policy. See journal/client-batching.md.
 	DisableRetries bool
 }
 

@@ -43,7 +43,7 @@ there; latency is not.
 
 | Sender | Generator, µs an order | Note |
 |---|---|---|
-| Unary through grpc-go (`--interface stub`) | 66, 67, 113 | Three overloaded runs. A tenth was the mutex of one shared context; with a context per lane, 63. |
+| Unary through grpc-go (`--interface stub`) | 66, 67, 113 | Three overloaded runs. A tenth was the mutex of one shared context; with a context per sender, 63. |
 | Unary as HTTP/2 frames (`unary`) | 11 to 18 | The same calls on the wire. |
 | `http.Transport` and protojson | 196 | At 40,000/s, one run |
 | A fixed pool of sockets | 90 to 105 | At 40,000/s, six runs; 63 at 90,000/s |

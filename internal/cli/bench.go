@@ -53,7 +53,7 @@ The rows that it creates are permanent, so do not run it on a production cluster
 	flags.Int64Var(&o.accountCount, "accounts", 0, "`COUNT` of accounts (default: the workload's, or 1000000)")
 	flags.StringVar(&o.interfaceName, "interface", "stream", "how orders are sent, `stream|unary|stub|http`")
 	flags.StringSliceVar(&o.config.HTTPAddresses, "http-address", nil, "HTTP addresses of gateways for --interface http, `HOST:PORT[,...]`")
-	flags.IntVar(&o.config.LaneCount, "streams", 0, "`COUNT` of streams or connections (default: derived from the rate)")
+	flags.IntVar(&o.config.SenderCount, "streams", 0, "`COUNT` of streams or connections (default: derived from the rate)")
 	flags.StringVar(&o.config.Prefix, "prefix", "", "`PREFIX` of identifiers (default: random)")
 	flags.Uint64Var(&o.config.Seed, "seed", 0, "`SEED` of the contents of orders")
 	flags.Int64Var(&o.config.FirstOrder, "first-order", 0, "`INDEX` of the first order and coupon, to continue after an earlier run under --prefix")

@@ -76,7 +76,7 @@ func compareRows[Row proto.Message, Key any](differences *[]string, actual []Row
 	for _, row := range actual {
 		id := getID(row)
 		if !proto.Equal(row, expected[id]) {
-			*differences = append(*differences, fmt.Sprintf("got {%v}, expected {%v}", row, expected[id]))
+			*differences = append(*differences, fmt.Sprintf("actual {%v}, expected {%v}", row, expected[id]))
 		}
 		delete(expected, id)
 	}

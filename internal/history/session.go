@@ -29,8 +29,8 @@ type session struct {
 	random *rand.Rand
 }
 
-// behaviours has what a session may do, with weights in parts per thousand.
-var behaviours = []struct {
+// behaviors has what a session may do, with weights in parts per thousand.
+var behaviors = []struct {
 	weight int
 	run    func(*session)
 }{
@@ -55,9 +55,9 @@ var behaviours = []struct {
 
 func (s *session) run() {
 	remainder := s.random.IntN(1000)
-	for _, behaviour := range behaviours {
-		if remainder -= behaviour.weight; remainder < 0 {
-			behaviour.run(s)
+	for _, behavior := range behaviors {
+		if remainder -= behavior.weight; remainder < 0 {
+			behavior.run(s)
 			return
 		}
 	}

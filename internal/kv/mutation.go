@@ -33,7 +33,7 @@ type Mutation struct {
 	Kind MutationKind
 	// MayExhaust marks a counter that stays at its bound for many transactions.
 	// After its condition fails, the coordinator prewrites it before the other
-	// keys, which are then never locked in vain.
+	// keys, which a rejected transaction then never locks.
 	MayExhaust bool
 	Key        []byte
 	Value      []byte

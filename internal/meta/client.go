@@ -89,7 +89,7 @@ func (c *Client) Locator() *Locator { return c.locator }
 // Close stops the client. Open calls never complete.
 func (c *Client) Close() { c.loop.Close() }
 
-// GetStatus returns the metadata leader's picture of the cluster.
+// GetStatus returns the metadata leader's view of the cluster.
 func (c *Client) GetStatus(done func(Status, error)) {
 	c.loop.Post(func() {
 		c.startCall("", request{Status: true}, callTimeout, func(r reply, err error) { done(r.Status, err) })

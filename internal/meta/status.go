@@ -7,7 +7,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// Status is the metadata leader's picture of the cluster.
+// Status is the metadata leader's view of the cluster.
 type Status struct {
 	ClusterID ClusterID
 	// Meta is the metadata group, whose leader issues the timestamps.

@@ -9,7 +9,7 @@ import (
 )
 
 // commitPrimary is the commit point of the attempt startTS (S2). Without its
-// lock, it reports the attempt's fate.
+// lock, it reports the attempt's outcome.
 func (e *Evaluator) commitPrimary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
 	lock := e.FindLock(row, startTS)
 	if lock == nil {

@@ -20,7 +20,7 @@ type History struct {
 	earlier []decision
 }
 
-// decision is the fate of one attempt. A zero commitTS is a rollback.
+// decision is the outcome of one attempt. A zero commitTS is a rollback.
 type decision struct {
 	startTS, commitTS keyspace.Timestamp
 }
@@ -54,7 +54,7 @@ func (h *History) addVersion(version decision, value []byte) {
 
 func (h *History) hasVersion() bool { return h.latest.commitTS != 0 }
 
-// findDecision returns the recorded fate of the attempt startTS (S2). A fence
+// findDecision returns the recorded outcome of the attempt startTS (S2). A fence
 // stands for the rollback of every attempt.
 func (h *History) findDecision(startTS keyspace.Timestamp) (reply kv.Reply, isDecided bool) {
 	found := h.latest

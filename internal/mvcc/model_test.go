@@ -145,10 +145,10 @@ func (r *modelRun) compareSnapshot() {
 func TestGarbageCollectionLeavesOneCellPerKey(t *testing.T) {
 	h := newHarness(t)
 	valueKey := makeKey("value")
-	h.evaluate(create(1, 1000))
+	h.evaluate(createCounter(1, 1000))
 	h.evaluate(commit(1, 2))
 	for startTS := ts(10); startTS < 200; startTS += 10 {
-		h.evaluate(take(startTS, 1))
+		h.evaluate(decrement(startTS, 1))
 		h.evaluate(commit(startTS, startTS+1))
 		h.evaluate(newPrewrite(startTS, kv.Mutation{Kind: kv.Put, Key: valueKey, Value: []byte("v")}))
 		h.evaluate(newCommit(kv.OpCommitSecondary, valueKey, startTS, startTS+1))

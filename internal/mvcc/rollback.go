@@ -8,7 +8,7 @@ import (
 
 var pathRollbackBeforePrewrite = coverage.NewPath("rollback_before_prewrite")
 
-// rollbackPrimary returns the fate of the attempt startTS. If it has none yet,
+// rollbackPrimary returns the outcome of the attempt startTS. If it has none yet,
 // it is rolled back, with a record even if its lock has not arrived (S2, S4).
 func (e *Evaluator) rollbackPrimary(row *Row, startTS keyspace.Timestamp) kv.Reply {
 	reply, isDecided := row.findDecision(startTS)

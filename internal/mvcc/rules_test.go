@@ -14,18 +14,26 @@ type ts = keyspace.Timestamp
 
 var ruleKey = makeKey("key")
 
-func write(kind kv.MutationKind, startTS ts, expected, value string) kv.Command {
+func newValuePrewrite(kind kv.MutationKind, startTS ts, expected, value string) kv.Command {
 	return newPrewrite(startTS, kv.Mutation{Kind: kind, Key: ruleKey, Expected: []byte(expected), Value: []byte(value)})
 }
 
-func change(kind kv.MutationKind, startTS ts, amount, bound int64) kv.Command {
+func newCounterPrewrite(kind kv.MutationKind, startTS ts, amount, bound int64) kv.Command {
 	return newPrewrite(startTS, kv.Mutation{Kind: kind, Key: ruleKey, Delta: amount, Bound: bound})
 }
 
-func insert(startTS ts, value string) kv.Command { return write(kv.Insert, startTS, "", value) }
-func create(startTS ts, value int64) kv.Command  { return change(kv.CreateCounter, startTS, value, 0) }
-func take(startTS ts, amount int64) kv.Command   { return change(kv.Add, startTS, -amount, 0) }
-func give(startTS ts, amount int64) kv.Command   { return change(kv.Add, startTS, amount, math.MaxInt64) }
+func insert(startTS ts, value string) kv.Command {
+	return newValuePrewrite(kv.Insert, startTS, "", value)
+}
+func createCounter(startTS ts, value int64) kv.Command {
+	return newCounterPrewrite(kv.CreateCounter, startTS, value, 0)
+}
+func decrement(startTS ts, amount int64) kv.Command {
+	return newCounterPrewrite(kv.Add, startTS, -amount, 0)
+}
+func increment(startTS ts, amount int64) kv.Command {
+	return newCounterPrewrite(kv.Add, startTS, amount, math.MaxInt64)
+}
 func rollbackPrimary(startTS ts) kv.Command {
 	return newCommand(kv.OpRollbackPrimary, ruleKey, startTS)
 }
@@ -76,7 +84,7 @@ var ruleCases = map[string]ruleCase{
 	"S2 reports an attempt whose version is not the latest": {
 		[]ruleStep{
 			{insert(10, "a"), ok}, {commitPrimary(10, 11), kv.StatusCommitted},
-			{write(kv.Put, 20, "", "b"), ok}, {commitPrimary(20, 21), kv.StatusCommitted},
+			{newValuePrewrite(kv.Put, 20, "", "b"), ok}, {commitPrimary(20, 21), kv.StatusCommitted},
 			{rollbackPrimary(10), kv.StatusCommitted}, {rollbackPrimary(15), kv.StatusRolledBack},
 		},
 		map[ts]kv.Row{20: valueRow(11, "a"), 21: valueRow(21, "b")},
@@ -112,20 +120,20 @@ var ruleCases = map[string]ruleCase{
 	},
 	"compare and put redeems once": {
 		[]ruleStep{
-			{write(kv.CompareAndPut, 5, "", "x"), kv.StatusNotFound}, {insert(10, ""), ok}, {commit(10, 11), ok},
-			{write(kv.CompareAndPut, 20, "", "a"), ok}, {write(kv.CompareAndPut, 21, "", "b"), MustWait},
-			{commit(20, 22), ok}, {write(kv.CompareAndPut, 21, "", "b"), kv.StatusMismatch},
+			{newValuePrewrite(kv.CompareAndPut, 5, "", "x"), kv.StatusNotFound}, {insert(10, ""), ok}, {commit(10, 11), ok},
+			{newValuePrewrite(kv.CompareAndPut, 20, "", "a"), ok}, {newValuePrewrite(kv.CompareAndPut, 21, "", "b"), MustWait},
+			{commit(20, 22), ok}, {newValuePrewrite(kv.CompareAndPut, 21, "", "b"), kv.StatusMismatch},
 		},
 		map[ts]kv.Row{11: valueRow(11, ""), 99: valueRow(22, "a")},
 	},
 	"put conflicts with a later commit": {
-		[]ruleStep{{insert(10, "a"), ok}, {commit(10, 15), ok}, {write(kv.Put, 12, "", "b"), kv.StatusConflict}},
+		[]ruleStep{{insert(10, "a"), ok}, {commit(10, 15), ok}, {newValuePrewrite(kv.Put, 12, "", "b"), kv.StatusConflict}},
 		map[ts]kv.Row{99: valueRow(15, "a")},
 	},
 	"a repeated dependent insert does not undo a later put": {
 		[]ruleStep{
-			{write(kv.InsertDependent, 10, "", "a"), ok}, {commit(10, 11), ok},
-			{write(kv.Put, 20, "", "b"), ok}, {commit(20, 21), ok},
+			{newValuePrewrite(kv.InsertDependent, 10, "", "a"), ok}, {commit(10, 11), ok},
+			{newValuePrewrite(kv.Put, 20, "", "b"), ok}, {commit(20, 21), ok},
 		},
 		map[ts]kv.Row{11: valueRow(11, "a"), 99: valueRow(21, "b")},
 	},
@@ -138,40 +146,40 @@ var ruleCases = map[string]ruleCase{
 	},
 	"escrow says sold out only when no unit can come back": {
 		[]ruleStep{
-			{take(1, 1), kv.StatusNotFound}, {create(2, 3), ok}, {take(3, 1), MustWait}, {commit(2, 4), ok},
-			{take(10, 2), ok}, {take(11, 1), ok}, {take(12, 1), MustWait}, {take(13, 4), kv.StatusOutOfBounds},
-			{rollback(11), ok}, {take(12, 1), ok}, {commit(10, 20), ok}, {commit(12, 20), ok},
-			{take(30, 1), kv.StatusOutOfBounds}, {create(31, 9), kv.StatusExists},
+			{decrement(1, 1), kv.StatusNotFound}, {createCounter(2, 3), ok}, {decrement(3, 1), MustWait}, {commit(2, 4), ok},
+			{decrement(10, 2), ok}, {decrement(11, 1), ok}, {decrement(12, 1), MustWait}, {decrement(13, 4), kv.StatusOutOfBounds},
+			{rollback(11), ok}, {decrement(12, 1), ok}, {commit(10, 20), ok}, {commit(12, 20), ok},
+			{decrement(30, 1), kv.StatusOutOfBounds}, {createCounter(31, 9), kv.StatusExists},
 		},
 		map[ts]kv.Row{3: {}, 4: counterRow(3), 19: counterRow(3), 20: counterRow(0)},
 	},
 	"a locked restock is awaited, not counted": {
 		[]ruleStep{
-			{create(1, 0), ok}, {commit(1, 2), ok}, {give(10, 5), ok}, {take(11, 5), MustWait},
-			{take(12, 6), kv.StatusOutOfBounds}, {commit(10, 13), ok}, {take(14, 5), ok}, {commit(14, 15), ok},
+			{createCounter(1, 0), ok}, {commit(1, 2), ok}, {increment(10, 5), ok}, {decrement(11, 5), MustWait},
+			{decrement(12, 6), kv.StatusOutOfBounds}, {commit(10, 13), ok}, {decrement(14, 5), ok}, {commit(14, 15), ok},
 		},
 		map[ts]kv.Row{13: counterRow(5), 15: counterRow(0)},
 	},
 	"S10 deltas commit out of order": {
 		[]ruleStep{
-			{create(1, 100), ok}, {commit(1, 2), ok}, {take(10, 1), ok}, {take(11, 2), ok}, {take(12, 4), ok},
+			{createCounter(1, 100), ok}, {commit(1, 2), ok}, {decrement(10, 1), ok}, {decrement(11, 2), ok}, {decrement(12, 4), ok},
 			{commit(10, 30), ok}, {commit(11, 20), ok}, {commit(12, 30), ok},
 		},
 		map[ts]kv.Row{19: counterRow(100), 20: counterRow(98), 29: counterRow(98), 30: counterRow(93)},
 	},
 	"a grant keeps the tighter limit of another lock": {
 		[]ruleStep{
-			{change(kv.AddOrCreate, 10, 1, 1), ok}, {change(kv.AddOrCreate, 11, 1, 5), MustWait}, {commit(10, 12), ok},
-			{change(kv.AddOrCreate, 13, 1, 5), ok}, {commit(13, 14), ok}, {change(kv.AddOrCreate, 15, 1, 2), kv.StatusOutOfBounds},
+			{newCounterPrewrite(kv.AddOrCreate, 10, 1, 1), ok}, {newCounterPrewrite(kv.AddOrCreate, 11, 1, 5), MustWait}, {commit(10, 12), ok},
+			{newCounterPrewrite(kv.AddOrCreate, 13, 1, 5), ok}, {commit(13, 14), ok}, {newCounterPrewrite(kv.AddOrCreate, 15, 1, 2), kv.StatusOutOfBounds},
 		},
 		map[ts]kv.Row{12: counterRow(1), 14: counterRow(2)},
 	},
 	"overflow is a bound": {
 		[]ruleStep{
-			{create(1, math.MaxInt64-1), ok}, {commit(1, 2), ok}, {give(10, 2), kv.StatusOutOfBounds},
-			{give(11, 1), ok}, {give(12, 1), MustWait}, {commit(11, 13), ok},
-			{change(kv.Add, 20, math.MinInt64, math.MinInt64), ok}, {change(kv.Add, 21, math.MinInt64, math.MinInt64), MustWait},
-			{commit(20, 22), ok}, {change(kv.Add, 23, math.MinInt64, math.MinInt64), kv.StatusOutOfBounds},
+			{createCounter(1, math.MaxInt64-1), ok}, {commit(1, 2), ok}, {increment(10, 2), kv.StatusOutOfBounds},
+			{increment(11, 1), ok}, {increment(12, 1), MustWait}, {commit(11, 13), ok},
+			{newCounterPrewrite(kv.Add, 20, math.MinInt64, math.MinInt64), ok}, {newCounterPrewrite(kv.Add, 21, math.MinInt64, math.MinInt64), MustWait},
+			{commit(20, 22), ok}, {newCounterPrewrite(kv.Add, 23, math.MinInt64, math.MinInt64), kv.StatusOutOfBounds},
 		},
 		map[ts]kv.Row{13: counterRow(math.MaxInt64), 22: counterRow(-1)},
 	},
@@ -229,17 +237,17 @@ func requireSnapshots(t *testing.T, h *harness, snapshots map[ts]kv.Row) {
 
 func TestDuplicateIsRefusedAfterItsGenerationExpires(t *testing.T) {
 	h := newHarness(t)
-	h.evaluate(create(1, 100))
+	h.evaluate(createCounter(1, 100))
 	h.evaluate(commit(1, 2))
 	for startTS := ts(10); startTS < 50; startTS += 10 {
-		require.Equal(t, ok, h.evaluate(take(startTS, 1)).Status)
+		require.Equal(t, ok, h.evaluate(decrement(startTS, 1)).Status)
 		h.evaluate(commit(startTS, startTS+1))
 		h.now += generationDuration
 	}
 	for startTS := ts(10); startTS < 50; startTS += 10 {
-		require.Equal(t, kv.StatusConflict, h.evaluate(take(startTS, 1)).Status)
+		require.Equal(t, kv.StatusConflict, h.evaluate(decrement(startTS, 1)).Status)
 	}
-	require.Equal(t, ok, h.evaluate(take(35, 1)).Status, "an attempt above the floor that has not committed")
+	require.Equal(t, ok, h.evaluate(decrement(35, 1)).Status, "an attempt above the floor that has not committed")
 }
 
 func TestSafePointRefusesPrewriteOnceRollbackRecordIsCollected(t *testing.T) {

@@ -2,8 +2,8 @@
 
 package process
 
-type heapPieces struct{}
+type heapChunks struct{}
 
-func requestHugePages(ByteSize) heapPieces { return heapPieces{} }
+func requestHugePages(ByteSize) heapChunks { return heapChunks{} }
 
-func (heapPieces) populate(ByteSize) {}
+func (heapChunks) populate(ByteSize) {}

@@ -21,7 +21,7 @@ type Write struct {
 	// Reset discards every entry and restarts the log after the given one.
 	Reset *EntryID
 	// Entries are consecutive, and replace all entries from the first one's index
-	// on. Nobody may modify them afterwards.
+	// on. They must not be modified afterwards.
 	Entries   []*raftpb.Entry
 	HardState *raftpb.HardState
 	// Truncate discards the entries up to and including this index.

@@ -41,7 +41,7 @@ func (l *snapshotLimiter) release() {
 	l.activeCount--
 }
 
-// reserveTime books duration of the shared rate, and returns the delay until it starts.
+// reserveTime reserves duration of the shared rate, and returns the delay until it starts.
 func (l *snapshotLimiter) reserveTime(now, duration time.Duration) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -18,13 +18,13 @@ func useSmallLimits(config *Config) {
 	config.Log.SizeBudget, config.Log.CacheSize = smallLogBudget, 4<<10
 }
 
-// crashAtEveryDiskOperation repeats a scenario with a power loss of victim at
+// crashAtEveryDiskOperation repeats a scenario with a power loss of target at
 // its first, second, ... disk operation after prepare, until run outlasts it.
-func crashAtEveryDiskOperation(t *testing.T, victim int, prepare, run func(*cluster)) {
+func crashAtEveryDiskOperation(t *testing.T, target int, prepare, run func(*cluster)) {
 	for operationCount := 1; ; operationCount++ {
 		c := newCluster(t, clusterOptions{seed: uint64(operationCount), nodeCount: 4, tune: useSmallLimits})
 		prepare(c)
-		n, hasCrashed := c.nodes[victim], false
+		n, hasCrashed := c.nodes[target], false
 		n.CrashAtDiskOperation(operationCount, simenv.CrashMode{LosesPower: true}, func() {
 			hasCrashed = true
 			n.start()
@@ -36,7 +36,7 @@ func crashAtEveryDiskOperation(t *testing.T, victim int, prepare, run func(*clus
 		}
 		c.writeMany(positionCount)
 		c.waitForConvergence()
-		require.Equal(t, keyspace.ReplicaID(victim+1), n.getStatus(firstShard).ReplicaID)
+		require.Equal(t, keyspace.ReplicaID(target+1), n.getStatus(firstShard).ReplicaID)
 	}
 }
 
@@ -58,8 +58,8 @@ func TestSnapshotSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestSplitSurvivesPowerLoss(t *testing.T) {
-	for victim := range 2 {
-		crashAtEveryDiskOperation(t, victim, func(c *cluster) { c.writeMany(10) }, func(c *cluster) {
+	for target := range 2 {
+		crashAtEveryDiskOperation(t, target, func(c *cluster) { c.writeMany(10) }, func(c *cluster) {
 			c.waitUntil("the split", func() bool {
 				leader := c.waitForLeader(0)
 				if leader.keys.End == positionCount {

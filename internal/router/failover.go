@@ -11,7 +11,7 @@ import (
 
 const (
 	tickInterval = 10 * time.Millisecond
-	// A leader that owes an answer is probed after silenceTimeout, and is suspect
+	// A leader with unanswered commands is probed after silenceTimeout, and is suspect
 	// after twice that. It answers probes even while commands wait for locks.
 	silenceTimeout = 100 * time.Millisecond
 	// The replicas of a suspect shard are probed at doubling intervals up to this.

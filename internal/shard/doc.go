@@ -8,7 +8,7 @@
 //
 //	leader.go      decode, then evaluate against the leader's view
 //	loader.go      first read the key's history, if the view lacks it
-//	wait_queue.go  wait, if a lock stands in the way
+//	wait_queue.go  wait, if a lock conflicts
 //	barrier.go     hold the reply until a quorum confirms it (S5)
 //
 // Reads (read.go) wait for the locks that they meet, pass the same barrier, and

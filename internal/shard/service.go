@@ -15,7 +15,7 @@ import (
 
 const defaultCounterCacheSize = 1 << 20
 
-// Resolver asks a primary for the fate of an attempt, and rolls the attempt
+// Resolver asks a primary for the outcome of an attempt, and rolls the attempt
 // back there if it has none (S2, S4).
 type Resolver interface {
 	// ResolveLock calls done once, on any loop. A zero commitTS is a rollback.

@@ -38,10 +38,10 @@ type tuning struct {
 	mergeFanIn int
 	// minTierSize is the size that smaller runs count as.
 	minTierSize int64
-	// majorRunSize is the input run size from which a merge uses laneMajor.
+	// majorRunSize is the input run size from which a merge is a majorMerge.
 	majorRunSize int64
-	// mergeRates is each lane's bytes per second while it has no backlog.
-	mergeRates [laneCount]float64
+	// mergeRates is each class's bytes per second while it has no backlog.
+	mergeRates [mergeClassCount]float64
 }
 
 // defaultTuning comes from the measurements in journal/storage.md.
@@ -53,7 +53,7 @@ var defaultTuning = tuning{
 	mergeFanIn:    12,
 	minTierSize:   64 << 10,
 	majorRunSize:  128 << 20,
-	mergeRates:    [laneCount]float64{laneMinor: 32 << 20, laneMajor: 16 << 20},
+	mergeRates:    [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},
 }
 
 // runEngine keeps each store as a list of immutable sorted runs.

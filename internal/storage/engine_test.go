@@ -348,7 +348,7 @@ func TestCommitWaitsForMergeBacklog(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		// Each lane may have taken runs out of the backlog before it blocked.
+		// Each class may have taken runs out of the backlog before it blocked.
 		assert.GreaterOrEqual(t, commitCount.Load(), int64(stallFactor*3))
 		assert.LessOrEqual(t, commitCount.Load(), int64(2*stallFactor*3))
 		close(merge.released)

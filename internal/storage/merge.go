@@ -18,9 +18,9 @@ var (
 	pathGarbageMerge   = coverage.NewPath("storage_garbage_merge")
 )
 
-// mergeJob is a lane's work on adjacent runs of one store.
+// mergeJob is one merge of adjacent runs of one store.
 type mergeJob struct {
-	lane   lane
+	class  mergeClass
 	inputs []*run
 	// isOptional is set if the inputs are merged only if they hold enough garbage.
 	isOptional bool
@@ -36,55 +36,55 @@ func (j *mergeJob) getPriority() int {
 	return len(j.inputs)
 }
 
-// planMerge returns a lane's next job, which has no inputs if nothing is due.
+// planMerge returns a class's next job, which has no inputs if nothing is due.
 // The caller holds s.mutex, as for every method in this file that does not take it.
-func (s *runStore) planMerge(mergeLane lane) mergeJob {
-	job := mergeJob{lane: mergeLane, newFilter: s.newFilter, generation: s.generation.Load()}
+func (s *runStore) planMerge(class mergeClass) mergeJob {
+	job := mergeJob{class: class, newFilter: s.newFilter, generation: s.generation.Load()}
 	if s.err != nil {
 		return job
 	}
-	job.inputs = s.engine.tuning.findDueTier(splitIdleRuns(s.view.runs, s.mergeInputs), mergeLane)
-	if job.inputs == nil && mergeLane == laneMajor && s.mayHoldGarbage && !s.isMerging() && len(s.view.runs) > 0 {
+	job.inputs = s.engine.tuning.findDueTier(splitIdleRuns(s.view.runs, s.mergeInputs), class)
+	if job.inputs == nil && class == majorMerge && s.mayHoldGarbage && !s.isMerging() && len(s.view.runs) > 0 {
 		job.inputs, job.isOptional = s.view.runs, true
 	}
 	return job
 }
 
 func (s *runStore) isMerging() bool {
-	return s.mergeInputs[laneMinor] != nil || s.mergeInputs[laneMajor] != nil
+	return s.mergeInputs[minorMerge] != nil || s.mergeInputs[majorMerge] != nil
 }
 
 // scheduleMerges tells the scheduler what is due, or merges at once in a synchronous engine.
 func (s *runStore) scheduleMerges() {
-	for mergeLane := range laneCount {
+	for class := range mergeClassCount {
 		if s.engine.IsSynchronous {
-			for s.runMerge(mergeLane) {
+			for s.runMerge(class) {
 			}
 		} else {
-			job := s.planMerge(mergeLane)
-			s.engine.scheduler.setPriority(mergeLane, s, job.getPriority())
+			job := s.planMerge(class)
+			s.engine.scheduler.setPriority(class, s, job.getPriority())
 		}
 	}
 }
 
 // runScheduledMerge is the scheduler's call. After a failure the next Commit retries.
-func (s *runStore) runScheduledMerge(mergeLane lane) {
+func (s *runStore) runScheduledMerge(class mergeClass) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.runMerge(mergeLane) {
+	if s.runMerge(class) {
 		s.scheduleMerges()
 	}
 	s.mergeFinished.Broadcast()
 }
 
-// runMerge runs the lane's next job, and reports whether there was one and it did not fail.
-func (s *runStore) runMerge(mergeLane lane) bool {
-	job := s.planMerge(mergeLane)
+// runMerge runs the class's next job, and reports whether there was one and it did not fail.
+func (s *runStore) runMerge(class mergeClass) bool {
+	job := s.planMerge(class)
 	if job.inputs == nil {
 		return false
 	}
 	s.mayHoldGarbage = s.mayHoldGarbage && !job.isOptional
-	s.mergeInputs[mergeLane] = job.inputs
+	s.mergeInputs[class] = job.inputs
 	inputView := newRunView(job.inputs, s.engine.cache)
 	defer inputView.Release()
 
@@ -92,7 +92,7 @@ func (s *runStore) runMerge(mergeLane lane) bool {
 	outputs, err := s.mergeRuns(job)
 	s.mutex.Lock()
 
-	s.mergeInputs[mergeLane] = nil
+	s.mergeInputs[class] = nil
 	if err == nil {
 		err = s.installMerge(job, outputs)
 	}
@@ -125,7 +125,7 @@ func (s *runStore) mergeRuns(job mergeJob) ([]*run, error) {
 	}
 	afterWrite := mergeBytes.Add
 	if !s.engine.IsSynchronous {
-		afterWrite = s.engine.scheduler.newPacer(job.lane, job.getPriority())
+		afterWrite = s.engine.scheduler.newPacer(job.class, job.getPriority())
 	}
 	written, err := writeRun(&s.segmentDirectory, afterWrite, func(add func(Cell) error) error {
 		var addErr error
@@ -162,8 +162,8 @@ func (s *runStore) installMerge(job mergeJob, outputs []*run) error {
 func (s *runStore) waitForMergeBacklog() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for mergeLane := range laneCount {
-		if job := s.planMerge(mergeLane); job.getPriority() >= stallFactor*s.engine.tuning.mergeFanIn && !s.engine.IsSynchronous {
+	for class := range mergeClassCount {
+		if job := s.planMerge(class); job.getPriority() >= stallFactor*s.engine.tuning.mergeFanIn && !s.engine.IsSynchronous {
 			writeStalls.Inc()
 			s.scheduleMerges()
 			s.mergeFinished.Wait()

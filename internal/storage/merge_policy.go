@@ -15,20 +15,20 @@ const (
 	garbageSampleCells = 32
 )
 
-// lane separates long merges from short ones, which must not wait for them.
-type lane int
+// mergeClass separates long merges from short ones, which must not wait for them.
+type mergeClass int
 
 const (
-	laneMinor lane = iota
-	laneMajor
-	laneCount
+	minorMerge mergeClass = iota
+	majorMerge
+	mergeClassCount
 )
 
 // splitIdleRuns returns the maximal sequences of adjacent runs that no merge is reading.
-func splitIdleRuns(runs []*run, mergeInputs [laneCount][]*run) (sequences [][]*run) {
+func splitIdleRuns(runs []*run, mergeInputs [mergeClassCount][]*run) (sequences [][]*run) {
 	start := 0
 	for index := 0; index <= len(runs); index++ {
-		if index == len(runs) || slices.Contains(mergeInputs[laneMinor], runs[index]) || slices.Contains(mergeInputs[laneMajor], runs[index]) {
+		if index == len(runs) || slices.Contains(mergeInputs[minorMerge], runs[index]) || slices.Contains(mergeInputs[majorMerge], runs[index]) {
 			if start < index {
 				sequences = append(sequences, runs[start:index])
 			}
@@ -41,7 +41,7 @@ func splitIdleRuns(runs []*run, mergeInputs [laneCount][]*run) (sequences [][]*r
 // cutTier splits off the oldest tier: the runs up to the last one that is
 // comparable in size with the largest. Each further tier is smaller by half the
 // fan-in, which bounds the number of tiers for any sequence of sizes.
-func (t *tuning) cutTier(runs []*run) (tier, rest []*run, tierLane lane) {
+func (t *tuning) cutTier(runs []*run) (tier, rest []*run, tierClass mergeClass) {
 	largest, end := t.minTierSize, 0
 	for index, run := range runs {
 		largest = max(largest, run.size)
@@ -50,17 +50,17 @@ func (t *tuning) cutTier(runs []*run) (tier, rest []*run, tierLane lane) {
 		}
 	}
 	if largest >= t.majorRunSize {
-		tierLane = laneMajor
+		tierClass = majorMerge
 	}
-	return runs[:end], runs[end:], tierLane
+	return runs[:end], runs[end:], tierClass
 }
 
-// findDueTier returns the longest tier of the lane that has reached the fan-in, or nil.
-func (t *tuning) findDueTier(sequences [][]*run, mergeLane lane) (due []*run) {
+// findDueTier returns the longest tier of the class that has reached the fan-in, or nil.
+func (t *tuning) findDueTier(sequences [][]*run, class mergeClass) (due []*run) {
 	for _, runs := range sequences {
 		for len(runs) > 0 {
-			tier, rest, tierLane := t.cutTier(runs)
-			if tierLane == mergeLane && len(tier) >= max(t.mergeFanIn, len(due)+1) {
+			tier, rest, tierClass := t.cutTier(runs)
+			if tierClass == class && len(tier) >= max(t.mergeFanIn, len(due)+1) {
 				due = tier
 			}
 			runs = rest

@@ -7,55 +7,55 @@ import (
 )
 
 // backlogExponent sets how fast the merge rate grows with the longest due tier:
-// at one and a half times the fan-in it is five times the lane's base rate.
+// at one and a half times the fan-in it is five times the class's base rate.
 const backlogExponent = 4
 
-// mergeScheduler runs at most one merge per lane in the process, longest tier
-// first. A lane has a goroutine only while it has work.
+// mergeScheduler runs at most one merge per class in the process, longest tier
+// first. A class has a goroutine only while it has work.
 type mergeScheduler struct {
 	tuning  tuning
 	workers sync.WaitGroup
 
 	mutex      sync.Mutex
-	priorities [laneCount]map[*runStore]int
-	hasWorker  [laneCount]bool
+	priorities [mergeClassCount]map[*runStore]int
+	hasWorker  [mergeClassCount]bool
 }
 
 func newMergeScheduler(tuning tuning) *mergeScheduler {
-	return &mergeScheduler{tuning: tuning, priorities: [laneCount]map[*runStore]int{{}, {}}}
+	return &mergeScheduler{tuning: tuning, priorities: [mergeClassCount]map[*runStore]int{{}, {}}}
 }
 
-// setPriority queues store in a lane, or with priority 0 removes it.
-func (m *mergeScheduler) setPriority(mergeLane lane, store *runStore, priority int) {
+// setPriority queues store in a class, or with priority 0 removes it.
+func (m *mergeScheduler) setPriority(class mergeClass, store *runStore, priority int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if priority == 0 {
-		delete(m.priorities[mergeLane], store)
+		delete(m.priorities[class], store)
 		return
 	}
-	m.priorities[mergeLane][store] = priority
-	if !m.hasWorker[mergeLane] {
-		m.hasWorker[mergeLane] = true
+	m.priorities[class][store] = priority
+	if !m.hasWorker[class] {
+		m.hasWorker[class] = true
 		m.workers.Go(func() {
-			for next := m.popStore(mergeLane); next != nil; next = m.popStore(mergeLane) {
-				next.runScheduledMerge(mergeLane)
+			for next := m.popStore(class); next != nil; next = m.popStore(class) {
+				next.runScheduledMerge(class)
 			}
 		})
 	}
 }
 
-// popStore returns the lane's most urgent store. If there is none, the worker must exit.
-func (m *mergeScheduler) popStore(mergeLane lane) *runStore {
+// popStore returns the class's most urgent store. If there is none, the worker must exit.
+func (m *mergeScheduler) popStore(class mergeClass) *runStore {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	store, _ := m.findMostUrgent(mergeLane)
-	delete(m.priorities[mergeLane], store)
-	m.hasWorker[mergeLane] = store != nil
+	store, _ := m.findMostUrgent(class)
+	delete(m.priorities[class], store)
+	m.hasWorker[class] = store != nil
 	return store
 }
 
-func (m *mergeScheduler) findMostUrgent(mergeLane lane) (urgent *runStore, highest int) {
-	for store, priority := range m.priorities[mergeLane] {
+func (m *mergeScheduler) findMostUrgent(class mergeClass) (urgent *runStore, highest int) {
+	for store, priority := range m.priorities[class] {
 		if priority > highest {
 			urgent, highest = store, priority
 		}
@@ -66,15 +66,15 @@ func (m *mergeScheduler) findMostUrgent(mergeLane lane) (urgent *runStore, highe
 // newPacer returns a function that a merge calls after each write. It sleeps for
 // as long as the backlog allows, so merges spread evenly over time even when
 // all stores reach the fan-in together.
-func (m *mergeScheduler) newPacer(mergeLane lane, priority int) func(byteCount float64) {
+func (m *mergeScheduler) newPacer(class mergeClass, priority int) func(byteCount float64) {
 	deadline := time.Now()
 	return func(byteCount float64) {
 		mergeBytes.Add(byteCount)
 		m.mutex.Lock()
-		_, waiting := m.findMostUrgent(mergeLane)
+		_, waiting := m.findMostUrgent(class)
 		m.mutex.Unlock()
 		backlog := float64(max(priority, waiting, m.tuning.mergeFanIn)) / float64(m.tuning.mergeFanIn)
-		rate := m.tuning.mergeRates[mergeLane] * math.Pow(backlog, backlogExponent)
+		rate := m.tuning.mergeRates[class] * math.Pow(backlog, backlogExponent)
 		deadline = deadline.Add(time.Duration(byteCount / rate * float64(time.Second)))
 		if delay := time.Until(deadline); delay > 0 {
 			time.Sleep(delay)

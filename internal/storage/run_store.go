@@ -29,8 +29,8 @@ type runStore struct {
 	filterVersion uint64
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
 	mayHoldGarbage bool
-	// mergeInputs holds the runs that each lane is working on.
-	mergeInputs   [laneCount][]*run
+	// mergeInputs holds the runs that each class is working on.
+	mergeInputs   [mergeClassCount][]*run
 	mergeFinished sync.Cond
 }
 

@@ -54,7 +54,7 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	if err != nil {
 		return err
 	}
-	// Even if the peer sends nothing here, reading detects its death at once.
+	// Even if the peer sends nothing here, reading detects its exit at once.
 	t.goroutines.Go(func() { c.receiveFrames(r.peer) })
 	idleChecks := time.NewTicker(t.config.IdleTimeout)
 	defer idleChecks.Stop()

@@ -33,7 +33,7 @@ type Handler func(from keyspace.Address, message []byte)
 type Network interface {
 	// LocalAddress returns the address that peers see as the sender.
 	LocalAddress() keyspace.Address
-	// Send queues message, which nobody may modify afterwards. It never blocks,
+	// Send queues message, which must not be modified afterwards. It never blocks,
 	// connects on demand, and drops the message if the peer's bounded queue is
 	// full. A process may send to itself.
 	Send(to keyspace.Address, channel Channel, message []byte)

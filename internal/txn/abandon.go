@@ -8,7 +8,7 @@ import (
 )
 
 // step is a point of the protocol at which Config.AbandonRate stops an attempt,
-// as the death of its coordinator would.
+// as a crash of its coordinator would.
 type step uint8
 
 const (
@@ -17,7 +17,7 @@ const (
 	stepGetCommitTS
 	stepCommitPrimary
 	stepCommitSecondaries
-	// stepFence takes the place of all steps after stepPrewrite when a condition fails.
+	// stepFence replaces all steps after stepPrewrite when a condition fails.
 	stepFence
 	stepAbandoned
 )

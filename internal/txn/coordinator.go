@@ -30,7 +30,8 @@ type Config struct {
 	// LoopCount is the number of workers; the default is 1.
 	LoopCount int
 	// AbandonRate is the share of ClassFaultInjected attempts that stop at a
-	// random step without cleaning up. It is zero except in fault tests.
+	// random step without cleaning up. It is zero except in fault tests, because
+	// each such transaction ends with ErrUnavailable (journal/gateway.md).
 	AbandonRate float64
 	// Timeout is how long a call may take before it ends with ErrUnavailable.
 	Timeout time.Duration

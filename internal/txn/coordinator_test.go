@@ -111,13 +111,13 @@ func TestAbandonedAttemptsAreAtomicAndSwept(t *testing.T) {
 
 func TestOrphanHoldsItsUnitForOneLockTimeout(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 1)
-	doomedHost := c.AddHost("doomed")
-	submit(c.newCoordinator(doomedHost.Start(), 0), "orphan", takeUnit)
+	crashingHost := c.AddHost("crashing")
+	submit(c.newCoordinator(crashingHost.Start(), 0), "orphan", takeUnit)
 	c.Intercept(func(message simenv.Message) bool {
-		return message.From != "doomed" || !containsOp(message, kv.OpCommitPrimary)
+		return message.From != "crashing" || !containsOp(message, kv.OpCommitPrimary)
 	})
 	c.RunFor(10 * time.Millisecond)
-	doomedHost.Kill()
+	crashingHost.Kill()
 
 	order := submit(c.coordinator, "order", takeUnit)
 	require.True(t, c.RunUntil(func() bool { return order.finishCount > 0 }, 100*time.Millisecond), "simulated time")

@@ -51,7 +51,7 @@ func (w *worker) takePrefetched() (keyspace.Timestamp, bool) {
 }
 
 // getPrefetchCount returns how many start_ts to add to the next call: none while
-// the current ones are fresh and plentiful.
+// enough fresh ones remain.
 func (w *worker) getPrefetchCount() int {
 	remaining := int(w.prefetchEnd - w.prefetched)
 	if w.isPrefetching || w.prefetchUses == 0 || remaining > w.prefetchUses && w.now-w.prefetchedAt < maxPrefetchAge/8 {

@@ -54,21 +54,21 @@ type placeFunc func(context.Context, *jorvikv1.PlaceOrderRequest) (*jorvikv1.Pla
 // callTransport makes one call per order.
 type callTransport struct{ calls *pool[send] }
 
-func newCallTransport(l *lane, place placeFunc) *callTransport {
-	// Each gRPC call registers with its context under a mutex, so the lanes do not share one.
-	ctx, cancel := context.WithCancel(l.ctx)
-	context.AfterFunc(l.ctx, cancel)
-	return &callTransport{newPool(l.ctx, &l.background, func(s send) {
+func newCallTransport(owner *sender, place placeFunc) *callTransport {
+	// Each gRPC call registers with its context under a mutex, so the senders do not share one.
+	ctx, cancel := context.WithCancel(owner.ctx)
+	context.AfterFunc(owner.ctx, cancel)
+	return &callTransport{newPool(owner.ctx, &owner.background, func(s send) {
 		var o order
 		request := &jorvikv1.PlaceOrderRequest{}
-		l.generate(int64(s.index), &o)
-		l.fillRequest(&o, request)
+		owner.generate(int64(s.index), &o)
+		owner.fillRequest(&o, request)
 		response, err := place(ctx, request)
 		if err != nil {
-			l.handleReplies([]reply{newErrorReply(s, err)})
+			owner.handleReplies([]reply{newErrorReply(s, err)})
 			return
 		}
-		l.handleReplies([]reply{{send: s, outcome: response.Outcome}})
+		owner.handleReplies([]reply{{send: s, outcome: response.Outcome}})
 	})}
 }
 

@@ -40,7 +40,7 @@ type Config struct {
 
 	WorkerIndex int64
 	WorkerCount int64
-	LaneCount   int // 0 derives it from the rate.
+	SenderCount int // 0 derives it from the rate.
 
 	StartAt time.Time // The zero value starts as soon as possible.
 
@@ -73,12 +73,12 @@ func (c Config) Validate() error {
 		return fmt.Errorf("prefix %q does not match %s", c.Prefix, prefixPattern)
 	case c.FirstOrder < 0 || c.FirstOrder > 1e12:
 		return fmt.Errorf("first order is %d, expected 0 to 1e12", c.FirstOrder)
-	case c.LaneCount < 0 || c.LaneCount > 1024:
-		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.LaneCount)
+	case c.SenderCount < 0 || c.SenderCount > 1024:
+		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.SenderCount)
 	case c.WorkerIndex < 0 || c.WorkerIndex >= c.WorkerCount:
 		return fmt.Errorf("worker index %d is not in the range of worker count %d", c.WorkerIndex, c.WorkerCount)
 	case c.WorkerCount > min(c.Spec.Accounts, orderCount):
-		return fmt.Errorf("%d workers need at least as many accounts and orders, got %d and %d", c.WorkerCount, c.Spec.Accounts, orderCount)
+		return fmt.Errorf("%d workers need at least as many accounts and orders, but there are %d and %d", c.WorkerCount, c.Spec.Accounts, orderCount)
 	case orderCount/c.WorkerCount > math.MaxInt32:
 		return fmt.Errorf("%d orders are too many for %d workers", orderCount, c.WorkerCount)
 	}

@@ -10,5 +10,5 @@
 //   - Workers have disjoint orders, coupons and accounts, and share items. Each worker reconciles
 //     its accounts; stock is reconciled when the reports of all workers are merged.
 //
-// A lane owns every n-th order of a worker, and its mutex guards their state.
+// A sender owns every n-th order of a worker, and its mutex guards their state.
 package workload

@@ -79,7 +79,7 @@ func newGenerator(config Config) *generator {
 	g := &generator{Config: config, schedule: newSchedule(config.Spec.Phases), key: xxhash.Sum64String(config.Prefix)}
 	g.orderCount = countShare(g.schedule.orderCount, g.WorkerIndex, g.WorkerCount)
 	g.accountCount = countShare(g.Spec.Accounts, g.WorkerIndex, g.WorkerCount)
-	g.initialStock = ampleStock
+	g.initialStock = unlimitedStock
 	if ratio := g.Spec.StockPerOrder; ratio != nil {
 		g.initialStock = int64(*ratio * float64(g.schedule.orderCount) / float64(g.Spec.Items))
 	}

@@ -90,7 +90,7 @@ func (r *run) readStock(number int64, due time.Duration) error {
 
 // readOrder checks that the record, hold and coupon of a just acknowledged order are visible.
 func (r *run) readOrder(number int64, _ time.Duration) error {
-	latest, exists := r.getLane(number).getLatest()
+	latest, exists := r.getSender(number).getLatest()
 	if !exists {
 		return errNoOrder
 	}
@@ -179,7 +179,7 @@ func (r *run) restockItem(number int64, due time.Duration) error {
 }
 
 func (r *run) captureOrder(number int64, _ time.Duration) error {
-	held, exists := r.getLane(number).takeHeld(flagCaptured)
+	held, exists := r.getSender(number).takeHeld(flagCaptured)
 	if !exists {
 		return errNoOrder
 	}
@@ -191,7 +191,7 @@ func (r *run) captureOrder(number int64, _ time.Duration) error {
 }
 
 func (r *run) cancelOrder(number int64, _ time.Duration) error {
-	held, exists := r.getLane(number).takeHeld(flagCancelled)
+	held, exists := r.getSender(number).takeHeld(flagCancelled)
 	if !exists {
 		return errNoOrder
 	}
@@ -217,7 +217,7 @@ func (r *run) cancelOrder(number int64, _ time.Duration) error {
 // checkTransition returns the commit_ts of a capture or a cancellation.
 func checkTransition(record *jorvikv1.Order, err error, held committedOrder, expected jorvikv1.OrderState) (uint64, error) {
 	if err == nil && (record.GetState() != expected || record.CommitTs != held.commitTS) {
-		err = fmt.Errorf("got {%v}, expected %s and commit_ts %d", record, expected, held.commitTS)
+		err = fmt.Errorf("actual {%v}, expected %s and commit_ts %d", record, expected, held.commitTS)
 	}
 	return record.GetStateCommitTs(), err
 }

@@ -17,13 +17,13 @@ const (
 	sampledOrderCount        = 1000
 )
 
-// reconcile compares the final state with the answers. No lane is running.
+// reconcile compares the final state with the answers. No sender is running.
 func (r *run) reconcile(ctx context.Context) (*Report, error) {
 	report := r.newReport()
 	if err := r.resolveUnknowns(ctx); err != nil {
 		return nil, fmt.Errorf("resolving unknown orders: %w", err)
 	}
-	sold, spent := r.tallyOrders(report)
+	sold, spent := r.countOrders(report)
 	r.reconcileCoupons()
 	r.reconcileLimits()
 	if err := r.reconcileBalances(ctx, spent); err != nil {
@@ -43,7 +43,7 @@ func (r *run) reconcile(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-func (r *run) getFinalStatus(index int64) *orderStatus { return r.getLane(index).getStatus(index) }
+func (r *run) getFinalStatus(index int64) *orderStatus { return r.getSender(index).getStatus(index) }
 
 func (r *run) resolveUnknowns(ctx context.Context) error {
 	var unknown []int64
@@ -70,9 +70,9 @@ func (r *run) resolveUnknowns(ctx context.Context) error {
 	})
 }
 
-// tallyOrders adds each order to the counts of its second, and returns the units sold per item and
+// countOrders adds each order to the counts of its second, and returns the units sold per item and
 // the amount spent per reconciled account, both without cancelled orders.
-func (r *run) tallyOrders(report *Report) (sold, spent []int64) {
+func (r *run) countOrders(report *Report) (sold, spent []int64) {
 	sold, spent = make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))
 	var o order
 	for index := range r.orderCount {

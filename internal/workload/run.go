@@ -20,9 +20,9 @@ const (
 	drainTimeout = 45 * time.Second
 	// unreachableTimeout ends a run whose gateways are all gone after the end of the schedule.
 	unreachableTimeout = 10 * time.Second
-	// Rates per lane at which its sender, its receiver and its connection are mostly idle.
-	streamLaneRate = 100_000
-	callLaneRate   = 15_000
+	// Rates per sender at which its goroutines and its connection are mostly idle.
+	streamSenderRate = 100_000
+	callSenderRate   = 15_000
 )
 
 // run is one worker's execution of a workload.
@@ -33,7 +33,7 @@ type run struct {
 	start      time.Time
 	gateways   *gatewaypool.Pool
 	httpPool   *httpPool // For InterfaceHTTP.
-	lanes      []*lane
+	senders    []*sender
 	ledger     *ledger
 	recorder   *recorder
 	violations *violations
@@ -54,15 +54,15 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	defer abort(nil)
 	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}}
 	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
-	laneCount := r.chooseLaneCount()
+	senderCount := r.chooseSenderCount()
 	var err error
-	if r.gateways, err = gatewaypool.Dial(r.Connection, max(laneCount, int(r.Spec.StockReadRate/r.WorkerCount/callLaneRate))); err != nil {
+	if r.gateways, err = gatewaypool.Dial(r.Connection, max(senderCount, int(r.Spec.StockReadRate/r.WorkerCount/callSenderRate))); err != nil {
 		return nil, err
 	}
 	defer r.gateways.Close()
-	for number := range laneCount {
-		statuses := make([]orderStatus, countShare(r.orderCount, int64(number), int64(laneCount)))
-		r.lanes = append(r.lanes, &lane{run: r, number: int64(number), statuses: statuses, firstOutcomes: map[int32]*jorvikv1.Outcome{}})
+	for number := range senderCount {
+		statuses := make([]orderStatus, countShare(r.orderCount, int64(number), int64(senderCount)))
+		r.senders = append(r.senders, &sender{run: r, number: int64(number), statuses: statuses, firstOutcomes: map[int32]*jorvikv1.Outcome{}})
 	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -101,16 +101,16 @@ func (r *run) abortWhenUnreachable(ctx context.Context, abort context.CancelCaus
 	}
 }
 
-func (r *run) chooseLaneCount() int {
-	if r.LaneCount > 0 {
-		return r.LaneCount
+func (r *run) chooseSenderCount() int {
+	if r.SenderCount > 0 {
+		return r.SenderCount
 	}
-	laneRate := float64(callLaneRate)
+	senderRate := float64(callSenderRate)
 	if r.Interface == InterfaceStream {
-		laneRate = streamLaneRate
+		senderRate = streamSenderRate
 	}
 	// A multiple of the number of gateways loads them equally.
-	return len(r.Connection.Addresses) * int(math.Ceil(r.getPeakRate()/laneRate/float64(len(r.Connection.Addresses))))
+	return len(r.Connection.Addresses) * int(math.Ceil(r.getPeakRate()/senderRate/float64(len(r.Connection.Addresses))))
 }
 
 // getPeakRate returns this worker's highest rate of orders.
@@ -121,7 +121,7 @@ func (r *run) getPeakRate() (peakRate float64) {
 	return peakRate
 }
 
-func (r *run) getLane(index int64) *lane { return r.lanes[index%int64(len(r.lanes))] }
+func (r *run) getSender(index int64) *sender { return r.senders[index%int64(len(r.senders))] }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.start) }
 
@@ -206,16 +206,16 @@ func (r *run) measure(ctx context.Context) {
 		context.AfterFunc(r.ctx, r.httpPool.close)
 	}
 	var senders sync.WaitGroup
-	for _, l := range r.lanes {
-		senders.Go(l.sendScheduled)
-		r.background.Go(l.sendRetries)
+	for _, s := range r.senders {
+		senders.Go(s.sendScheduled)
+		r.background.Go(s.sendRetries)
 	}
 	for _, op := range r.listOperations() {
 		senders.Go(func() { r.repeatOperation(op) })
 	}
 	senders.Wait()
-	for _, l := range r.lanes {
-		for !l.isIdle() && r.ctx.Err() == nil {
+	for _, s := range r.senders {
+		for !s.isIdle() && r.ctx.Err() == nil {
 			time.Sleep(retryInterval)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	ampleStock     = 1_000_000_000_000
+	unlimitedStock = 1_000_000_000_000
 	initialBalance = 1_000_000_000_000
 	maxLineCount   = 100
 )
@@ -37,7 +37,7 @@ type Spec struct {
 	Accounts       int64    `yaml:"accounts" json:"accounts"`
 	Items          int      `yaml:"items" json:"items"`
 	ZipfExponent   float64  `yaml:"zipf_exponent" json:"zipf_exponent"`
-	StockPerOrder  *float64 `yaml:"stock_per_order" json:"stock_per_order"` // Nil means ample stock.
+	StockPerOrder  *float64 `yaml:"stock_per_order" json:"stock_per_order"` // Nil means unlimited stock.
 	HotItemSeconds float64  `yaml:"hot_item_seconds" json:"hot_item_seconds"`
 
 	OrderIDs             IDKind  `yaml:"order_ids" json:"order_ids"`

@@ -34,7 +34,7 @@ func newErrorReply(s send, err error) reply {
 	return reply{send: s, code: failure.Code(), message: failure.Message()}
 }
 
-// transport sends orders, and passes exactly one reply for each to its lane.
+// transport sends orders, and passes exactly one reply for each to its sender.
 type transport interface {
 	// submit blocks under backpressure. It is called by one goroutine and does not retain sends.
 	submit(sends []send)
@@ -44,7 +44,7 @@ type transport interface {
 
 // streamTransport sends orders on a PlaceOrders stream, which it replaces when it fails.
 type streamTransport struct {
-	lane         *lane
+	sender       *sender
 	gatewayIndex int
 	stream       *orderStream
 	request      jorvikv1.PlaceOrdersRequest
@@ -54,8 +54,8 @@ type streamTransport struct {
 func (t *streamTransport) submit(sends []send) {
 	t.request.Orders = resizePointers(t.request.Orders, len(sends))
 	for index, s := range sends {
-		t.lane.generate(int64(s.index), &t.order)
-		t.lane.fillRequest(&t.order, t.request.Orders[index])
+		t.sender.generate(int64(s.index), &t.order)
+		t.sender.fillRequest(&t.order, t.request.Orders[index])
 	}
 	if t.stream != nil && t.stream.isDraining.Load() {
 		_ = t.stream.client.CloseSend() // Its receiver continues until every send has a result.
@@ -64,7 +64,7 @@ func (t *streamTransport) submit(sends []send) {
 	}
 	for t.stream == nil || !t.stream.register(sends) {
 		if err := t.openStream(); err != nil {
-			t.lane.failSends(sends, err)
+			t.sender.failSends(sends, err)
 			return
 		}
 	}
@@ -79,16 +79,16 @@ func (t *streamTransport) openStream() error {
 	if t.stream != nil {
 		t.gatewayIndex++
 	}
-	ctx, cancel := context.WithCancel(t.lane.ctx)
-	client, err := t.lane.gateways.FindReady(t.gatewayIndex).PlaceOrders(ctx)
+	ctx, cancel := context.WithCancel(t.sender.ctx)
+	client, err := t.sender.gateways.FindReady(t.gatewayIndex).PlaceOrders(ctx)
 	if err != nil {
 		cancel()
 		return err
 	}
-	stream := &orderStream{lane: t.lane, client: client, cancel: cancel}
+	stream := &orderStream{sender: t.sender, client: client, cancel: cancel}
 	t.stream = stream
-	t.lane.background.Go(stream.receive)
-	t.lane.background.Go(func() { stream.cancelWhenStalled(ctx) })
+	t.sender.background.Go(stream.receive)
+	t.sender.background.Go(func() { stream.cancelWhenStalled(ctx) })
 	return nil
 }
 
@@ -100,7 +100,7 @@ type pendingSend struct {
 
 // orderStream matches the results of one stream to its sends.
 type orderStream struct {
-	lane   *lane
+	sender *sender
 	client jorvikv1.OrderService_PlaceOrdersClient
 	cancel context.CancelFunc
 	// isDraining means that the gateway has asked for the stream to be closed.
@@ -114,7 +114,7 @@ type orderStream struct {
 
 // register returns false if the stream has failed.
 func (s *orderStream) register(sends []send) bool {
-	now := s.lane.getElapsed()
+	now := s.sender.getElapsed()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hasFailed {
@@ -133,14 +133,14 @@ func (s *orderStream) receive() {
 		response, err := s.client.Recv()
 		if err != nil {
 			// Whatever closed the stream, the outcome of its unanswered orders is unknown.
-			s.lane.failSends(s.takeUnanswered(), status.Error(codes.Unavailable, err.Error()))
+			s.sender.failSends(s.takeUnanswered(), status.Error(codes.Unavailable, err.Error()))
 			return
 		}
 		if response.Draining {
 			s.isDraining.Store(true)
 		}
 		replies = s.matchResults(response.Results, replies[:0])
-		s.lane.handleReplies(replies)
+		s.sender.handleReplies(replies)
 	}
 }
 
@@ -151,13 +151,13 @@ func (s *orderStream) matchResults(results []*jorvikv1.PlaceOrderResult, replies
 	for _, result := range results {
 		offset := result.Sequence - s.firstSequence
 		if offset >= uint64(len(s.pending)) || s.pending[offset].isAnswered {
-			s.lane.violations.add("order %s: sequence %d was not sent or was already answered", result.OrderId, result.Sequence)
+			s.sender.violations.add("order %s: sequence %d was not sent or was already answered", result.OrderId, result.Sequence)
 			continue
 		}
 		pending := &s.pending[offset]
 		pending.isAnswered = true
-		if orderID = s.lane.appendOrderID(orderID[:0], int64(pending.index)); string(orderID) != result.OrderId {
-			s.lane.violations.add("sequence %d has order_id %s, expected %s", result.Sequence, result.OrderId, string(orderID))
+		if orderID = s.sender.appendOrderID(orderID[:0], int64(pending.index)); string(orderID) != result.OrderId {
+			s.sender.violations.add("sequence %d has order_id %s, expected %s", result.Sequence, result.OrderId, string(orderID))
 		}
 		replies = append(replies, reply{send: pending.send, outcome: result.Outcome, code: codes.Code(result.ErrorCode), message: result.ErrorMessage})
 	}
@@ -185,7 +185,7 @@ func (s *orderStream) takeUnanswered() []send {
 func (s *orderStream) cancelWhenStalled(ctx context.Context) {
 	for gatewaypool.Sleep(ctx, time.Second) {
 		s.mutex.Lock()
-		isStalled := len(s.pending) > 0 && s.lane.getElapsed()-s.pending[0].sentAt > gatewaypool.CallTimeout
+		isStalled := len(s.pending) > 0 && s.sender.getElapsed()-s.pending[0].sentAt > gatewaypool.CallTimeout
 		s.mutex.Unlock()
 		if isStalled {
 			s.cancel()

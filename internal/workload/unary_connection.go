@@ -28,7 +28,7 @@ type unaryCall struct {
 // unaryConnection is one HTTP/2 connection. Requests and responses are far smaller than a stream's
 // window, so it tracks only the connection's.
 type unaryConnection struct {
-	lane   *lane
+	sender *sender
 	socket net.Conn
 
 	// writeMutex guards the fields below it. The writer keeps its first error, for flush.
@@ -103,7 +103,7 @@ func (c *unaryConnection) flush() {
 
 // sendControlFrame keeps the receiver from waiting for a sender that waits for the gateway.
 func (c *unaryConnection) sendControlFrame(writeFrame func() error) {
-	c.lane.background.Go(func() {
+	c.sender.background.Go(func() {
 		c.writeMutex.Lock()
 		defer c.writeMutex.Unlock()
 		_ = cmp.Or(writeFrame(), c.writer.Flush()) // The receiver notices a broken connection.
@@ -111,13 +111,13 @@ func (c *unaryConnection) sendControlFrame(writeFrame func() error) {
 }
 
 func (c *unaryConnection) receive() {
-	defer context.AfterFunc(c.lane.ctx, func() { _ = c.socket.Close() })()
+	defer context.AfterFunc(c.sender.ctx, func() { _ = c.socket.Close() })()
 	err := c.receiveFrames()
 	_ = c.socket.Close()
 	c.mutex.Lock()
 	replies := c.retire(nil, 0, err.Error())
 	c.mutex.Unlock()
-	c.lane.handleReplies(replies)
+	c.sender.handleReplies(replies)
 }
 
 func (c *unaryConnection) receiveFrames() error {
@@ -126,7 +126,7 @@ func (c *unaryConnection) receiveFrames() error {
 	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	framer.SetReuseFrames()
 	var replies []reply
-	defer func() { c.lane.handleReplies(replies) }()
+	defer func() { c.sender.handleReplies(replies) }()
 	for receivedBytes := uint32(0); ; {
 		frame, err := framer.ReadFrame()
 		if err != nil {
@@ -144,7 +144,7 @@ func (c *unaryConnection) receiveFrames() error {
 		c.canStart.Signal()
 		c.mutex.Unlock()
 		if reader.Buffered() == 0 || len(replies) >= maxBatchSize {
-			c.lane.handleReplies(replies)
+			c.sender.handleReplies(replies)
 			replies = replies[:0]
 		}
 	}

@@ -30,7 +30,7 @@ var errConnectionRetired = errors.New("the connection takes no more calls")
 // call through grpc-go costs the load generator more CPU time than it costs the gateway
 // (journal/gateway.md). InterfaceStub measures the same calls through grpc-go.
 type unaryTransport struct {
-	lane         *lane
+	sender       *sender
 	gatewayIndex int
 	connection   *unaryConnection
 	order        order
@@ -42,7 +42,7 @@ func (t *unaryTransport) submit(sends []send) {
 	for len(sends) > 0 {
 		if t.connection == nil {
 			if err := t.connect(); err != nil {
-				t.lane.failSends(sends, status.Error(codes.Unavailable, err.Error()))
+				t.sender.failSends(sends, status.Error(codes.Unavailable, err.Error()))
 				return
 			}
 		}
@@ -64,8 +64,8 @@ func (t *unaryTransport) submit(sends []send) {
 func (t *unaryTransport) close() {}
 
 func (t *unaryTransport) encodeRequest(s send) []byte {
-	t.lane.generate(int64(s.index), &t.order)
-	t.lane.fillRequest(&t.order, &t.request)
+	t.sender.generate(int64(s.index), &t.order)
+	t.sender.fillRequest(&t.order, &t.request)
 	size := t.request.SizeVT()
 	t.message = slices.Grow(binary.BigEndian.AppendUint32(append(t.message[:0], 0), uint32(size)), size)[:messagePrefixSize+size]
 	_, _ = t.request.MarshalToSizedBufferVT(t.message[messagePrefixSize:]) // It fails for no request.
@@ -73,13 +73,13 @@ func (t *unaryTransport) encodeRequest(s send) []byte {
 }
 
 func (t *unaryTransport) connect() error {
-	config := t.lane.Connection
-	socket, address, err := dialAnyGateway(t.lane.ctx, config.Addresses, &t.gatewayIndex, config.TLS, http2.NextProtoTLS)
+	config := t.sender.Connection
+	socket, address, err := dialAnyGateway(t.sender.ctx, config.Addresses, &t.gatewayIndex, config.TLS, http2.NextProtoTLS)
 	if err != nil {
 		return err
 	}
 	c := &unaryConnection{
-		lane: t.lane, socket: socket, writer: bufio.NewWriterSize(socket, socketBufferSize), nextStreamID: 1,
+		sender: t.sender, socket: socket, writer: bufio.NewWriterSize(socket, socketBufferSize), nextStreamID: 1,
 		calls: map[uint32]*unaryCall{}, maxCallCount: maxCallsInFlight, sendWindow: initialWindowSize,
 		headers: []hpack.HeaderField{
 			{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"},
@@ -99,6 +99,6 @@ func (t *unaryTransport) connect() error {
 	_ = c.framer.WriteSettings()
 	_ = c.framer.WriteWindowUpdate(0, receiveWindowSize-initialWindowSize)
 	t.connection = c
-	t.lane.background.Go(c.receive)
+	t.sender.background.Go(c.receive)
 	return nil
 }

@@ -9,14 +9,14 @@ import (
 )
 
 // partitionKinds report whether a direction is blocked. Under each, the other servers must take over.
-var partitionKinds = map[string]func(victim, from, to string) bool{
-	"isolated": func(victim, from, to string) bool { return from == victim || to == victim },
+var partitionKinds = map[string]func(target, from, to string) bool{
+	"isolated": func(target, from, to string) bool { return from == target || to == target },
 	// The deposed leader keeps receiving requests.
-	"reachable_only_by_gateways": func(victim, from, to string) bool {
-		return (from == victim || to == victim) && from != anyGateway && to != anyGateway
+	"reachable_only_by_gateways": func(target, from, to string) bool {
+		return (from == target || to == target) && from != anyGateway && to != anyGateway
 	},
-	"cannot_send":    func(victim, from, _ string) bool { return from == victim },
-	"cannot_receive": func(victim, _, to string) bool { return to == victim },
+	"cannot_send":    func(target, from, _ string) bool { return from == target },
+	"cannot_receive": func(target, _, to string) bool { return to == target },
 }
 
 func TestPartitionLeaders(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package placement decides where replicas and leaders go. It is pure: Plan maps
-// a picture of the cluster to the next steps, and remembers nothing. A move that
+// a view of the cluster to the next steps, and remembers nothing. A move that
 // takes several steps is continued from the shard's descriptor alone, so a new
 // metadata leader finishes what its predecessor began.
 //

@@ -1,2 +1,2 @@
-# 5,000 items with Zipf exponent 0.9 and ample stock: the defaults.
+# 5,000 items with Zipf exponent 0.9 and unlimited stock: the defaults.
 name: zipf
