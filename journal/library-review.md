@@ -1,7 +1,7 @@
 # Review of the code against its libraries
 
-Each assumption below was compared with the library's source in the module cache, by a reader who did
-not write the code. It was a reading, except where a measurement is named.
+Each assumption below was compared with the library's source in the module cache, independently of
+the work on the code. It was a reading, except where a measurement is named.
 
 ## Mismatches
 
