@@ -28,6 +28,7 @@ type scanFixture struct {
 	drawLength   func(limit int) int
 	now          time.Duration
 	scanDuration time.Duration
+	clockOffset  time.Duration
 	heldAt       []time.Duration
 }
 
@@ -39,7 +40,7 @@ func (f *scanFixture) newService() *Service {
 }
 
 func (f *scanFixture) Now() time.Duration  { return f.now }
-func (f *scanFixture) WallTime() time.Time { return fixtureTS.Time().Add(f.now) }
+func (f *scanFixture) WallTime() time.Time { return fixtureTS.Time().Add(f.now + f.clockOffset) }
 
 func (f *scanFixture) HoldSnapshot(keyspace.Timestamp, func(error)) {
 	f.heldAt = append(f.heldAt, f.now)
@@ -115,4 +116,21 @@ func TestOldSnapshotsAreHeldAtALimitedRate(t *testing.T) {
 		service.ListCoupons(&jorvikv1.ListCouponsRequest{}, func(_ *jorvikv1.ListCouponsResponse, err error) { require.NoError(t, err) })
 	}
 	require.Equal(t, []time.Duration{60 * time.Second, 70 * time.Second, 80 * time.Second}, fixture.heldAt)
+}
+
+// Timestamps lead a gateway's clock after a clock jump or a restore.
+func TestSnapshotsAreHeldAtAnyClockOffset(t *testing.T) {
+	const readDuration = 30 * time.Minute
+	for _, offset := range []time.Duration{-time.Hour, -15 * time.Minute, -30 * time.Second, 0, time.Hour} {
+		fixture := &scanFixture{scanDuration: time.Second, clockOffset: offset, drawLength: func(limit int) int { return limit }}
+		service := fixture.newService()
+		for fixture.now < readDuration {
+			service.ListCoupons(&jorvikv1.ListCouponsRequest{}, func(_ *jorvikv1.ListCouponsResponse, err error) { require.NoError(t, err) })
+		}
+		var previous time.Duration
+		for _, heldAt := range append(fixture.heldAt, readDuration) {
+			require.LessOrEqual(t, heldAt-previous, 2*holdMinimumAge+holdInterval, "time without a hold at clock offset %v", offset)
+			previous = heldAt
+		}
+	}
 }

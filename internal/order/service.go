@@ -63,9 +63,10 @@ const (
 )
 
 // holdSnapshot keeps garbage collection behind a snapshot that is still being
-// read (S13). A hold also covers every later snapshot.
+// read (S13). A hold also covers every later snapshot. Timestamps may be far ahead of
+// this clock, so a snapshot that appears to be in the future can be old too.
 func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
-	if s.Runtime.WallTime().Sub(snapshotTS.Time()) < holdMinimumAge {
+	if s.Runtime.WallTime().Sub(snapshotTS.Time()).Abs() < holdMinimumAge {
 		return
 	}
 	now := s.Runtime.Now()
