@@ -168,8 +168,8 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// notify wakes the goroutine that receives from signal, a channel of capacity 1.
-func notify(signal chan struct{}) {
+// sendSignal wakes the goroutine that receives from signal, a channel of capacity 1.
+func sendSignal(signal chan struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

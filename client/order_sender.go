@@ -48,7 +48,7 @@ func (s *orderSender) enqueue(order *pendingOrder) bool {
 	isFirst := len(s.queue) == 1
 	s.mutex.Unlock()
 	if isFirst {
-		notify(s.wakeup)
+		sendSignal(s.wakeup)
 	}
 	return true
 }

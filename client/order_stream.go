@@ -126,7 +126,7 @@ func (s *orderStream) receiveResults() {
 		if response.GetDraining() {
 			s.gateway.isAvailable.Store(false)
 			s.isDraining.Store(true)
-			notify(s.gateway.sender.wakeup)
+			sendSignal(s.gateway.sender.wakeup)
 		}
 		orders = s.removeAnsweredOrders(response.GetResults(), orders[:0])
 		for index, order := range orders {

@@ -70,7 +70,7 @@ func (q *retryQueue) schedule(order *pendingOrder, delay time.Duration) {
 	isEarliest := q.retries[0].order == order
 	q.mutex.Unlock()
 	if isEarliest {
-		notify(q.wakeup)
+		sendSignal(q.wakeup)
 	}
 }
 

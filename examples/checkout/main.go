@@ -20,10 +20,10 @@ func main() {
 	addresses := flag.String("address", "127.0.0.1:7400", "gRPC addresses of gateways, separated by commas")
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "HTTP address of this service")
 	flag.Parse()
-	log.Fatal(serve(strings.Split(*addresses, ","), *listenAddress))
+	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress))
 }
 
-func serve(addresses []string, listenAddress string) error {
+func serveCheckout(addresses []string, listenAddress string) error {
 	// One client serves all requests, so that it can batch their orders. Timeout is how long a shopper
 	// waits before the page says "pending".
 	store, err := client.New(client.Config{Addresses: addresses, Token: os.Getenv("JORVIK_TOKEN"), Timeout: 5 * time.Second})

@@ -56,7 +56,7 @@ func (r *recorder) listCalls() []*Call {
 // invoke sends request once, through the gateway at the given index.
 func (r *recorder) invoke(ctx context.Context, gateway int, request proto.Message) *Call {
 	call := r.newCall(gateway, request)
-	response, err := dispatch(ctx, r.gateways.Get(gateway), request)
+	response, err := invokeMethod(ctx, r.gateways.Get(gateway), request)
 	if listing, ok := response.(*jorvikv1.ListItemsResponse); ok && err == nil {
 		listing.Items = r.catalog.selectItems(listing.Items)
 	}
@@ -82,7 +82,7 @@ func (r *recorder) invokeUntilAnswered(ctx context.Context, request proto.Messag
 	return call, err
 }
 
-func dispatch(ctx context.Context, gateway *gatewaypool.Gateway, request proto.Message) (proto.Message, error) {
+func invokeMethod(ctx context.Context, gateway *gatewaypool.Gateway, request proto.Message) (proto.Message, error) {
 	switch request := request.(type) {
 	case *jorvikv1.PlaceOrderRequest:
 		return gateway.PlaceOrder(ctx, request)

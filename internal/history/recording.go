@@ -106,7 +106,7 @@ func (r *Recording) createCatalog(ctx context.Context) error {
 	}
 	for _, request := range requests {
 		if err := r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
-			_, err := dispatch(ctx, gateway, request)
+			_, err := invokeMethod(ctx, gateway, request)
 			return err
 		}); err != nil {
 			return err

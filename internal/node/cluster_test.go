@@ -109,11 +109,11 @@ func (c *cluster) bootstrap(serverCount int) {
 }
 
 func (c *cluster) initialize(client *meta.Client) (meta.InitResult, error) {
-	return await(c, func(done func(meta.InitResult, error)) { client.Initialize(testTables, done) })
+	return awaitResult(c, func(done func(meta.InitResult, error)) { client.Initialize(testTables, done) })
 }
 
-// await runs the simulation until start has called back.
-func await[T any](c *cluster, start func(done func(T, error))) (value T, err error) {
+// awaitResult runs the simulation until start has called back.
+func awaitResult[T any](c *cluster, start func(done func(T, error))) (value T, err error) {
 	isDone := false
 	start(func(v T, e error) { value, err, isDone = v, e, true })
 	require.True(c.t, c.RunUntil(func() bool { return isDone }, waitTimeout), "no callback")
@@ -121,7 +121,7 @@ func await[T any](c *cluster, start func(done func(T, error))) (value T, err err
 }
 
 func (c *cluster) awaitError(start func(done func(error))) error {
-	_, err := await(c, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	_, err := awaitResult(c, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
 	return err
 }
 
@@ -135,13 +135,13 @@ func (c *cluster) waitUntil(check func() error) {
 }
 
 func (c *cluster) getStatus() meta.Status {
-	status, err := await(c, c.metadata.GetStatus)
+	status, err := awaitResult(c, c.metadata.GetStatus)
 	require.NoError(c.t, err)
 	return status
 }
 
 func (c *cluster) getTimestamp() keyspace.Timestamp {
-	timestamp, err := await(c, func(done func(keyspace.Timestamp, error)) { c.oracle.GetTimestamps(1, done) })
+	timestamp, err := awaitResult(c, func(done func(keyspace.Timestamp, error)) { c.oracle.GetTimestamps(1, done) })
 	require.NoError(c.t, err)
 	return timestamp
 }
@@ -164,7 +164,7 @@ func (c *cluster) checkHealth() error {
 			isRunning[s.node.ID()] = true
 		}
 	}
-	status, err := await(c, c.metadata.GetStatus)
+	status, err := awaitResult(c, c.metadata.GetStatus)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (c *cluster) writeRows() {
 	for range 20 {
 		key := keyspace.AppendPrefix(nil, testTable, fmt.Sprint(len(c.writtenKeys)))
 		c.writtenKeys = append(c.writtenKeys, key)
-		result, err := await(c, func(done func(txn.Result, error)) {
+		result, err := awaitResult(c, func(done func(txn.Result, error)) {
 			c.coordinator.Submit([]txn.Transaction{{
 				Mutations: []kv.Mutation{{Kind: kv.Insert, Key: key, Value: key}},
 				Handler:   insertHandler(func(result txn.Result) { done(result, result.Err) }),
@@ -218,7 +218,7 @@ func (c *cluster) writeRows() {
 }
 
 func (c *cluster) readRows(snapshotTS keyspace.Timestamp) ([]kv.Row, error) {
-	return await(c, func(done func([]kv.Row, error)) {
+	return awaitResult(c, func(done func([]kv.Row, error)) {
 		c.coordinator.Read(snapshotTS, c.writtenKeys, func(result txn.ReadResult) { done(result.Rows, result.Err) })
 	})
 }

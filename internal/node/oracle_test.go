@@ -68,7 +68,7 @@ func TestPausedLeaderIssuesNothingAfterItsSuccessor(t *testing.T) {
 		// Only this caller reaches the deposed leader, which still believes that it leads.
 		process := c.AddHost("stale-gateway").Start()
 		stale := tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: locator})
-		_, err := await(c, func(done func(keyspace.Timestamp, error)) {
+		_, err := awaitResult(c, func(done func(keyspace.Timestamp, error)) {
 			stale.GetTimestamps(1, done)
 			c.After(10*time.Millisecond, deposed.Resume)
 		})

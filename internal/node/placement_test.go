@@ -141,7 +141,7 @@ func TestDeclareLostNeedsNoQuorum(t *testing.T) {
 
 		client, _ := c.newClient("server-0")
 		declareLost := func(address keyspace.Address) ([]keyspace.Address, error) {
-			return await(c, func(done func([]keyspace.Address, error)) { client.DeclareLost(address, done) })
+			return awaitResult(c, func(done func([]keyspace.Address, error)) { client.DeclareLost(address, done) })
 		}
 		for _, address := range []keyspace.Address{"server-1", "unknown"} {
 			_, err := declareLost(address)

@@ -27,7 +27,7 @@ const (
 	testTable    = 1
 )
 
-func listen(t *testing.T, address string) net.Listener {
+func openListener(t *testing.T, address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	return listener
@@ -35,13 +35,13 @@ func listen(t *testing.T, address string) net.Listener {
 
 func newConfig(t *testing.T, directory, address string) Config {
 	return Config{
-		DataDirectory: directory, Listener: listen(t, address), HTTPListener: listen(t, anyPort),
+		DataDirectory: directory, Listener: openListener(t, address), HTTPListener: openListener(t, anyPort),
 		MemoryBudget: node.MinMemoryBudget, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 }
 
-// start returns a function that stops the server and requires a clean exit.
-func start(t *testing.T, config Config) (stop func()) {
+// startServer returns a function that stops the server and requires a clean exit.
+func startServer(t *testing.T, config Config) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {
@@ -86,7 +86,7 @@ func startCluster(t *testing.T, addresses ...keyspace.Address) *testCluster {
 	}
 	for _, config := range c.configs {
 		config.Seeds = c.seeds
-		c.stops = append(c.stops, start(t, config))
+		c.stops = append(c.stops, startServer(t, config))
 		waitForReadiness(t, config, "jorvik init")
 	}
 	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: c.network, Seeds: c.seeds})
@@ -121,7 +121,7 @@ func TestServersInitializeRestartAndRejoin(t *testing.T) {
 		c.stops[i]()
 		restarted := newConfig(t, directory, string(c.seeds[i]))
 		restarted.Seeds = c.seeds
-		start(t, restarted)
+		startServer(t, restarted)
 		waitForReadiness(t, restarted, "ok\n")
 	}
 }

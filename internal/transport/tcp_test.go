@@ -36,7 +36,7 @@ type testPeer struct {
 	disconnects chan keyspace.Address
 }
 
-func listen(t testing.TB, address keyspace.Address) net.Listener {
+func openListener(t testing.TB, address keyspace.Address) net.Listener {
 	listener, err := net.Listen("tcp", string(address))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -44,7 +44,7 @@ func listen(t testing.TB, address keyspace.Address) net.Listener {
 }
 
 func startServer(t testing.TB, config Config) *testPeer {
-	config.Listener = listen(t, "127.0.0.1:0")
+	config.Listener = openListener(t, "127.0.0.1:0")
 	return startPeer(t, config)
 }
 
@@ -65,7 +65,7 @@ func (p *testPeer) countRoutes() int {
 	return len(p.queues) + len(p.accepted)
 }
 
-func receive[T any](t testing.TB, values <-chan T) T {
+func receiveValue[T any](t testing.TB, values <-chan T) T {
 	t.Helper()
 	select {
 	case value := <-values:
@@ -79,7 +79,7 @@ func receive[T any](t testing.TB, values <-chan T) T {
 func requireDelivery(t *testing.T, from, to *testPeer, channel Channel) {
 	t.Helper()
 	from.Send(to.LocalAddress(), channel, []byte("message"))
-	require.Equal(t, receivedMessage{from.LocalAddress(), channel, []byte("message")}, receive(t, to.messages))
+	require.Equal(t, receivedMessage{from.LocalAddress(), channel, []byte("message")}, receiveValue(t, to.messages))
 }
 
 func readCounter(t *testing.T, counter prometheus.Counter) float64 {
@@ -108,7 +108,7 @@ func TestMessagesOfAnySizeArriveIntactAndInOrder(t *testing.T) {
 				sender.Send(receiver.LocalAddress(), ChannelRaft, expected[i])
 			}
 			for i := range expected {
-				require.True(t, bytes.Equal(expected[i], receive(t, receiver.messages).data), "message %d", i)
+				require.True(t, bytes.Equal(expected[i], receiveValue(t, receiver.messages).data), "message %d", i)
 			}
 		})
 	}
@@ -125,7 +125,7 @@ func TestProcessWithoutListenerReceivesReplies(t *testing.T) {
 		}
 	}
 	require.NoError(t, first.Close())
-	require.Equal(t, first.LocalAddress(), receive(t, server.disconnects))
+	require.Equal(t, first.LocalAddress(), receiveValue(t, server.disconnects))
 	server.Send(first.LocalAddress(), ChannelShardReply, nil)
 	require.Equal(t, 2, server.countRoutes(), "only those of the second client")
 }
@@ -135,11 +135,11 @@ func TestDisconnectIsReportedAndReplacementIsReached(t *testing.T) {
 	address := receiver.LocalAddress()
 	requireDelivery(t, sender, receiver, ChannelRaft)
 	require.NoError(t, receiver.Close())
-	require.Equal(t, address, receive(t, sender.disconnects), "a reset, without another send")
+	require.Equal(t, address, receiveValue(t, sender.disconnects), "a reset, without another send")
 
 	sender.Send(address, ChannelRaft, []byte("lost"))
-	require.Equal(t, address, receive(t, sender.disconnects), "a refused dial")
-	requireDelivery(t, sender, startPeer(t, Config{Listener: listen(t, address)}), ChannelRaft)
+	require.Equal(t, address, receiveValue(t, sender.disconnects), "a refused dial")
+	requireDelivery(t, sender, startPeer(t, Config{Listener: openListener(t, address)}), ChannelRaft)
 }
 
 func TestIdleConnectionClosesSilentlyAndReopens(t *testing.T) {
@@ -164,7 +164,7 @@ func TestBlockedConnectionDelaysNoOther(t *testing.T) {
 	for range 1000 {
 		sender.Send(slow.LocalAddress(), ChannelSnapshot, chunk)
 	}
-	receive(t, isBlocked)
+	receiveValue(t, isBlocked)
 	require.Greater(t, readCounter(t, droppedQueueFull), droppedBefore)
 	requireDelivery(t, sender, slow, ChannelRaft)
 	requireDelivery(t, sender, other, ChannelSnapshot)
@@ -199,7 +199,7 @@ func TestOnlyMembersSpeakTheProtocol(t *testing.T) {
 		var warnings bytes.Buffer
 		client := startPeer(t, Config{TLS: tlsConfig, Logger: slog.New(slog.NewTextHandler(&warnings, nil))})
 		client.Send(server.LocalAddress(), ChannelRaft, []byte(name))
-		require.Equal(t, server.LocalAddress(), receive(t, client.disconnects), name)
+		require.Equal(t, server.LocalAddress(), receiveValue(t, client.disconnects), name)
 		if tlsConfig == nil {
 			require.Contains(t, warnings.String(), "--cert-dir")
 		}

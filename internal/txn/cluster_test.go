@@ -122,8 +122,8 @@ func (o *outcome) Finish(result txn.Result) {
 	o.finishCount++
 }
 
-// submit starts a transaction with the primary name and the given secondaries.
-func submit(coordinator *txn.Coordinator, name string, secondaries ...kv.Mutation) *outcome {
+// submitTransaction starts a transaction with the primary name and the given secondaries.
+func submitTransaction(coordinator *txn.Coordinator, name string, secondaries ...kv.Mutation) *outcome {
 	submitted := &outcome{}
 	primary := kv.Mutation{Kind: kv.Insert, Key: makeKey(primaryTable, name), Value: []byte(name)}
 	coordinator.Submit([]txn.Transaction{{

@@ -25,7 +25,7 @@ var (
 
 func newStockedCluster(t *testing.T, config simenv.Config, stock int64) *cluster {
 	c := newCluster(t, config)
-	loaded := submit(c.coordinator, "catalog",
+	loaded := submitTransaction(c.coordinator, "catalog",
 		kv.Mutation{Kind: kv.CreateCounter, Key: stockKey, Delta: stock}, kv.Mutation{Kind: kv.Insert, Key: couponKey})
 	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(loaded))
 	c.read(0, stockKey, couponKey)
@@ -34,7 +34,7 @@ func newStockedCluster(t *testing.T, config simenv.Config, stock int64) *cluster
 
 func submitMany(coordinator *txn.Coordinator, count int, secondaries ...kv.Mutation) (outcomes []*outcome) {
 	for i := range count {
-		outcomes = append(outcomes, submit(coordinator, fmt.Sprint(i), secondaries...))
+		outcomes = append(outcomes, submitTransaction(coordinator, fmt.Sprint(i), secondaries...))
 	}
 	return outcomes
 }
@@ -65,7 +65,7 @@ func TestOppositeLockOrdersDoNotDeadlock(t *testing.T) {
 	for i := range 100 {
 		shared := kv.Mutation{Kind: kv.Put, Key: makeKey(valueTable, fmt.Sprint(i%5))}
 		next := kv.Mutation{Kind: kv.Put, Key: makeKey(primaryTable, fmt.Sprint("shared-", i%7))}
-		outcomes = append(outcomes, submit(c.coordinator, fmt.Sprint(i), shared, next))
+		outcomes = append(outcomes, submitTransaction(c.coordinator, fmt.Sprint(i), shared, next))
 	}
 	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 100}, c.countStatuses(outcomes...))
 }
@@ -77,7 +77,7 @@ func TestUnansweredCommitIsUnknownAndRollsNothingBack(t *testing.T) {
 		isCommitSent = isCommitSent || containsOp(message, kv.OpCommitPrimary)
 		return !isCommitSent || message.To != "gateway" || message.Channel != transport.ChannelShardReply
 	})
-	order := submit(c.coordinator, "order", takeUnit, redeem)
+	order := submitTransaction(c.coordinator, "order", takeUnit, redeem)
 	c.countStatuses(order)
 	require.ErrorIs(t, order.Err, txn.ErrUnavailable)
 	c.Intercept(nil)
@@ -112,14 +112,14 @@ func TestAbandonedAttemptsAreAtomicAndSwept(t *testing.T) {
 func TestOrphanHoldsItsUnitForOneLockTimeout(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 1)
 	crashingHost := c.AddHost("crashing")
-	submit(c.newCoordinator(crashingHost.Start(), 0), "orphan", takeUnit)
+	submitTransaction(c.newCoordinator(crashingHost.Start(), 0), "orphan", takeUnit)
 	c.Intercept(func(message simenv.Message) bool {
 		return message.From != "crashing" || !containsOp(message, kv.OpCommitPrimary)
 	})
 	c.RunFor(10 * time.Millisecond)
 	crashingHost.Kill()
 
-	order := submit(c.coordinator, "order", takeUnit)
+	order := submitTransaction(c.coordinator, "order", takeUnit)
 	require.True(t, c.RunUntil(func() bool { return order.finishCount > 0 }, 100*time.Millisecond), "simulated time")
 	require.Equal(t, kv.StatusCommitted, order.Status)
 }
@@ -127,9 +127,9 @@ func TestOrphanHoldsItsUnitForOneLockTimeout(t *testing.T) {
 func TestExhaustedKeyIsTriedAgainAfterRestock(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 0)
 	require.Equal(t, map[kv.Status]int{kv.StatusFenced: 10}, c.countStatuses(submitMany(c.coordinator, 10, takeUnit)...))
-	c.countStatuses(submit(c.coordinator, "restock", kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: 1, Bound: 1}))
-	require.Equal(t, map[kv.Status]int{kv.StatusFenced: 1}, c.countStatuses(submit(c.coordinator, "0", takeUnit)), "S7")
-	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(submit(c.coordinator, "new", takeUnit)))
+	c.countStatuses(submitTransaction(c.coordinator, "restock", kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: 1, Bound: 1}))
+	require.Equal(t, map[kv.Status]int{kv.StatusFenced: 1}, c.countStatuses(submitTransaction(c.coordinator, "0", takeUnit)), "S7")
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(submitTransaction(c.coordinator, "new", takeUnit)))
 }
 
 func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
@@ -138,7 +138,7 @@ func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
 	stuck := submitMany(c.coordinator, 2, redeem)
 	c.RunFor(500 * time.Millisecond)
 
-	refused, unaffected := submit(c.coordinator, "refused", takeUnit, redeem), submit(c.coordinator, "unaffected", takeUnit)
+	refused, unaffected := submitTransaction(c.coordinator, "refused", takeUnit, redeem), submitTransaction(c.coordinator, "unaffected", takeUnit)
 	require.True(t, c.RunUntil(func() bool { return unaffected.finishCount > 0 }, 20*time.Millisecond), "simulated time")
 	c.countStatuses(append(stuck, refused)...)
 	require.ErrorIs(t, refused.Err, txn.ErrOverloaded)
@@ -148,7 +148,7 @@ func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
 func TestSnapshotRange(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 4)
 	before := c.read(0, stockKey).SnapshotTS
-	c.countStatuses(submit(c.coordinator, "order", takeUnit))
+	c.countStatuses(submitTransaction(c.coordinator, "order", takeUnit))
 	require.EqualValues(t, 4, c.read(before, stockKey).Rows[0].Counter)
 	require.ErrorIs(t, c.read(c.timestamp+1000, stockKey).Err, txn.ErrSnapshotOutOfRange)
 
