@@ -159,7 +159,7 @@ func (r *Router) scanRequests() {
 		case scanned.handler == nil:
 		case r.now >= scanned.deadline:
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && r.now-scanned.sentAt-resendInterval >= scanned.sentTo.lag:
+		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && r.now-scanned.sentAt-resendInterval >= max(scanned.sentTo.lag, scanned.sentTo.meanLag):
 			pathResend.Record()
 			scanned.clearSent()
 			r.route(scanned)

@@ -113,9 +113,10 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 	}
 	r.observeLeader(source, from, header)
 	// The answer to a probe has passed the whole backlog, and carries no replies.
-	source.lag = 0
 	if len(replies) > 0 {
 		source.lag = math.MaxInt64
+	} else {
+		source.lag, source.meanLag = 0, 0
 	}
 	var ids [prefetch.GroupSize]kv.RequestID
 	var group [prefetch.GroupSize]kv.Reply
@@ -142,6 +143,7 @@ func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 			r.observeLatency(r.now - answered.sentAt)
 		}
 		source.lag = min(source.lag, r.now-answered.sentAt)
+		source.meanLag += (r.now - answered.sentAt - source.meanLag) / congestedSentCount
 		r.finish(answered, reply)
 	case answered.sentTo != nil:
 		answered.clearSent()

@@ -245,3 +245,23 @@ func TestProbeRateIsBoundedWhenEveryShardIsSilent(t *testing.T) {
 	h.RunFor(2 * time.Second)
 	require.InEpsilon(t, 2*1000*3, h.messageCount, 0.3, "1,000 shards a second, of three replicas each")
 }
+
+func TestBacklogIsFoundWhileOtherCommandsPassIt(t *testing.T) {
+	const lagSteps = 12
+	h := newOneShardHarness(t)
+	var slowRequests [][]*request
+	for step := range 4 * lagSteps {
+		requests := make([]*request, 100)
+		for i := range requests {
+			requests[i] = &request{}
+		}
+		h.sendRequests(defaultTimeout, requests...)
+		h.RunFor(50 * time.Millisecond)
+		answered := requests[50:]
+		if slowRequests = append(slowRequests, requests[:50]); step >= lagSteps {
+			answered = append(answered, slowRequests[step-lagSteps]...)
+		}
+		h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, answered...)
+	}
+	require.False(t, h.isReachable(0))
+}

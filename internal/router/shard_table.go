@@ -28,6 +28,9 @@ type shard struct {
 	probeInterval time.Duration
 	// lag is how long the most recently sent command in the last reply took.
 	lag time.Duration
+	// meanLag is a moving average over commands. It reveals a backlog of prewrites
+	// that wait for the disk while commits pass them.
+	meanLag time.Duration
 	// neededAt is when a caller last found the shard suspect.
 	neededAt time.Duration
 }
@@ -39,7 +42,9 @@ const (
 
 // isCongested reports that the leader works through a backlog. More commands, or
 // repeated ones, would only lengthen it.
-func (s *shard) isCongested() bool { return s.lag > congestedLag && s.sentCount > congestedSentCount }
+func (s *shard) isCongested() bool {
+	return max(s.lag, s.meanLag) > congestedLag && s.sentCount > congestedSentCount
+}
 
 // shardTable is the router's copy of the directory. It creates a shard's state
 // on first use, because a server's router uses few of a large cluster's shards.

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -232,4 +233,28 @@ func TestFollowerRedirects(t *testing.T) {
 	h.machine.Close()
 	h.requireNoReply(h.send(newStockRead(10)))
 	require.Equal(t, []kv.ReplyHeader{{Session: 1, Shard: shardID, LeaderHint: "leader"}, {Session: 1, Shard: shardID}}, h.headers)
+}
+
+func TestLargeLoadGivesEachRowItsOwnHistory(t *testing.T) {
+	const keyCount = 1500
+	h := newHarness(t, 1)
+	var creations, commits, inserts []kv.Command
+	for index := range keyCount {
+		key := keyspace.AppendPrefix(nil, table, strconv.Itoa(index))
+		if index%7 == 0 {
+			creations, commits = append(creations, newPrewrite(10, kv.Mutation{Kind: kv.Insert, Key: key})), append(commits, newCommit(key, 10, 11))
+		}
+		inserts = append(inserts, newPrewrite(20, kv.Mutation{Kind: kv.Insert, Key: key}))
+	}
+	h.send(creations...)
+	h.send(commits...)
+	h.RunFor(deferralTime)
+	firstID := h.send(inserts...) - keyCount + 1
+	for index := range kv.RequestID(keyCount) {
+		expected := kv.StatusOK
+		if index%7 == 0 {
+			expected = kv.StatusExists
+		}
+		h.requireStatus(expected, firstID+index)
+	}
 }

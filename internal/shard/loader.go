@@ -5,6 +5,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
+// A large batch is read in up to maxLoadPartCount parts at once. One thread reads
+// about 65,000 uncached rows a second (journal/scale.md).
+const (
+	maxLoadPartCount = 4
+	minLoadPartSize  = 256
+)
+
 // loader reads the histories of rows in the background, one batch at a time so
 // that a key's commands keep their order. A row is pinned before it is read,
 // so nothing can change it unseen.
@@ -34,25 +41,39 @@ func (l *leader) startLoad() {
 		keys[i] = batch[i].Key
 	}
 	loadedRows.Add(float64(len(keys)))
-	reader := l.machine.NewReader(keys)
-	var histories []mvcc.History
-	l.readInBackground(func() (err error) {
-		histories, err = reader.Load()
-		return err
-	}, func() {
-		for i := range batch {
-			if ahead := i + prefetch.GroupSize/2; ahead < len(batch) {
+	histories := make([][]mvcc.History, min(max(len(keys)/minLoadPartSize, 1), maxLoadPartCount))
+	remainingCount := len(histories)
+	for part := range histories {
+		reader := l.machine.NewReader(keys[part*len(keys)/len(histories) : (part+1)*len(keys)/len(histories)])
+		l.readInBackground(func() (err error) {
+			histories[part], err = reader.Load()
+			return err
+		}, func() {
+			if remainingCount--; remainingCount == 0 {
+				l.finishLoad(batch, histories)
+			}
+		})
+	}
+}
+
+// finishLoad evaluates batch, whose rows have the concatenated histories.
+func (l *leader) finishLoad(batch []load, histories [][]mvcc.History) {
+	index := 0
+	for _, part := range histories {
+		for i := range part {
+			if ahead := index + prefetch.GroupSize/2; ahead < len(batch) {
 				prefetch.Object(batch[ahead].row)
 				prefetch.Bytes(batch[ahead].EncodedLock)
 			}
-			loaded := &batch[i]
-			loaded.row.SetHistory(&histories[i])
+			loaded := &batch[index]
+			loaded.row.SetHistory(&part[i])
 			l.evaluateOrQueue(loaded.row, &loaded.request)
 			l.evaluator.Unpin(loaded.row)
+			index++
 		}
-		clear(batch)
-		l.spareLoads, l.isLoading = batch[:0], false
-	})
+	}
+	clear(batch)
+	l.spareLoads, l.isLoading = batch[:0], false
 }
 
 // readInBackground runs work off the loop and then, if still leading, done. A
