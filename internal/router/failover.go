@@ -113,7 +113,7 @@ func (r *Router) tick() {
 	r.isTicking = false
 	r.reroute(&r.unrouted)
 	minProbeInterval := time.Duration(r.silentCount) * probeIntervalPerShard
-	r.silentCount = 0
+	r.silentCount, r.stalledCount = 0, 0
 	for _, known := range r.shards {
 		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect && r.now-known.neededAt < resendInterval {
 			r.checkLeader(known, minProbeInterval)
@@ -129,6 +129,10 @@ func (r *Router) tick() {
 	}
 }
 
+// StalledCount returns the number of commands whose shard had failed at the last tick,
+// as opposed to being slow.
+func (r *Router) StalledCount() int { return r.stalledCount }
+
 func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 	silence := r.now - target.heardAt
 	if target.sentCount > 0 && silence >= 2*silenceTimeout {
@@ -136,6 +140,9 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 	}
 	if target.isSuspect || target.sentCount > 0 && silence >= silenceTimeout {
 		r.silentCount++
+	}
+	if target.leader == "" || silence >= resendInterval {
+		r.stalledCount += target.sentCount + len(target.queue)
 	}
 	switch sinceProbe := r.now - target.probedAt; {
 	case sinceProbe < minProbeInterval:

@@ -54,7 +54,8 @@ type Router struct {
 	isTicking bool
 	scannedAt time.Duration
 	// silentCount is the number of shards that needed probes at the last tick.
-	silentCount int
+	silentCount  int
+	stalledCount int
 }
 
 // New returns a Router. Its owner passes it replies and disconnections.

@@ -17,6 +17,10 @@ const (
 	// so those stuck on a failed shard do not keep out the others.
 	cohortPeriod = 25 * time.Millisecond
 	cohortCount  = 16
+	// Those that are merely slow still count against what the worker finishes in
+	// maxBacklog. A backlog above the lock sweep's age would roll back live attempts,
+	// and their retries would lengthen it (journal/admission.md).
+	maxBacklog = 600 * time.Millisecond
 	// maxActiveCount bounds all started transactions, stuck ones included.
 	maxActiveCount = 1 << 16
 
@@ -105,10 +109,11 @@ func (w *worker) admitQueued() {
 }
 
 func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
-	window := max(int(w.finishRate*float64(2*w.baseLatency+targetQueueing)/float64(cohortPeriod)), minWindow)
+	window := max(w.predictFinishCount(2*w.baseLatency+targetQueueing), minWindow)
+	activeLimit := min(max(w.predictFinishCount(maxBacklog), window+minWindow)+w.router.StalledCount(), maxActiveCount)
 	for ; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
 		switch t := (*queue)[0]; {
-		case w.windowUsed < window && w.activeCount < maxActiveCount:
+		case w.windowUsed < window && w.activeCount < activeLimit:
 			w.startOrPark(t)
 		case w.now-t.submittedAt > timeout:
 			t.refuse(errQueueFull)
@@ -116,6 +121,10 @@ func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
 			return
 		}
 	}
+}
+
+func (w *worker) predictFinishCount(period time.Duration) int {
+	return int(w.finishRate * float64(period) / float64(cohortPeriod))
 }
 
 func (w *worker) startOrPark(t *transaction) {

@@ -40,6 +40,7 @@ type cluster struct {
 	t           *testing.T
 	routes      []keyspace.Route
 	timestamp   keyspace.Timestamp
+	oracleDelay time.Duration
 	coordinator *txn.Coordinator
 }
 
@@ -78,7 +79,7 @@ func (c *cluster) Refresh(keyspace.Position) {}
 func (c *cluster) GetTimestamps(count int, done func(keyspace.Timestamp, error)) {
 	first := c.timestamp
 	c.timestamp += keyspace.Timestamp(count)
-	c.After(c.DrawDuration(0, time.Millisecond), func() { done(first, nil) })
+	c.After(c.oracleDelay+c.DrawDuration(0, time.Millisecond), func() { done(first, nil) })
 }
 
 // delayGroup commits each proposal after a millisecond.

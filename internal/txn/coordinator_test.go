@@ -145,6 +145,13 @@ func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
 	require.ErrorIs(t, stuck[0].Err, txn.ErrUnavailable)
 }
 
+func TestSlowClusterGetsABoundedBacklog(t *testing.T) {
+	const loopCount, limitPerLoop, submittedCount = 2, 4096, 15_000
+	c := newStockedCluster(t, simenv.Config{}, submittedCount)
+	c.oracleDelay = 1200 * time.Millisecond
+	require.Equal(t, loopCount*limitPerLoop, c.countStatuses(submitMany(c.coordinator, submittedCount, takeUnit)...)[kv.StatusCommitted])
+}
+
 func TestSnapshotRange(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 4)
 	before := c.read(0, stockKey).SnapshotTS
