@@ -143,8 +143,7 @@ func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 		if source.lag == math.MaxInt64 {
 			r.observeLatency(r.now - answered.sentAt)
 		}
-		source.lag = min(source.lag, r.now-answered.sentAt)
-		source.meanLag += (r.now - answered.sentAt - source.meanLag) / congestedSentCount
+		source.recordReply(r.now, r.now-answered.sentAt)
 		r.finish(answered, reply)
 	case answered.sentTo != nil:
 		answered.clearSent()

@@ -265,3 +265,25 @@ func TestBacklogIsFoundWhileOtherCommandsPassIt(t *testing.T) {
 	}
 	require.False(t, h.isReachable(0))
 }
+
+func TestShardGetsABoundedBurstAfterItsBacklog(t *testing.T) {
+	h := newOneShardHarness(t)
+	requests := make([]*request, 1000)
+	for i := range requests {
+		requests[i] = &request{}
+	}
+	h.sendRequests(defaultTimeout, requests...)
+	for _, answered := range requests[:6] {
+		h.RunFor(50 * time.Millisecond)
+		h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, answered)
+	}
+	require.False(t, h.isReachable(0))
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[6:]...)
+	h.answerProbe("a", newLeaderHeader(1))
+
+	sentCount := 0
+	for ; sentCount < 10*len(requests) && h.isReachable(0); sentCount++ {
+		h.sendRequest(0)
+	}
+	require.InEpsilon(t, len(requests), sentCount, 0.01)
+}

@@ -26,24 +26,9 @@ type shard struct {
 	isSuspect     bool
 	probedAt      time.Duration
 	probeInterval time.Duration
-	// lag is how long the most recently sent command in the last reply took.
-	lag time.Duration
-	// meanLag is a moving average over commands. It reveals a backlog of prewrites
-	// that wait for the disk while commits pass them.
-	meanLag time.Duration
+	congestion
 	// neededAt is when a caller last found the shard suspect.
 	neededAt time.Duration
-}
-
-const (
-	congestedLag       = 200 * time.Millisecond
-	congestedSentCount = 256
-)
-
-// isCongested reports that the leader works through a backlog. More commands, or
-// repeated ones, would only lengthen it.
-func (s *shard) isCongested() bool {
-	return max(s.lag, s.meanLag) > congestedLag && s.sentCount > congestedSentCount
 }
 
 // shardTable is the router's copy of the directory. It creates a shard's state
@@ -108,7 +93,7 @@ func (r *Router) updateRoutes() {
 // not, the router looks for the shard's leader.
 func (r *Router) IsReachable(position keyspace.Position) bool {
 	target := r.findShard(position)
-	if target != nil && !target.isSuspect && !target.isCongested() {
+	if target != nil && !target.isSuspect && !target.checkCongestion(r.now, target.sentCount+len(target.queue)) {
 		return true
 	}
 	if target == nil {
