@@ -19,6 +19,9 @@ const (
 	defaultTimeout = 12 * time.Second
 	// submitChunkSize spreads a large submission over the workers.
 	submitChunkSize = 1024
+	// From largeShardCount on, a worker takes all work up to busyWorkerOpenCount transactions.
+	largeShardCount     = 64
+	busyWorkerOpenCount = 4096
 )
 
 // Config holds the dependencies and settings of a Coordinator.
@@ -74,8 +77,21 @@ func (c *Coordinator) handleReplies(from keyspace.Address, message []byte) {
 
 // dispatch runs task on the next worker.
 func (c *Coordinator) dispatch(task func(*worker)) {
-	w := c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
+	w := c.chooseWorker()
 	w.post(func() { task(w) })
+}
+
+// chooseWorker rotates, except that in a large cluster it fills one worker before
+// the next. Each worker in use sends its own packet to every node (journal/scale.md).
+func (c *Coordinator) chooseWorker() *worker {
+	if routes, _ := c.config.Directory.GetRoutes(); len(routes) >= largeShardCount {
+		for _, w := range c.workers {
+			if w.openCount.Load() < busyWorkerOpenCount {
+				return w
+			}
+		}
+	}
+	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
 }
 
 // Submit runs each transaction and reports to its Handler.
@@ -86,7 +102,9 @@ func (c *Coordinator) Submit(transactions []Transaction) {
 			chunk[i].initialize(transactions[i])
 		}
 		transactions = transactions[len(chunk):]
-		c.dispatch(func(w *worker) { w.submit(chunk) })
+		w := c.chooseWorker()
+		w.openCount.Add(int64(len(chunk)))
+		w.post(func() { w.submit(chunk) })
 	}
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -25,6 +26,8 @@ type worker struct {
 	random *rand.Rand
 	// now is the time at which the current task began.
 	now time.Duration
+	// openCount estimates the started and queued transactions, for other goroutines.
+	openCount atomic.Int64
 
 	admission
 	timestamps
@@ -55,6 +58,7 @@ func (w *worker) run(task func()) {
 	w.admitQueued()
 	w.requestTimestamps()
 	w.scheduleFlush()
+	w.openCount.Store(int64(w.activeCount + len(w.interactive) + len(w.bulk)))
 }
 
 func (w *worker) scheduleFlush() {
