@@ -1,0 +1,78 @@
+# What the slowest 1% waits for
+
+Runs are `bench/run.sh` with 6 servers and 2 gateways on 32 vCPUs, 10 to 20 s each, one per row. The host
+has other tenants: when its steal time passed about one core, p99 doubled whatever we changed, and with 13
+cores stolen the cluster could not reach 300,000 orders/s. Rows compare runs with little steal time unless
+they say otherwise.
+
+## Checkpoints
+
+All replicas reached the log's trigger together, and ran two checkpoints at a time on each server. Seconds
+without a checkpoint had a p99 of 20 ms, and the others 35 to 55. Checkpoints now run one at a time until
+one is overdue. With that and a larger heap, the range was 25 to 39 ms and the run's p99 went from 36.6 to
+31.6; the larger heap alone later showed no gain.
+
+## The first seconds
+
+A process's first touch of a huge page takes 7 ms on this machine, in whichever event loop allocates. Each
+collection now starts a goroutine that faults the heap in up to the next goal. Runs at 280,000 orders/s on
+untouched memory:
+
+| Population | p99, ms | Worst second |
+|---|---|---|
+| None (with steal time) | 105 | 134 |
+| 32 MiB per call: the first attempt, and worse than none | 418 | 581 |
+| 2 MiB per call | 42 | 60 |
+
+A long `madvise` holds the lock that the runtime's `mmap` waits for, and then every allocation waits.
+
+## Threads and collections
+
+`cluster up` gave each of the 8 processes 16 threads. Idle threads spin, and all of them mark during a
+collection. The gateway also kept 8,192 gRPC workers, whose stacks made a mark phase last 30 to 60 ms, most
+of it in assists on the coordinator's loop.
+
+| Load | Setting | p99, ms |
+|---|---|---|
+| 330,000 streamed | 16 threads / 6 threads | 35.1 / 32.6 (p99.9: 48 / 42) |
+| 300,000 streamed | 8 threads and one coordinator loop | 62; the loop was saturated |
+| 180,000 unary | 8,192 workers / none / 2,048 / 2,048 and 8 threads | 297 / 309 / 62 / 53 |
+| 180,000 unary | 2,048 workers, 2 GiB of heap headroom | 647; rarer collections, but longer |
+| 50,000 reads beside 150,000 orders, read p99 | 8,192 workers / none / 1,024 / 1,024 and 8 threads | 77 / 57 / 66 / 50 |
+
+The defaults are now twice the even share of cores, a loop per 6 threads, and 256 workers per thread.
+
+## The batch interval
+
+At 330,000 orders/s:
+
+| Gateway gathers | Shortest round | µs per order | p50 | p99 |
+|---|---|---|---|---|
+| 2 ms (kept) | none (kept) | 70.8 | 17.5 | 35.1 |
+| 3.5 ms | none | 68.9 | 22.1 | 44.0 |
+| 1 ms | 3 ms | 70.8 | 16.3 | 34.0 |
+| 2 ms | 3 ms | 70.0 | 20.6 | 40.4 |
+| 2 ms | 4.5 ms | 67.4 | 20.5 | 42.5 |
+
+The rows with 3.5 ms, and the last two, had a little steal time. Longer intervals buy at most 5% of the CPU,
+because batches already grow when the CPU is short. The variants were constants, so no code was kept.
+
+## An idle cluster
+
+At 1,000 orders/s the median was 6.0 ms. A prewrite that had to read its row first started an empty round,
+and then waited behind it. So did prewrites behind rounds of secondary commits, which no caller waits for.
+
+| Change | p50 | p99 |
+|---|---|---|
+| Parent | 6.0 | 8.8 |
+| Such rounds stay open for up to 10 ms | 5.5 | 8.0 |
+| The delay before a second round in flight grows with the shard's locks, from zero | 5.2 | 7.4 |
+| Both | 4.9 | 6.6 |
+
+The rest is two fsyncs and about 16 wake-ups of an idle virtual CPU.
+
+## Left
+
+A fresh read of the hot item waits for the slowest of the locks in flight, so its p99 is near the orders'
+p99.9. With abandoned attempts it waits one lock timeout. Letting a reader push the commit timestamps of
+live attempts would avoid that, at a write per lock.
