@@ -53,6 +53,8 @@ port of a dead node.
 
 ## 1,000 processes
 
+This was the first state; [scale.md](scale.md) continues from it.
+
 Servers fetch the directory only when they resolve a lock (`IsDirectoryLazy`). Fetching it at start
 would make the leader encode about 400 MB (calculated). Tables get at most 256 shards for the node
 count, which gives 1,074 groups instead of 4,050. Three runs with `--memory 48MiB`:

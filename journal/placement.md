@@ -25,7 +25,7 @@ property test checks that over random growth, deaths, erased disks and decommiss
 |---|---|---|
 | Every shard searched every node for a better target. | 137 ms per plan on a balanced cluster of 1,000 nodes, once a second (`BenchmarkPlanIdle1000Nodes`). | Compare with a lower bound of all loads first: 3.8 ms. It runs off the oracle's loop. |
 | Splits and moves came before leadership transfers. | Growing from 3 to 6 nodes after a restart, the three old nodes led 17, 0 and 8 shards, and the second led none for over 50 s. Moves took each node's one slot per second. | Transfers come first. |
-| Every step took a slot of one second. | With transfers first, 14 of 37 moves were done after 53 s. | A move or a transfer takes a quarter of the slot: @@. |
+| Every step took a slot of one second. | With transfers first, 14 of 37 moves were done after 53 s. | A move or a transfer takes a quarter of the slot. On separate machines, growing from 6 to 12 nodes then took about 55 s. |
 | A node looked for changes to report every 100 ms, and clients refreshed at most every 50 ms. | The slowest order in a second with a split took about 200 ms, against 50 ms. | A new leadership is reported after 2 ms, and refreshes are 10 ms apart. |
 
 ## Result on real processes
