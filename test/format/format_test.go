@@ -20,6 +20,8 @@ import (
 
 var writeFlag = flag.String("write", "", "keep what TestNewDirectory writes in `directory`, which must not exist")
 
+func TestVersion1Directory(t *testing.T) { checkFixture(t, "testdata/version1") }
+
 func TestNewDirectory(t *testing.T) {
 	directory := cmp.Or(*writeFlag, filepath.Join(t.TempDir(), "fixture"))
 	require.NoError(t, os.Mkdir(directory, 0o755))
