@@ -23,9 +23,11 @@ and each row is one run, so only large differences mean anything. No run gave a 
 | 400 us per node, up to a whole reply latency | 198,817 committed, p50 2.4 s. An fsync took 115 to 180 ms. |
 | Segments of up to 1 MiB are filled with zeros | All 200,000 committed, p50 450 ms. An fsync took 33 to 44 ms. |
 
-The 96-shard cap and these changes were not enough by themselves. With a gather time of at most one
+These changes were not enough by themselves. With a gather time of at most one
 reply latency, a 60 s run held for 45 s at 76,000 disk writes/s and then collapsed. The final rule has
-no such cap below 150 ms.
+no such cap below 150 ms. With it, two of five 60 s runs committed every order, one refused 2.3%, and two
+collapsed while other work loaded the machine. Not tried: backing off a leader's 50 ms retransmissions,
+and keeping leaderships when every disk stalls.
 
 The failures were all feedback loops, in which slowness made more work:
 
