@@ -32,6 +32,7 @@ machine. 10,000 seeds took 380 to 660 s on 12 cores. The code changed between th
 | 10,001 to 20,000, with splits and moves as faults | All passed |
 | 1 to 1,500, with slow disks | 1 failed (2 below) |
 | 20,001 to 30,000 | All passed |
+| 100,001 to 110,000, on commit 4bb0bfb | All passed; [docs/testing.md](../docs/testing.md) has the path counts |
 
 ## What it found
 
