@@ -58,6 +58,9 @@ All 36 mutations were caught. The last column is the most frequent report.
 | fsync | Acknowledgement before it | 10 of 1,243 | 56 | replicas diverge |
 | Log | Truncated past the checkpoint | 13 of 56 | 1 | no recovery |
 
+The 22 mutations of S1, S3, S4, S5, S7, S9, S12, S15 and the fsync were run again on commit 0a4aab5, with up
+to 1,000 seeds each. All were caught; the early acknowledgement by one seed only.
+
 The 100 seeds of `go test ./...` would probably miss the five mutations near or below 1%. Each of those
 was therefore run against the scripted tests too:
 
