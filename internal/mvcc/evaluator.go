@@ -17,7 +17,7 @@ type Evaluator struct {
 	commits  recentCommits
 
 	locks        lockList
-	sharedLocks  map[lockID]*Lock
+	sharedLocks  lockTable
 	freeLocks    []*Lock
 	slotCount    slotIndex
 	lockCount    int
@@ -41,7 +41,6 @@ func NewEvaluator(state *State, counterCacheSize int, now time.Duration) *Evalua
 		rows:         rowTable{buckets: make([]*Row, 16)},
 		counters:     newCounterCache(counterCacheSize),
 		commits:      recentCommits{floor: state.maxCommitTS, rotatedAt: now},
-		sharedLocks:  map[lockID]*Lock{},
 		slotCount:    slotIndex(len(state.locks)),
 		safePoint:    state.safePoint,
 		collectPoint: state.collectPoint,

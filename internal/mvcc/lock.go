@@ -18,9 +18,10 @@ type Lock struct {
 	// IsSettling belongs to the caller, which asks the primary once per lock.
 	IsSettling bool
 
-	row   *Row
-	slot  slotIndex
-	links [listCount]struct{ previous, next *Lock }
+	row          *Row
+	nextInBucket *Lock
+	slot         slotIndex
+	links        [listCount]struct{ previous, next *Lock }
 }
 
 // Each lock is in two lists, both ordered by Sequence.
@@ -64,12 +65,6 @@ func (l *lockList) remove(lock *Lock, list int) {
 	}
 }
 
-// lockID finds a lock that is not the inlineLock of its row.
-type lockID struct {
-	row     *Row
-	startTS keyspace.Timestamp
-}
-
 // FindLock returns the lock of the attempt startTS on row, or nil.
 func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
 	if row.inlineLock != nil && row.inlineStartTS == startTS {
@@ -78,7 +73,7 @@ func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
 	if row.sharedCount == 0 {
 		return nil
 	}
-	return e.sharedLocks[lockID{row, startTS}]
+	return e.sharedLocks.find(row, startTS)
 }
 
 // addLock enters a lock into the view, without an effect.
@@ -89,7 +84,7 @@ func (e *Evaluator) addLock(row *Row, lock *Lock, request *kv.Lock, now time.Dur
 	if row.inlineLock == nil {
 		row.inlineLock, row.inlineStartTS = lock, lock.StartTS
 	} else {
-		e.sharedLocks[lockID{row, lock.StartTS}] = lock
+		e.sharedLocks.add(lock)
 		row.sharedCount++
 	}
 	row.pinCount++
@@ -115,7 +110,7 @@ func (e *Evaluator) removeLock(lock *Lock) {
 	if row.inlineLock == lock {
 		row.inlineLock = nil
 	} else {
-		delete(e.sharedLocks, lockID{row, lock.StartTS})
+		e.sharedLocks.remove(lock)
 		row.sharedCount--
 	}
 	if lock.Kind.IsEscrow() {

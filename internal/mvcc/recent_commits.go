@@ -76,7 +76,6 @@ func (g *commitGeneration) grow() {
 }
 
 func locateCommit(row *Row, startTS keyspace.Timestamp) (entry, bit uint64) {
-	const oddMultiplier = 0x9e3779b97f4a7c15 // Scatters the entries of a hot key.
 	return row.hash + uint64(startTS/64)*oddMultiplier, 1 << (startTS % 64)
 }
 
