@@ -5,6 +5,7 @@ checked independently of the work on the product: `jorvik verify` recorded calls
 `jorvik bench` supplied load and faults were injected from outside. **No run gave a wrong answer.** Four
 availability faults were found. All are fixed, although
 [stalls remain](#the-lock-timeout-fed-on-itself) while a fifth of all attempts are abandoned.
+The check was [repeated on the release](#the-release).
 
 ## Separate virtual machines
 
@@ -104,7 +105,7 @@ peak load, where it could roll back healthy locks.
 | `zipf` at 3,000/s for 16 minutes, with faults on all but the metadata voters. The safe point passed the first 5 minutes of the recording. | de90b3b |
 | A backup during kills and pauses, restored while two servers were killed. All four exports were equal. | 39f0af6 |
 
-Garbage collection was never combined with 100,000 orders/s: it starts after 11 minutes, and the shared
+Garbage collection was not combined with 100,000 orders/s here: it starts after 11 minutes, and the shared
 machine allowed two at that rate.
 
 ## Can the checks fail?
@@ -135,3 +136,54 @@ Binaries with one rule broken, from `test/mutation`, were then given to `go test
 
 The two that remain depend on message timing. The simulation catches both: S9 in 13 of 36 seeds, and the
 votes below the floor in 10 of 366.
+
+## The release
+
+Commit 4bb0bfb was checked again with new seeds, independently of the first check. **No run gave a wrong
+answer.** Three tests failed on a timeout while the machine was overloaded. These runs do not cover
+the later commit 3235179, which replaces the map of a hot key's locks.
+
+### On separate virtual machines
+
+As above, but the servers had 8 cores, `--split-size 64MiB --dead-node-delay 8s`, and the gateways
+`--fault-abandon-rate 0.001`. Runs F to J shared a cluster, which split 182 times and rebuilt or moved
+112 replicas. Every checker passed in each run, and the audit was clean at 45.5 million orders.
+
+| Run | Load | Faults | Committed | Recorded calls |
+|---|---|---|---|---|
+| F | `zipf`, 50,000/s, 150 s | As in A | 7.4 M | 468,000 |
+| G | `zipf`, 50,000/s, 170 s | As in B | 8.5 M | 535,000 |
+| H | `zipf`, 50,000/s, 180 s | 20 random faults, among them three power losses of all servers | 7.9 M | 533,000 |
+| I | `zipf`, 250,000/s, 80 s | Power loss of one server and of all; two partitions | 18.9 M | 251,000 |
+| J | `sellout`, 200,000/s, 45 s | Power loss during a partition, a killed gateway, power loss of all | 2.3 M | 116,000 |
+| K | `zipf`, 50,000/s for 100 s, then 150,000/s for 130 s | A pause, a kill, partitions, power loss of one server and of all; garbage collection | 18.9 M at 150,000/s | 2,919,000 |
+
+K had its own cluster, and its recording lasted 13 minutes. The safe point advanced twice during the faults at
+150,000/s, past the recording's first minute and a half. The audit was clean at 24.6 million orders.
+
+| Earlier fault | Now |
+|---|---|
+| A disk limited to 20 operations/s slowed all 15 s | One stall of 1.5 s. No disk was called slow at 250,000/s. |
+| A second stall about 7 s after a restart | At most 0.24 s, after four restarts of one server in F and G. |
+| Up to 68 s until ready after all servers lost power | 3.7 s in F, 4.1 s in H, 3.1 s in I and 5.5 s in K. But 12.4 s in H after a second power loss 6 s after the restart, and 10.5 s in J with about 100 replicas a server. |
+
+J was still recovering when it ended: 17 s after the restart it refused nothing, but its p50 was 450 ms,
+against 68 ms before. The cause was not examined.
+
+### On one machine
+
+The 32 cores were shared with a simulation and, for three minutes, with a cluster of 1,000 processes.
+
+| Run | Result |
+|---|---|
+| `go test ./test/fault -long -seed 7713`, four tests at a time | 17 of 20 passed. `TestAbandonedAttempts` passed, but waited up to 24 s for its orders. |
+| `zipf` at 250,000/s for 55 s: kills, a pause, SIGTERM, an old and an erased disk, splits | Passed: 13.75 million orders, none refused, a clean audit. |
+| The same rate beside other load: kills of one server and of all, pauses, splits | Passed, with a clean audit. Only 90,000/s committed; the rest were refused. |
+| A cluster that waited for garbage collection | Stopped unchecked: the overload cost it its metadata leader. Run K replaced it. |
+
+`TestClientResultsAreTrue` and the `old` cases of `TestReplaceDisksOfLeaders` and
+`TestReplacedDiskFormsNoMajorityWithLaggingReplica` got no answer within 90 s, so their histories were not
+checked. All three waits fell in the two minutes in which the 1,000 processes raised the load average to
+as much as 1,700. The tests ran at `nice -n 10`, and each of their clusters logged 83 to 244 stalled writes.
+The other clusters on the machine stalled at the same time, and recovered when that load ended. Each test was
+repeated once, with the same binary and seed, and passed. That points to starvation, but does not prove it.
