@@ -17,11 +17,31 @@ import (
 
 // findPartner returns the other voter if this replica is one of two.
 func (r *replica) findPartner() (partner keyspace.Replica, isFound bool) {
-	voters := listVoters(r.appliedMembership.Descriptor)
-	if len(voters) != 2 || !r.canCampaign() || r.membership.Epoch != r.appliedMembership.Epoch {
+	if !r.canCampaign() || r.membership.Epoch != r.appliedMembership.Epoch {
 		return keyspace.Replica{}, false
 	}
-	return voters[slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID != r.id })], true
+	return r.findOtherVoter(r.appliedMembership.Descriptor)
+}
+
+// findAwaitedPartner returns the voter, if any, without which the group cannot commit. A leader
+// that is demoting the third voter already depends on it, because of isWithheld.
+func (r *replica) findAwaitedPartner() (partner keyspace.Replica) {
+	switch l := r.leadership; {
+	case r.leaderID == 0:
+		partner, _ = r.findPartner()
+	case l != nil && l.proposed.Epoch > r.appliedMembership.Epoch:
+		partner, _ = r.findOtherVoter(l.proposed)
+	}
+	return partner
+}
+
+func (r *replica) findOtherVoter(descriptor keyspace.Descriptor) (other keyspace.Replica, isFound bool) {
+	voters := listVoters(descriptor)
+	index := slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == r.id })
+	if len(voters) != 2 || index < 0 {
+		return keyspace.Replica{}, false
+	}
+	return voters[1-index], true
 }
 
 // replaceLostPartner takes one step at each election timeout, and reports whether it applies.

@@ -58,7 +58,7 @@ type publishedState struct {
 	leader     keyspace.Replica
 	// awaited lists the voters that the handshake asks.
 	awaited []keyspace.Replica
-	// partner is the only other voter, while there is no leader.
+	// partner is the result of findAwaitedPartner.
 	partner keyspace.Replica
 
 	term, commitIndex, appliedIndex, checkpointIndex uint64
@@ -75,10 +75,7 @@ type publishedFollower struct {
 
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
-	var partner keyspace.Replica
-	if r.leaderID == 0 {
-		partner, _ = r.findPartner()
-	}
+	partner := r.findAwaitedPartner()
 	if r.leadership != nil {
 		r.refreshFollowers()
 		r.retainedIndex.Store(r.findRetainedIndex())

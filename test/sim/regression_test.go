@@ -47,6 +47,29 @@ func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 	}
 }
 
+// TestServerLossWhileDemotionIsUncommitted covers leaders that waited for a dead
+// voter's copy of a demotion without naming it, so that nobody declared it lost.
+func TestServerLossWhileDemotionIsUncommitted(t *testing.T) {
+	settings := quietScenario
+	settings.meta.DeadNodeDelay = 2 * time.Second
+	for delay := 2400 * time.Millisecond; delay <= 3100*time.Millisecond; delay += 100 * time.Millisecond {
+		_, err := runSimulation(1, settings, nil, func(f *injector) {
+			f.workload.stopTraffic()
+			lost, demoted := f.servers[1], f.servers[0]
+			demoted.Pause()
+			f.RunFor(delay)
+			lost.StallDisk(time.Minute)
+			f.RunFor(400 * time.Millisecond)
+			demoted.Resume()
+			f.RunFor(50 * time.Millisecond)
+			lost.Kill()
+			f.removeServer(lost)
+			f.startServer(f.addServer())
+		})
+		require.NoError(t, err, "delay=%v", delay)
+	}
+}
+
 // quietScenario has no traffic but a script's own, if that calls stopTraffic at once.
 var quietScenario = scenario{
 	serverCount: 3, gatewayCount: 2, shardsPerNode: 0.1,
