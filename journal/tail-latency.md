@@ -71,6 +71,22 @@ and then waited behind it. So did prewrites behind rounds of secondary commits, 
 
 The rest is two fsyncs and about 16 wake-ups of an idle virtual CPU.
 
+## One hot item
+
+At 300,000 orders/s, `hot` failed three runs in a row (57, 59 and 67 ms) while `zipf` passed. The hot
+shard's loop was 63% busy, and 29% of that was lookups in the Go map of its locks, probably because one
+insertion and one deletion per order fill it with tombstones. With a chained table (3235179) the loop is
+46% busy. Alternating runs of 60 s:
+
+| | p99, ms |
+|---|---|
+| Map | 47, 55, 55 |
+| Chained table | 43, 39, 65 |
+
+The median improved, but the worst run did not, so the map was not the only cause. Rollbacks of live
+attempts by blocked readers are not it either: one run had 195 in 18 million orders. Single seconds still
+reach 100 ms. An execution trace of the hot leader is the next step.
+
 ## Left
 
 A fresh read of the hot item waits for the slowest of the locks in flight, so its p99 is near the orders'
