@@ -42,6 +42,9 @@ func startLeader(m *machine) *leader {
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
 		collector: collector{safePoint: m.state.SafePoint},
 	}
+	if m.formerLeader != nil {
+		l.continueObservation(m.formerLeader)
+	}
 	l.oracle = tso.NewOracle(tso.OracleConfig{
 		Runtime: config.Runtime, Network: config.Network, Group: m.group,
 		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound,
@@ -55,6 +58,16 @@ func startLeader(m *machine) *leader {
 	})
 	l.repeat(l.config.GCInterval, l.collectGarbage)
 	return l
+}
+
+// continueObservation keeps each node's silence across a short pause in serving, as after
+// a dropped proposal. Otherwise repairs would wait for DeadNodeDelay again. After a long
+// pause, the first tick restarts the observation.
+func (l *leader) continueObservation(former *leader) {
+	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
+	for _, node := range l.state.Nodes {
+		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
+	}
 }
 
 func (l *leader) stop() {

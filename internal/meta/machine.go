@@ -19,7 +19,7 @@ type machine struct {
 	isLeading    bool
 	isClosed     bool
 	// leader is set while this replica leads an initialized cluster.
-	leader *leader
+	leader, formerLeader *leader
 }
 
 // OpenMachine is the replica.MachineFactory of keyspace.MetaShardID.
@@ -63,7 +63,7 @@ func (m *machine) StartLeading() {
 
 func (m *machine) startLeaderIfInitialized() {
 	if m.isLeading && m.leader == nil && m.state.ClusterID != 0 {
-		m.leader = startLeader(m)
+		m.leader, m.formerLeader = startLeader(m), nil
 	}
 }
 
@@ -71,7 +71,7 @@ func (m *machine) StopLeading() {
 	m.isLeading = false
 	if m.leader != nil {
 		m.leader.stop()
-		m.leader = nil
+		m.leader, m.formerLeader = nil, m.leader
 	}
 }
 
