@@ -70,6 +70,19 @@ func TestServerLossWhileDemotionIsUncommitted(t *testing.T) {
 	}
 }
 
+// TestRepairContinuesAfterADroppedProposal covers a metadata leader that forgot how long
+// a server had been silent whenever a burst of reports exceeded its uncommitted bytes.
+func TestRepairContinuesAfterADroppedProposal(t *testing.T) {
+	settings := quietScenario
+	settings.shardsPerNode, settings.maxUncommittedBytes, settings.meta.DeadNodeDelay = 2, 2048, 40*time.Second
+	settings.timing.MaxTaskDelay = 500 * time.Microsecond
+	_, err := runSimulation(1, settings, nil, func(f *injector) {
+		f.workload.stopTraffic()
+		f.replaceServer()
+	})
+	require.NoError(t, err)
+}
+
 // quietScenario has no traffic but a script's own, if that calls stopTraffic at once.
 var quietScenario = scenario{
 	serverCount: 3, gatewayCount: 2, shardsPerNode: 0.1,
