@@ -35,6 +35,7 @@ machine. 10,000 seeds took 380 to 660 s on 12 cores. The code changed between th
 | 100,001 to 110,000, on commit 4bb0bfb | All passed; [docs/testing.md](../docs/testing.md) has the path counts |
 | 200,001 to 210,000, on commit 3235179 | 1 failed: the leaders waited for a dead voter's copy of an uncommitted demotion, and no status named that voter. Fixed in 666090d, with `TestServerLossWhileDemotionIsUncommitted`. |
 | 200,001 to 220,000, on commit 666090d | 2 failed: repair took over a minute. Each dropped proposal restarted the metadata leader's failure detector, which stopped repairs for another dead-node delay. Fixed, with `TestRepairContinuesAfterADroppedProposal`. |
+| 210,001 to 220,000, with both fixes | All passed |
 
 ## What it found
 
