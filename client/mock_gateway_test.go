@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +16,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/freeport"
 )
 
 const testTimeout = 20 * time.Second
@@ -42,7 +42,9 @@ type mockGateway struct {
 }
 
 func startGateway(t testing.TB, gateway *mockGateway) *mockGateway {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var ports freeport.Reservation
+	t.Cleanup(ports.Release)
+	listener, err := ports.Listen()
 	require.NoError(t, err)
 	gateway.address = listener.Addr().String()
 	gateway.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}), grpc.WaitForHandlers(true),

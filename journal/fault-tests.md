@@ -187,3 +187,13 @@ checked. All three waits fell in the two minutes in which the 1,000 processes ra
 as much as 1,700. The tests ran at `nice -n 10`, and each of their clusters logged 83 to 244 stalled writes.
 The other clusters on the machine stalled at the same time, and recovered when that load ended. Each test was
 repeated once, with the same binary and seed, and passed. That points to starvation, but does not prove it.
+
+## Two clusters on one port
+
+One CI run failed because two parallel tests had drawn overlapping port ranges. Each had checked that its
+ports were free, but neither's processes listened yet. The same gap was open whenever a test had killed a
+process, and in the tests that reopen, or expect a refusal from, a port that the kernel had selected.
+
+`internal/freeport` now holds the UDP port of the same number as a lock for as long as the cluster exists. It
+works across test binaries and needs no cleanup. Retrying the start would not have covered restarts, inherited
+listeners would accept connections for a killed process, and an IP address per cluster works only on Linux.

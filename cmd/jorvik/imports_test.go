@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"replica"},
 	{"raftlog", "storage", "transport"},
 	{"kv"},
-	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics"},
+	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport"},
 }
 
 func findLayer(importPath string) int {

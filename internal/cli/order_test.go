@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +10,8 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/freeport"
 )
 
 func TestOrderLifecycle(t *testing.T) {
@@ -99,7 +100,9 @@ func TestStatusListsTheProcessesOfTheCluster(t *testing.T) {
 }
 
 func TestExitStatusSeparatesUnknownFromFailure(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var ports freeport.Reservation
+	t.Cleanup(ports.Release)
+	listener, err := ports.Listen()
 	require.NoError(t, err)
 	// The gateway receives every request and loses its result.
 	gateway := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {

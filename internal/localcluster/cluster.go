@@ -16,6 +16,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/freeport"
 )
 
 // The values of Process.Role.
@@ -78,6 +80,7 @@ type Cluster struct {
 	mutex     sync.Mutex
 	processes []Process
 	children  map[string]*child
+	ports     freeport.Reservation
 	isStopped bool
 }
 
@@ -133,7 +136,7 @@ func resolveConfig(config Config) (_ Config, err error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if c.processes, err = planProcesses(c.config); err != nil {
+	if c.processes, err = planProcesses(c.config, &c.ports); err != nil {
 		return err
 	}
 	servers := c.Servers()

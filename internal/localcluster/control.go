@@ -139,7 +139,7 @@ func (c *Cluster) AddServer() (Process, error) {
 	}
 	servers := selectServers(c.processes)
 	added := newServer(c.config.Directory, len(servers))
-	if err := assignNextPorts(&added, c.processes); err != nil {
+	if err := assignFreePorts(&added, &c.ports); err != nil {
 		return Process{}, err
 	}
 	added.Address = chooseAddress(c.config, added)
@@ -172,5 +172,6 @@ func (c *Cluster) Stop() {
 			c.reportProgress("%v", err)
 		}
 	}
+	c.ports.Release()
 	_ = c.lock.Close()
 }

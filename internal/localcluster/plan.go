@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jorvik-market/jorvik/internal/freeport"
 	"github.com/jorvik-market/jorvik/internal/process"
 )
 
@@ -76,7 +77,7 @@ func formatName(role string, index int) string { return role + "-" + strconv.Ito
 
 // planProcesses returns the first gateway, the servers and the other gateways,
 // so that the ports of the servers do not depend on the number of gateways.
-func planProcesses(config Config) ([]Process, error) {
+func planProcesses(config Config, ports *freeport.Reservation) ([]Process, error) {
 	existing, err := readExistingServers(config.Directory)
 	if err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ func planProcesses(config Config) ([]Process, error) {
 	for i := 1; i < config.GatewayCount; i++ {
 		processes = append(processes, Process{Name: formatName(RoleGateway, i), Role: RoleGateway})
 	}
-	if err := assignPorts(processes, config.BasePort); err != nil {
+	if err := assignPorts(processes, config.BasePort, ports); err != nil {
 		return nil, err
 	}
 	for i := range processes {

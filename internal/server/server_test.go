@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/freeport"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
@@ -31,6 +32,18 @@ func openListener(t *testing.T, address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	return listener
+}
+
+// reserveAddresses returns three addresses that stay free while their servers restart.
+func reserveAddresses(t *testing.T) (addresses []keyspace.Address) {
+	var ports freeport.Reservation
+	t.Cleanup(ports.Release)
+	for range 3 {
+		address, err := ports.ReserveAny()
+		require.NoError(t, err)
+		addresses = append(addresses, keyspace.Address(address))
+	}
+	return addresses
 }
 
 func newConfig(t *testing.T, directory, address string) Config {
@@ -114,7 +127,7 @@ func writeFence(coordinator *txn.Coordinator, key []byte, fence string) txn.Resu
 
 func TestServersInitializeRestartAndRejoin(t *testing.T) {
 	emptyDirectory := t.TempDir()
-	c := startCluster(t, anyPort, anyPort, anyPort)
+	c := startCluster(t, reserveAddresses(t)...)
 	require.ErrorContains(t, Run(t.Context(), newConfig(t, c.configs[0].DataDirectory, anyPort)), "in use")
 
 	for i, directory := range []string{c.configs[0].DataDirectory, emptyDirectory} {
@@ -128,7 +141,7 @@ func TestServersInitializeRestartAndRejoin(t *testing.T) {
 
 func TestCachedRoutesDoNotReachANewClusterAtTheSameAddresses(t *testing.T) {
 	key := keyspace.AppendPrefix(nil, testTable, "order")
-	former := startCluster(t, anyPort, anyPort, anyPort)
+	former := startCluster(t, reserveAddresses(t)...)
 	require.NoError(t, writeFence(former.newCoordinator(t, waitTimeout), key, "former").Err)
 	for _, stop := range former.stops {
 		stop()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/jorvik-market/jorvik/internal/freeport"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -44,7 +45,11 @@ func openListener(t testing.TB, address keyspace.Address) net.Listener {
 }
 
 func startServer(t testing.TB, config Config) *testPeer {
-	config.Listener = openListener(t, "127.0.0.1:0")
+	var ports freeport.Reservation
+	t.Cleanup(ports.Release)
+	listener, err := ports.Listen()
+	require.NoError(t, err)
+	config.Listener = listener
 	return startPeer(t, config)
 }
 
