@@ -68,7 +68,7 @@ func (r *records) visitChain(head recordNumber, visit func(storage.Cell) bool) b
 }
 
 // writeBuffer holds the cells applied since a checkpoint. Its hash index is
-// brought up to date only before a lookup, so followers never build it.
+// brought up to date only on request, so followers never build it.
 type writeBuffer struct {
 	records
 	chunkUsed int

@@ -86,15 +86,26 @@ func (e *Evaluator) Prefetch(commands []*kv.Command) {
 	for _, bucket := range buckets[:len(commands)] {
 		prefetch.Object(*bucket)
 	}
+	var locks [prefetch.GroupSize]**Lock
 	for i, command := range commands {
-		if row := *buckets[i]; row != nil {
-			prefetch.Object(row.next)
-			if row.counter.maxCommitTS != 0 {
-				e.commits.prefetchSlot(row, command.StartTS)
-			}
-			if !command.Op.IsPrewrite() {
-				prefetch.Object(e.FindLock(row, command.StartTS))
-			}
+		row := *buckets[i]
+		if row == nil {
+			continue
+		}
+		prefetch.Object(row.next)
+		if row.counter.maxCommitTS != 0 {
+			e.commits.prefetchSlot(row, command.StartTS)
+		}
+		if row.inlineStartTS == command.StartTS {
+			prefetch.Object(row.inlineLock)
+		} else if row.sharedCount > 0 {
+			locks[i] = e.sharedLocks.getBucket(row, command.StartTS)
+			prefetch.Object(locks[i])
+		}
+	}
+	for _, bucket := range locks {
+		if bucket != nil {
+			prefetch.Object(*bucket)
 		}
 	}
 }

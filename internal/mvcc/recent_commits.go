@@ -41,13 +41,14 @@ type commitGeneration struct {
 // consecutive ones. It is empty if bitmap is zero.
 type commitSlot struct{ entry, bitmap uint64 }
 
+// getHomeSlot uses the high half of entry, since the low one barely depends on a timestamp's milliseconds.
 func (g *commitGeneration) getHomeSlot(entry uint64) *commitSlot {
-	return &g.slots[entry&uint64(len(g.slots)-1)]
+	return &g.slots[entry>>32&uint64(len(g.slots)-1)]
 }
 
 // findSlot returns the slot of entry, or the empty one where it belongs.
 func (g *commitGeneration) findSlot(entry uint64) *commitSlot {
-	for i := entry; ; i++ {
+	for i := entry; ; i += 1 << 32 {
 		if slot := g.getHomeSlot(i); slot.bitmap == 0 || slot.entry == entry {
 			return slot
 		}

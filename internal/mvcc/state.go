@@ -106,6 +106,10 @@ func (s *State) SafePoint() keyspace.Timestamp { return s.safePoint }
 // BufferedBytes returns the memory that the next checkpoint would free.
 func (s *State) BufferedBytes() int { return s.active.size }
 
+// UpdateIndex indexes the cells applied so far. A leader calls it after each entry,
+// because a rare lookup would otherwise block its loop until it had indexed them all.
+func (s *State) UpdateIndex() { s.active.updateIndex() }
+
 // BeginCheckpoint freezes the write buffer as of the applied index.
 func (s *State) BeginCheckpoint(index uint64) storage.Checkpoint {
 	count := len(s.active.locators)

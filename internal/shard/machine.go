@@ -31,6 +31,7 @@ func (m *machine) Apply(proposal []byte) {
 	m.State.Apply(entry)
 	if m.leader != nil {
 		m.leader.finishProposal(len(entry))
+		m.UpdateIndex()
 	}
 }
 
