@@ -105,9 +105,9 @@ func Start(config Config) *Gateway {
 
 	g.grpcServer = g.newGRPCServer()
 	g.updateHealth()
-	grpcListener := limitConnections(userTimeoutListener{config.Listener}, limits.connectionCount)
+	listener := limitConnections(grpcListener{config.Listener}, limits.connectionCount)
 	g.goroutines.Go(func() {
-		if err := g.grpcServer.Serve(grpcListener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		if err := g.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			config.Logger.Error("the gRPC listener failed", "error", err)
 			g.startDrain()
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -45,15 +46,38 @@ func (c *limitedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// userTimeoutListener sets TCP_USER_TIMEOUT. gRPC does so only on a bare
-// *net.TCPConn, which limitedListener hides.
-type userTimeoutListener struct{ net.Listener }
+// grpcListener adapts connections to the gRPC server.
+type grpcListener struct{ net.Listener }
 
-func (l userTimeoutListener) Accept() (net.Conn, error) {
+func (l grpcListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// gRPC sets TCP_USER_TIMEOUT only on a bare *net.TCPConn.
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		// An error would end Serve. Without the option, the keepalive ping detects a dead client.
 		_ = transport.SetUserTimeout(socket, keepaliveTimeout)
 	}
-	return connection, err
+	return &yieldingConnection{Conn: connection}, nil
+}
+
+// readQuantum holds about 50 unary calls.
+const readQuantum = 8 << 10
+
+// yieldingConnection lets the calls already read run before it reads more of a backlog.
+// gRPC starts a goroutine per call, and tens of thousands of runnable ones would
+// starve the coordinator's loops (journal/tail-latency.md).
+type yieldingConnection struct {
+	net.Conn
+	hasBacklog bool
+}
+
+func (c *yieldingConnection) Read(buffer []byte) (int, error) {
+	if c.hasBacklog {
+		runtime.Gosched()
+	}
+	count, err := c.Conn.Read(buffer[:min(len(buffer), readQuantum)])
+	c.hasBacklog = count == readQuantum
+	return count, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -96,44 +97,73 @@ type trafficRecorder struct {
 	sampleStart time.Time
 	itemRates   map[string]float64
 
+	// The counts are atomic because the coordinator's loops record unary calls, and a
+	// loop that blocks on a mutex is scheduled again after all runnable calls.
+	results            [resultKindCount]atomic.Uint64
+	latencies          [len(latencyBounds) + 1]atomic.Uint64
+	latencyNanoseconds atomic.Int64
+	// One order in samplingPeriod, on average, is counted in itemCounts.
+	samplingPeriod atomic.Int64
+
 	// mutex guards the fields below it.
 	mutex      sync.Mutex
-	counts     trafficCounts
 	itemCounts map[string]*int
-	// One order in samplingPeriod, on average, is counted in itemCounts.
-	samplingPeriod, skipCount int
-	report                    trafficReport
+	report     trafficReport
 }
 
 func newTrafficRecorder() *trafficRecorder {
-	return &trafficRecorder{
-		sampleStart: time.Now(), samplingPeriod: 1,
-		itemRates: map[string]float64{}, itemCounts: map[string]*int{},
+	r := &trafficRecorder{
+		sampleStart: time.Now(), itemRates: map[string]float64{}, itemCounts: map[string]*int{},
 		report: trafficReport{Samples: []trafficSample{}, HotItems: []itemRate{}},
 	}
+	r.samplingPeriod.Store(1)
+	return r
 }
 
 func (r *trafficRecorder) recordResults(results []placementResult) {
-	now := time.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	now, samplingPeriod := time.Now(), r.samplingPeriod.Load()
+	var counts trafficCounts
 	for index := range results {
 		result := &results[index]
 		kind := classifyResult(result)
-		r.counts.results[kind]++
+		counts.results[kind]++
 		if kind == resultInvalid {
 			continue
 		}
-		if r.skipCount--; r.skipCount <= 0 {
+		// A fixed period would miss the items of a periodic workload.
+		if rand.N(samplingPeriod) == 0 {
 			r.sampleItems(result.getRequest())
 		}
 		if kind != resultRefused {
 			latency := now.Sub(result.batch.receivedAt).Seconds()
 			bucket, _ := slices.BinarySearch(latencyBounds[:], latency)
-			r.counts.latencies[bucket]++
-			r.counts.latencySeconds += latency
+			counts.latencies[bucket]++
+			counts.latencySeconds += latency
 		}
 	}
+	addAtomically(r.results[:], counts.results[:])
+	addAtomically(r.latencies[:], counts.latencies[:])
+	r.latencyNanoseconds.Add(int64(counts.latencySeconds * float64(time.Second)))
+}
+
+func addAtomically(totals []atomic.Uint64, counts []uint64) {
+	for i, count := range counts {
+		if count != 0 {
+			totals[i].Add(count)
+		}
+	}
+}
+
+// takeCounts returns the counts since its last call.
+func (r *trafficRecorder) takeCounts() (counts trafficCounts) {
+	for kind := range counts.results {
+		counts.results[kind] = r.results[kind].Swap(0)
+	}
+	for bucket := range counts.latencies {
+		counts.latencies[bucket] = r.latencies[bucket].Swap(0)
+	}
+	counts.latencySeconds = time.Duration(r.latencyNanoseconds.Swap(0)).Seconds()
+	return counts
 }
 
 func classifyResult(result *placementResult) resultKind {
@@ -156,8 +186,8 @@ func classifyResult(result *placementResult) resultKind {
 }
 
 func (r *trafficRecorder) sampleItems(request *jorvikv1.PlaceOrderRequest) {
-	// A fixed period would miss the items of a periodic workload.
-	r.skipCount = 1 + rand.N(2*r.samplingPeriod-1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, line := range request.Lines {
 		if count, isTracked := r.itemCounts[line.ItemId]; isTracked {
 			*count++
@@ -169,10 +199,11 @@ func (r *trafficRecorder) sampleItems(request *jorvikv1.PlaceOrderRequest) {
 
 // closeSample ends the current interval, and publishes the report and the metrics.
 func (r *trafficRecorder) closeSample(now time.Time) {
+	counts := r.takeCounts()
+	samplingPeriod := r.samplingPeriod.Swap(1 + int64(counts.countLatencies()+counts.results[resultRefused])/sampledOrderCount)
 	r.mutex.Lock()
-	counts, itemCounts, samplingPeriod, samples := r.counts, r.itemCounts, r.samplingPeriod, r.report.Samples
-	r.counts, r.itemCounts = trafficCounts{}, make(map[string]*int, len(itemCounts))
-	r.samplingPeriod = 1 + int(counts.countLatencies()+counts.results[resultRefused])/sampledOrderCount
+	itemCounts, samples := r.itemCounts, r.report.Samples
+	r.itemCounts = make(map[string]*int, len(itemCounts))
 	r.mutex.Unlock()
 	orderMetrics.addCounts(&counts)
 
