@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/workload"
 )
 
-// benchGCPercent trades memory for CPU: the live heap of the load generator is a few megabytes.
-const benchGCPercent = 400
+// tuneBenchMemory makes the load generator's collections rare, since each one counts as latency.
+var tuneBenchMemory = sync.OnceFunc(func() {
+	process.TuneGarbageCollector(min(2*process.GiB, process.GetMachineMemory()/8))
+})
 
 type benchOptions struct {
 	config        workload.Config
@@ -78,7 +81,7 @@ func (o *benchOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	store.Close()
-	defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+	tuneBenchMemory()
 	if o.loadOnly {
 		config.Logf("loading under prefix %s", config.Prefix)
 		return workload.Load(cmd.Context(), config)

@@ -31,11 +31,11 @@ func GetMachineMemory() ByteSize {
 	return ByteSize(total)
 }
 
-// tuneGarbageCollector sets GOGC again after every collection. It avoids
+// TuneGarbageCollector sets GOGC again after every collection. It avoids
 // GOMEMLIMIT, which collects continuously when the live heap nears the limit, so
 // that an overloaded process would slow down further. GOGC in the environment
 // takes precedence.
-func tuneGarbageCollector(budget ByteSize) {
+func TuneGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -34,7 +34,7 @@ func (o Options) Start(role string) *slog.Logger {
 	slog.SetDefault(logger)
 	runtime.GOMAXPROCS(int(o.CoreCount))
 	if o.Memory > 0 {
-		tuneGarbageCollector(o.Memory)
+		TuneGarbageCollector(o.Memory)
 	}
 	version := GetVersion()
 	buildInfo.WithLabelValues(role, version).Set(1)

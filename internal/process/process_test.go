@@ -87,7 +87,7 @@ func TestGCPercentFollowsBudget(t *testing.T) {
 
 func TestGCPercentIsSetAfterEveryCollection(t *testing.T) {
 	t.Setenv("GOGC", "")
-	tuneGarbageCollector(GiB)
+	TuneGarbageCollector(GiB)
 	for range 3 {
 		debug.SetGCPercent(99)
 		require.Eventually(t, func() bool {
