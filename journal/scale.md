@@ -40,6 +40,9 @@ The failures were all feedback loops, in which slowness made more work:
   had been removed because it doubles the bytes of a busy log ([raft-log.md](raft-log.md)). A log whose
   segments stay small is limited by operations and not by bytes, so it is zeroed again.
 
+On an otherwise idle machine, three more runs (1948e71) committed 600,000, 599,453 and 600,000 of 600,000.
+The one that collapsed beside other work on 25 cores had a peak of 88 MB.
+
 ### Memory and idle CPU
 
 | Change | Effect |
@@ -95,8 +98,8 @@ A fixed 10 ms would also delay a fast network, so the gather time is the measure
 the number of nodes in the last flush, divided by 96.
 
 The price is headroom. With 16 gateways, both layouts stopped at the gateways' limit (2,080,000 with 22
-shards and 2,000,000 with 90). With 24 gateways the 22 shards limit the cluster to 51% of linear; 90
-shards were not measured there. Splitting by measured load would serve both cases, and is not built.
+shards and 2,000,000 with 90). With 24 gateways and 22 shards the cluster reached 51% of linear;
+[more shards](#more-shards-at-saturation) add little.
 
 A second coordinator loop in each gateway doubled its flushes again: p50 / p99 was 57 / 91 ms with 4
 gateways. With one loop filled before the next, it was 43 / 71 ms with 8.
@@ -114,6 +117,27 @@ S12 and would not close a gap of 20 ms or more, so it was not built.
 The changes of each row were measured only together. At 3,200,000/s on 90 nodes, 2.3% of the orders are
 still unknown: a gateway may keep 256 commands open at a shard, and resends and retries have no limit.
 That cause is inferred from the counters, not profiled.
+
+### More shards at saturation
+
+With 20 to 24 gateways and 22 shards per table, earlier commits gave a p99 of 297 ms at 1,200,000/s, 477 ms at
+1,600,000/s, 12,197 unknown orders at 2,000,000/s, and at most 2,711,000/s. We guessed that the most popular
+item's shard was the limit, and planned splitting by load. Before building it, both layouts ran on the same
+90 nodes and 32 gateways (1948e71; one run each, 8 or 9 s per rate, profiles of every server at 3,300,000/s):
+
+| Offered | 22 shards per table: committed, p50 / p99 | 90 shards per table |
+|---|---|---|
+| 1,200,000 | all, 54 / 98 ms | all, 82 / 224 ms |
+| 2,400,000 | all, 95 / 260 ms | all, 131 / 283 ms |
+| 3,300,000 | 3,284,000, 153 / 1,036 ms | 3,295,000, 160 / 639 ms |
+| 4,200,000 | 3,429,000; the rest refused, none unknown | 3,811,000; 559,185 unknown |
+| Busiest loops | shopper shards, 68% to 76% | one stock shard, 44% |
+| Busy cores of 4 at the last rate, mean / busiest node | 2.7 / 3.2 | 2.9 / 3.4 |
+
+The guess was wrong: the shopper shards saturate first. With 90 shards, prewrites of the most popular item timed
+out, and the nodes were near the limit of their cores, a third of which their tunnels take. Splitting by load
+could thus gain about 11%, at nearly three times the peak that we need, so it was not built. The gain from
+2,711,000 to 3,429,000 mixes more gateways, other hosts and the cheaper hot key.
 
 ### Full disks
 

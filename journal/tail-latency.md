@@ -85,7 +85,54 @@ insertion and one deletion per order fill it with tombstones. With a chained tab
 
 The median improved, but the worst run did not, so the map was not the only cause. Rollbacks of live
 attempts by blocked readers are not it either: one run had 195 in 18 million orders. Single seconds still
-reach 100 ms. An execution trace of the hot leader is the next step.
+reach 100 ms.
+
+Execution traces of every process (`/debug/pprof/trace`), beside the steal time of each second, found three causes:
+
+- **The host.** One run had a p99 of 80 with four cores of steal time on average, and the next two had 25 with none.
+- **The write buffer's index.** It was brought up to date before a lookup. Once a shard's counters are cached,
+  lookups are rare, and each blocked the loop for 15 to 50 ms. A leader now indexes after every entry.
+- **The hot loop slows to less than half** for 30 to 100 ms at a time, and a backlog forms. Its thread is on a CPU
+  throughout, with no run-queue delay and no collection, so we suspect the host's caches or sibling threads. The only
+  remedy was headroom. Its lock lookup (24% of the loop) was a chain of cache misses inside the prefetch step, and is
+  now prefetched in two stages. The S9 table (6%) took its slots from hash bits that hardly vary between
+  milliseconds, so probes were long. The loop went from 51% to 41% busy.
+
+The changes were timed only together with those of the next section, alternately on a quiet host:
+
+| p99, ms | 4d643ed | 1948e71 |
+|---|---|---|
+| `hot`, 300,000/s, 60 s | 40, 63, 69 | 40, 34, 47 |
+| 50,000 reads/s beside 150,000 orders/s, 20 s | 60, 69, 61 | 55, 40, 75 |
+| Unary, 180,000/s, 20 s | 46, 45, 42 | 42, 39, 42 |
+
+Servers also take about 2,500 page faults a second, apparently on memory that the runtime has returned to the
+kernel. A heap goal that decays over minutes, instead of following the live heap, cost 1 GiB in all, left 80% of
+the faults and the same p99 (33 and 35 against 34), and was dropped uncommitted.
+
+## A backlog of unary calls
+
+Near 180,000 unary calls a second, a short stall could grow to a second. gRPC read the whole backlog and started a
+goroutine for each call. These cost 63 µs instead of 10 until their first wait, and the coordinator's loops
+were runnable behind them for up to 160 ms. A connection with a backlog now yields between reads. On a host that
+withheld about one core, at 170,000/s:
+
+| Reader | p99, ms | Slowest order, ms |
+|---|---|---|
+| Unchanged | miss, 688 | 1,942, 1,630 |
+| Yields after each 4 KiB | 350, 426 | 524, 610 |
+| Yields twice | 344, 373 | 477, 520 |
+
+At 190,000/s, 8 KiB (kept) gave 827 and 778 against 1,040 and 1,729, and 32 KiB was no better than nothing. This limits
+the damage and adds no capacity. The traffic counters also became atomic, because a loop that blocked on their mutex
+waited 15 to 40 ms to run again; that was not timed by itself.
+
+## The generator's collections
+
+With 50,000 reads a second through grpc-go, the generator's heap of a few megabytes was collected very often. `GOGC=3000`
+helped the typical second, but 1.5 GiB of untouched memory added stalls. The generator now has the servers' settings. The
+median second's p99 fell from about 35 to 24 ms, and the reads' p99 went from 64, 45, 57 to 56, 53, 47 over 20 s, in which a
+single stall decides. Over 60 s on another host it was 37, 38, 37.
 
 ## Left
 
