@@ -5,7 +5,7 @@ checked independently of the work on the product: `jorvik verify` recorded calls
 `jorvik bench` supplied load and faults were injected from outside. **No run gave a wrong answer.** Four
 availability faults were found. All are fixed, although
 [stalls remain](#the-lock-timeout-fed-on-itself) while a fifth of all attempts are abandoned.
-The check was [repeated on the release](#the-release).
+The check was repeated [on the release](#the-release) and [on commit 30db006](#commit-30db006).
 
 ## Separate virtual machines
 
@@ -197,3 +197,56 @@ process, and in the tests that reopen, or expect a refusal from, a port that the
 `internal/freeport` now holds the UDP port of the same number as a lock for as long as the cluster exists. It
 works across test binaries and needs no cleanup. Retrying the start would not have covered restarts, inherited
 listeners would accept connections for a killed process, and an IP address per cluster works only on Linux.
+
+## Commit 30db006
+
+A third independent check, with new seeds except 7713. **No run gave a wrong answer, and no test failed.**
+
+On one machine (32 cores, no other load), each run once:
+
+| Run | Result |
+|---|---|
+| `go test ./test/fault -long -seed 7713` | All 20 passed in 590 s, including the three that had timed out. |
+| `zipf` at 250,000/s for 55 s: two paused gateways, a killed gateway and server, an old disk; 54 splits | Passed: 13.7 million orders, 36,941 refused, a clean audit. |
+| The same load; all servers killed | Passed, with a clean audit. Ready after 7.0 s; 1.2 million refused. |
+| Simulation seeds 220,001 to 230,000 | All passed in 238 s. |
+
+The separate virtual machines were set up as for the release. Runs L to O shared one cluster (126 splits, 439 replicas
+moved or rebuilt), and P to T another with `--split-size 96MiB` (104 and 128). Every checker passed in each
+run, and the audits were clean at 39.5 and 43.6 million orders. Gateways killed in S restarted without
+`--fault-abandon-rate`.
+
+| Run | Load | Faults | Committed | Recorded calls |
+|---|---|---|---|---|
+| L | `zipf`, 50,000/s, 185 s | Seven partitions of one server, 10 s each | 9.3 M | 581,000 |
+| M | `hot`, 80,000/s, 100 s | One power loss, two such partitions | 8.0 M | 316,000 |
+| N | `zipf`, 50,000/s, 130 s | Partitions of 10, 10, 6 and 25 s | 6.5 M | 412,000 |
+| O | `zipf`, 80,000/s, 190 s | A kill, pauses, partitions, power loss of one server and of all; garbage collection | 14.7 M | 584,000 |
+| P | `zipf`, 250,000/s, 65 s | Power loss of one server, a partition, power loss of all | 14.3 M | 185,000 |
+| Q | `zipf`, 40,000/s, 135 s | As in A | 5.3 M | 419,000 |
+| R | `hot`, 40,000/s, 180 s | As in B; the hot item's leader paused and killed | 7.2 M | 566,000 |
+| S | `zipf`, 40,000/s, 180 s | 19 random faults, among them two power losses of all servers | 6.4 M | 528,000 |
+| T | `zipf`, 200,000/s, 50 s | A partition of 6 s | 10.0 M | 159,000 |
+
+Two more recordings of 13 minutes, with 2,465,000 calls, spanned L to O. During O the safe point passed
+their first 28 s.
+
+### Stalls after a 10 s partition
+
+An earlier run had a stall of 4.6 s around the end of such a partition. It did not recur in L, but did in M
+(4.8 s) and N (16 s), which had more data. **Commits do not stop.** `verify` merges overlapping orders of 200 ms or
+more into one stall, so a lasting slow tail looks like an outage. In those 16 s at least 44,900 of 50,000
+orders a second committed. p50 rose from 48 to 129 ms, and the slowest order took 1.4 s.
+
+The tail begins when the 8 s dead-node delay starts the rebuild. Several servers then send snapshots at up to 84 MB/s
+each, and the mean round of the slowest server's shards goes from about 10 ms to between 30 and 58 ms. It continues while
+the returned server catches up from the leaders' logs on disk. The earlier run's logs show the same rebuild, and
+a second server that was silent for 3 s within the stall.
+
+Catching up can be slow, and leaves its shards with two current replicas:
+
+- In N, 20 s after one partition ended, a leader that was still reading its log for a follower was cut off.
+  The elections took 1 s, but the new leaders then read their own logs, and the slowest order took 3.7 s instead of 1.4 s.
+- In P the server that had been cut off was ready 72 s after the power loss of all; the others took 4 to 21 s. It
+  received no snapshot and reported no wait for a voter. P recorded no server metrics, and in T a server caught up within
+  seconds, so the cause is not established. A leader fetches a follower's missed entries in series, at most 16 reads at a time.
