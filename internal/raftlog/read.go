@@ -39,23 +39,6 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-// IndexRange holds the entries from Start up to, but not including, End.
-type IndexRange struct{ Start, End uint64 }
-
-// DivideEntries returns up to maxCount consecutive ranges from lo on, which together
-// fit maxSize. With that maxSize, Entries returns each of them whole. There is none if
-// the log lacks lo.
-func (g *Group) DivideEntries(lo, maxSize, maxCount uint64) (ranges []IndexRange) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	selected, _ := g.selectEntries(lo, min(lo+maxCount*maxReadCount, g.getLastIndex()+1), maxSize)
-	end, partSize := lo+uint64(len(selected)), (uint64(len(selected))+maxCount-1)/maxCount
-	for ; lo < end; lo += partSize {
-		ranges = append(ranges, IndexRange{lo, min(lo+partSize, end)})
-	}
-	return ranges
-}
-
 func (g *Group) selectEntries(lo, hi, maxSize uint64) ([]indexEntry, error) {
 	if lo <= g.entryOffset {
 		return nil, raft.ErrCompacted

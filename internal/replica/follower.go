@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -168,6 +169,53 @@ func (r *replica) hasFollowerQuorum(descriptor keyspace.Descriptor, isCounted fu
 		f := r.findFollower(member.ID)
 		return member.ID == r.id || f != nil && isCounted(f)
 	})
+}
+
+// fetchMissedEntries reads one message's worth of uncached entries for a follower that lags.
+func (r *replica) fetchMissedEntries() {
+	l, firstIndex := r.leadership, r.log.missedIndex
+	if firstIndex == 0 || l.isFetching {
+		return
+	}
+	r.log.missedIndex = 0
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.next == firstIndex && r.isAwaited(f) }) {
+		return
+	}
+	pathLogFetch.Record()
+	l.isFetching = true
+	group, endIndex := r.log.Group, r.log.getLastIndex()+1
+	var entries []*raftpb.Entry
+	r.runInBackground(func() (err error) {
+		entries, err = group.Entries(firstIndex, endIndex, maxMessageBytes)
+		return err
+	}, func(err error) {
+		l.isFetching = false
+		r.processReady()
+		switch {
+		case r.leadership != l || errors.Is(err, raft.ErrCompacted):
+		case err != nil:
+			r.handleStoreFailure(err)
+		default:
+			r.sendFetchedEntries(entries)
+		}
+	})
+}
+
+func (r *replica) sendFetchedEntries(entries []*raftpb.Entry) {
+	r.log.fetched = entries
+	r.refreshFollowers()
+	for _, f := range r.leadership.followers {
+		if f.next != entries[0].GetIndex() {
+			continue
+		}
+		// A heartbeat response without a context only makes Raft send an append.
+		response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(f.ID)), Term: new(r.term)}
+		r.step(response)
+		if f.isReplicating {
+			r.step(response) // Its miss starts the next fetch.
+		}
+	}
+	r.log.fetched = nil
 }
 
 // findRetainedIndex returns the index after which some follower can still use the log.
