@@ -3,6 +3,8 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -93,6 +95,71 @@ func TestOtherCertificateOfSameCAIsNoMember(t *testing.T) {
 	clientErr, serverErr := runHandshake(t, createCredentials(t, request).Member, member)
 	require.NoError(t, clientErr)
 	require.NoError(t, serverErr)
+}
+
+func TestOldTLSVersionsAreRefused(t *testing.T) {
+	credentials := createCredentials(t, newRequest(t))
+	for serverConfig, minVersion := range map[*tls.Config]uint16{credentials.Public: tls.VersionTLS12, credentials.Member: tls.VersionTLS13} {
+		for _, version := range []uint16{minVersion - 1, minVersion} {
+			caller := credentials.Member.Clone()
+			caller.MinVersion, caller.MaxVersion = version, version
+			_, serverErr := runHandshake(t, caller, serverConfig)
+			require.Equal(t, version == minVersion, serverErr == nil, "%s: %v", tls.VersionName(version), serverErr)
+		}
+	}
+}
+
+func concatenateFiles(t *testing.T, target string, sources ...string) {
+	var combined []byte
+	for _, source := range sources {
+		content, err := os.ReadFile(source)
+		require.NoError(t, err)
+		combined = append(combined, content...)
+	}
+	require.NoError(t, os.WriteFile(target, combined, 0o600))
+}
+
+func requireMembership(t *testing.T, clientDirectory, serverDirectory string) {
+	client, err := loadCredentials(clientDirectory)
+	require.NoError(t, err)
+	server, err := loadCredentials(serverDirectory)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(runHandshake(t, client.Member, server.Member)))
+}
+
+func TestMembersOfOldAndNewCAConnectDuringItsReplacement(t *testing.T) {
+	former, current := newRequest(t), newRequest(t)
+	for _, request := range []CertificateRequest{former, current} {
+		require.NoError(t, CreateCertificate(request))
+	}
+	for _, request := range []CertificateRequest{former, current} {
+		concatenateFiles(t, filepath.Join(request.Directory, CACertificateFile),
+			filepath.Join(former.CADirectory, CACertificateFile), filepath.Join(current.CADirectory, CACertificateFile))
+	}
+	requireMembership(t, former.Directory, current.Directory)
+	requireMembership(t, current.Directory, former.Directory)
+}
+
+func TestMemberCertificateMayComeFromAnIntermediateCA(t *testing.T) {
+	request, rootDirectory := newRequest(t), t.TempDir()
+	newTemplate := func(name string) *x509.Certificate {
+		return &x509.Certificate{
+			Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(2 * time.Hour),
+			KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true,
+		}
+	}
+	require.NoError(t, issueCertificate(newTemplate("root"), nil, rootDirectory, CACertificateFile, CAKeyFile))
+	root, err := loadOrCreateCA(rootDirectory)
+	require.NoError(t, err)
+	require.NoError(t, issueCertificate(newTemplate("intermediate"), &root, request.CADirectory, CACertificateFile, CAKeyFile))
+	require.NoError(t, CreateCertificate(request))
+	concatenateFiles(t, filepath.Join(request.Directory, CACertificateFile), filepath.Join(rootDirectory, CACertificateFile))
+	_, err = loadCredentials(request.Directory)
+	require.ErrorContains(t, err, "not a valid member certificate")
+
+	chain := filepath.Join(request.Directory, NodeCertificateFile)
+	concatenateFiles(t, chain, chain, filepath.Join(request.CADirectory, CACertificateFile))
+	requireMembership(t, request.Directory, request.Directory)
 }
 
 func TestCertificateUnderAnotherCAIsRefusedAtLoad(t *testing.T) {

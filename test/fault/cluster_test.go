@@ -226,11 +226,11 @@ func (c *testCluster) runCommand(args ...string) (string, int) {
 	return string(output), command.ProcessState.ExitCode()
 }
 
-func (c *testCluster) runNodeCommand(action, address string) {
+func (c *testCluster) runNodeCommand(args ...string) {
 	var seeds []string
 	for _, server := range c.Servers() {
 		seeds = append(seeds, server.Address)
 	}
-	output, status := c.runCommand("node", action, address, "--join", strings.Join(seeds, ","))
+	output, status := c.runCommand(slices.Concat([]string{"node"}, args, []string{"--join", strings.Join(seeds, ",")})...)
 	require.Zero(c.t, status, output)
 }

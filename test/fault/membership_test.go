@@ -37,6 +37,17 @@ func TestGrowAndDecommission(t *testing.T) {
 	})
 }
 
+func TestCancelledDecommissionReturnsReplicas(t *testing.T) {
+	runScenario(t, localcluster.Config{}, 1, func(s *scenario) {
+		address := s.getServer(s.findHotLeader()).Address
+		s.runNodeCommand("decommission", address)
+		s.runNodeCommand("decommission", address, "--cancel")
+		s.waitForStatus("the node leads shards again", "", func(status *jorvikv1.GetStatusResponse) bool {
+			return slices.ContainsFunc(status.Nodes, func(node *jorvikv1.NodeStatus) bool { return node.Address == address && node.LeaderCount > 0 })
+		})
+	})
+}
+
 func TestDeadNodeIsRebuiltElsewhere(t *testing.T) {
 	runScenario(t, localcluster.Config{ServerFlags: []string{"--dead-node-delay=5s"}}, 1, func(s *scenario) {
 		first := s.findHotLeader()
