@@ -64,6 +64,25 @@ entries after a restart, come from the disk without read-ahead. Reads of nearby 
 Reopening a three-node cluster after 50,000 orders took 14 and 19 s when the rejoin handshake read
 entries one by one to find membership changes, so the index in memory answers that query.
 
+## Catching up from the log
+
+Under load, a restarted server once needed 72 s to become ready ([fault-tests.md](fault-tests.md#commit-30db006)). To
+reproduce it, one of six servers on separate virtual machines (8 cores each) was down for 15 s at 230,000 orders/s.
+
+| Leader | Ready after, s | Messages that a leader dropped each second |
+|---|---|---|
+| 16 MiB in flight per group, reads in series | 26, 22 | 80 to 290 in the second run |
+| 16 MiB, eight concurrent reads | 51 | not sampled |
+| The same, and only gaps of 4 KiB are read across | over 35 | 70 |
+| 2 MiB, eight concurrent reads | 5.8; over 25 | 0; 31 |
+| **2 MiB, reads in series** | 9.4, 8.7, 14, 13 | 0 |
+
+The first guess, one disk read per entry in series, was wrong. Each of a leader's four to eight groups could send 16 MiB
+into one queue of 32 MiB. A dropped append makes the follower reject all later ones, and the leader read them again: 5 GB
+from a log of 2 GB in the second row. Concurrent reads (d1e8542, reverted) make the messages larger, and probably overflow the queue
+with repeated probes, which Raft's window does not limit. A leader with more than about 12 lagging groups for one peer, or
+a small memory budget, can still overflow it (calculated); a window shared by the groups is not built.
+
 ## Tests
 
 The crash test stops the process at a random disk operation, with torn sectors, failed fsyncs and a

@@ -13,7 +13,9 @@ import (
 const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 1024
-	maxInflightBytes    = 16 << 20
+	// maxInflightBytes lets the groups that catch up one peer share its send queue. An
+	// overflow makes Raft read and send their windows again (journal/raft-log.md).
+	maxInflightBytes = 2 << 20
 	// maxApplyBytes bounds how long one turn of the loop applies entries.
 	maxApplyBytes = 2 << 20
 )

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const smallLogBudget = 512 << 10
@@ -150,6 +151,36 @@ func TestRestartedFollowerCatchesUpUnderLoad(t *testing.T) {
 		c.waitUntil("the follower to catch up", func() bool { return c.nodes[0].getStatus(firstShard).Followers[0].IsCaughtUp })
 		require.NotZero(t, getPathCount(), test.path)
 	}
+}
+
+func TestCatchUpLeavesRoomInThePeerQueue(t *testing.T) {
+	const entrySize, backlogBytes, maxUnacknowledgedBytes = 128 << 10, 24 << 20, 4 << 20
+	c := newCluster(t, clusterOptions{tune: func(config *Config) { config.Log.SizeBudget = 4 * backlogBytes }})
+	c.write(0)
+	leader, follower := c.nodes[0], c.nodes[1]
+	follower.Kill()
+	for range backlogBytes / entrySize {
+		isApplied := false
+		c.listLeaders(0)[0].write(0, entrySize, func() { isApplied = true })
+		c.waitUntil("the write", func() bool { return isApplied })
+	}
+	getLag := func() uint64 { return leader.getStatus(firstShard).Followers[0].LagEntries }
+	follower.start()
+	c.waitUntil("the catch-up to start", func() bool { return getLag() < backlogBytes/entrySize })
+
+	sentBytes := 0
+	c.Intercept(func(message simenv.Message) bool {
+		if message.Channel != transport.ChannelRaft || message.To != follower.Address() {
+			return true
+		}
+		sentBytes += len(message.Data)
+		return false
+	})
+	c.RunFor(500 * time.Millisecond)
+	require.NotZero(t, getLag())
+	require.Less(t, sentBytes, maxUnacknowledgedBytes)
+	c.Intercept(nil)
+	c.waitUntil("the follower to catch up", func() bool { return getLag() == 0 })
 }
 
 func TestWriteBufferStaysNearBudget(t *testing.T) {
