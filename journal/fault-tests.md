@@ -250,3 +250,36 @@ Catching up can be slow, and leaves its shards with two current replicas:
 - In P the server that had been cut off was ready 72 s after the power loss of all; the others took 4 to 21 s. It
   received no snapshot and reported no wait for a voter. P recorded no server metrics, and in T a server caught up within
   seconds, so the cause is not established. A leader fetches a follower's missed entries in series, at most 16 reads at a time.
+
+## Commit 8dc5e09
+
+A fourth independent check, with new seeds, after Raft's window went from 16 MiB to 2 MiB
+([raft-log.md](raft-log.md#catching-up-from-the-log)). **No run gave a wrong answer, and no test failed.** Each ran once.
+
+| On one machine (32 cores, no other load) | Result |
+|---|---|
+| `go test ./test/fault -long -seed 5519` | All 21 passed in 663 s. |
+| Simulation seeds 230,001 to 240,000 | All passed in 229 s. |
+| `zipf` at 250,000/s for 55 s: a killed server, an erased disk, two old disks; 41 splits | Passed: 13.75 million orders, none refused, a clean audit. |
+
+Runs U to X shared one cluster of separate virtual machines, set up as for P (81 splits, 148 replicas moved or rebuilt).
+Every checker passed in each run. The audit was clean at 33,893,705 orders, exactly the number that the clients saw committed.
+
+| Run | Load | Faults | Committed | Recorded calls | Ready after the power loss of all |
+|---|---|---|---|---|---|
+| U | `zipf`, 250,000/s, 65 s | As in P | 15.1 M | 198,000 | 1.4, 1.8, 5.7, 5.7, 5.8 and 6.2 s |
+| V | `zipf`, 40,000/s, 150 s | As in A | 5.8 M | 464,000 | 6.0 to 9.4 s |
+| W | `hot`, 40,000/s, 170 s | As in B | 6.8 M | 539,000 | |
+| X | `zipf`, 40,000/s, 180 s | 17 random faults, among them four power losses of all servers | 5.8 M | 518,000 | The last server: 3.6, 14, 15 and 16 s |
+
+P's slow catch-up did not recur in U. The server that had been cut off was ready after 5.7 s instead of 72 s, no send
+queue overflowed in the 20 s after the restart, and 1.2 million orders were refused instead of 2.0 million.
+
+Three observations remain unexplained. The two checks ran on different virtual machines, so single runs do not show
+whether the smaller window caused the first two.
+
+- In V the servers were ready later than in Q, where they took 3.6 to 4.6 s. X's three slow restarts each overlapped another fault.
+- In W the server with the erased disk installed 40 snapshots and was ready after 43 s. In R it was 39 snapshots and 28 s.
+- A send queue can still overflow. Between X's last power loss of all and the end of the audit, the metadata leader
+  dropped 26,600 messages, and another server 15. These two were the last to become ready, apart from one that lost power again.
+  The counter was read only once, and does not name the peer or the kind of message.
