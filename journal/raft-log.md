@@ -83,6 +83,9 @@ from a log of 2 GB in the second row. Concurrent reads (d1e8542, reverted) make 
 with repeated probes, which Raft's window does not limit. A leader with more than about 12 lagging groups for one peer, or
 a small memory budget, can still overflow it (calculated); a window shared by the groups is not built.
 
+Alternated three times on one machine at 300,000 orders/s, the smaller window cost nothing: p99 was 45, 43, 31 ms against 619
+(with withheld cores), 83, 54 for `zipf`, and 36, 50, 32 against 37, 46, 59 for `hot`. Coupons loaded at 2.7 million a second with both.
+
 ## Tests
 
 The crash test stops the process at a random disk operation, with torn sectors, failed fsyncs and a
