@@ -123,6 +123,14 @@ func newBatch(to keyspace.Address, shard keyspace.ShardID, requests ...*request)
 	return expected
 }
 
+func newRequests(count int) []*request {
+	requests := make([]*request, count)
+	for i := range requests {
+		requests[i] = &request{}
+	}
+	return requests
+}
+
 // sendRequests sends requests in one task.
 func (h *harness) sendRequests(timeout time.Duration, requests ...*request) {
 	h.runTask(func() {

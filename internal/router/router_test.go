@@ -173,10 +173,7 @@ func TestCommandFollowsASplit(t *testing.T) {
 
 func TestShardWithABacklogIsUnreachableUntilItDrains(t *testing.T) {
 	h := newOneShardHarness(t)
-	requests := make([]*request, 10_000)
-	for i := range requests {
-		requests[i] = &request{}
-	}
+	requests := newRequests(10_000)
 	h.sendRequests(defaultTimeout, requests...)
 	h.takeBatches()
 	for _, answered := range requests[:40] {
@@ -196,10 +193,7 @@ func TestLostCommandIsRepeatedWhileTheShardStaysCongested(t *testing.T) {
 	h.takeBatches()
 	var steps [][]*request
 	for step := range 30 {
-		requests := make([]*request, 100)
-		for i := range requests {
-			requests[i] = &request{}
-		}
+		requests := newRequests(100)
 		h.sendRequests(defaultTimeout, requests...)
 		steps = append(steps, requests)
 		h.RunFor(50 * time.Millisecond)
@@ -251,10 +245,7 @@ func TestBacklogIsFoundWhileOtherCommandsPassIt(t *testing.T) {
 	h := newOneShardHarness(t)
 	var slowRequests [][]*request
 	for step := range 4 * lagSteps {
-		requests := make([]*request, 100)
-		for i := range requests {
-			requests[i] = &request{}
-		}
+		requests := newRequests(100)
 		h.sendRequests(defaultTimeout, requests...)
 		h.RunFor(50 * time.Millisecond)
 		answered := requests[50:]
@@ -268,10 +259,7 @@ func TestBacklogIsFoundWhileOtherCommandsPassIt(t *testing.T) {
 
 func TestShardGetsABoundedBurstAfterItsBacklog(t *testing.T) {
 	h := newOneShardHarness(t)
-	requests := make([]*request, 1000)
-	for i := range requests {
-		requests[i] = &request{}
-	}
+	requests := newRequests(1000)
 	h.sendRequests(defaultTimeout, requests...)
 	for _, answered := range requests[:6] {
 		h.RunFor(50 * time.Millisecond)
