@@ -16,7 +16,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/freeport"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 )
 
 const testTimeout = 20 * time.Second
@@ -42,10 +42,7 @@ type mockGateway struct {
 }
 
 func startGateway(t testing.TB, gateway *mockGateway) *mockGateway {
-	var ports freeport.Reservation
-	t.Cleanup(ports.Release)
-	listener, err := ports.Listen()
-	require.NoError(t, err)
+	listener := freeporttest.Listen(t)
 	gateway.address = listener.Addr().String()
 	gateway.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/jorvik-market/jorvik/internal/freeport"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 )
 
 func TestOrderLifecycle(t *testing.T) {
@@ -100,10 +100,7 @@ func TestStatusListsTheProcessesOfTheCluster(t *testing.T) {
 }
 
 func TestExitStatusSeparatesUnknownFromFailure(t *testing.T) {
-	var ports freeport.Reservation
-	t.Cleanup(ports.Release)
-	listener, err := ports.Listen()
-	require.NoError(t, err)
+	listener := freeporttest.Listen(t)
 	// The gateway receives every request and loses its result.
 	gateway := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		_ = stream.RecvMsg(&grpc_health_v1.HealthListRequest{})

@@ -3,7 +3,6 @@
 package freeport
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,15 +45,6 @@ func (r *Reservation) ReserveAny() (_ string, err error) {
 		}
 	}
 	return "", fmt.Errorf("no free port from %d to %d in %d attempts: %w", minPort, maxPort, attemptCount, err)
-}
-
-// Listen listens on an address from ReserveAny, which stays unused after the listener closes.
-func (r *Reservation) Listen() (net.Listener, error) {
-	address, err := r.ReserveAny()
-	if err != nil {
-		return nil, err
-	}
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 }
 
 // Reserve reserves an address that the caller selected. It fails if the address

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/freeport"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -94,16 +94,10 @@ func TestClusterOfRealProcesses(t *testing.T) {
 	})
 }
 
-func newReservation(t *testing.T) *freeport.Reservation {
-	reservation := new(freeport.Reservation)
-	t.Cleanup(reservation.Release)
-	return reservation
-}
-
 func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
 	isAssigned := map[string]bool{}
 	for range 50 {
-		processes, err := planProcesses(Config{Directory: t.TempDir(), NodeCount: 6, GatewayCount: 2}, newReservation(t))
+		processes, err := planProcesses(Config{Directory: t.TempDir(), NodeCount: 6, GatewayCount: 2}, freeporttest.NewReservation(t))
 		require.NoError(t, err)
 		for _, p := range processes {
 			for _, address := range []string{p.ListenAddress, p.HTTPAddress} {
@@ -116,11 +110,11 @@ func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
 
 func TestReopeningRefusesFewerServers(t *testing.T) {
 	config := Config{Directory: t.TempDir(), NodeCount: 5, GatewayCount: 2}
-	processes, err := planProcesses(config, newReservation(t))
+	processes, err := planProcesses(config, freeporttest.NewReservation(t))
 	require.NoError(t, err)
 	require.NoError(t, writeManifest(config.Directory, processes))
 	config.NodeCount = 3
-	_, err = planProcesses(config, newReservation(t))
+	_, err = planProcesses(config, freeporttest.NewReservation(t))
 	require.ErrorContains(t, err, "holds 5 servers")
 }
 
@@ -129,7 +123,7 @@ func TestUnusablePortsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	for basePort, expected := range map[int]string{listener.Addr().(*net.TCPAddr).Port: "gateway-1 is unavailable", 65530: "outside", -1: "outside"} {
-		_, err := planProcesses(Config{Directory: t.TempDir(), GatewayCount: 1, BasePort: basePort}, newReservation(t))
+		_, err := planProcesses(Config{Directory: t.TempDir(), GatewayCount: 1, BasePort: basePort}, freeporttest.NewReservation(t))
 		require.ErrorContains(t, err, expected)
 	}
 }

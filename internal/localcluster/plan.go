@@ -21,6 +21,7 @@ const (
 	manifestFileName = "cluster.json"
 	defaultNodeCount = 3
 	maxSeedCount     = 5
+	maxProcessCount  = 4000
 	minMemoryBudget  = 48 * process.MiB
 	// coreOversubscription lets a busy process use twice its even share of
 	// the cores. Beyond that, idle threads only spin and collect garbage.

@@ -9,8 +9,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/freeport"
 )
 
-const maxProcessCount = 4000
-
 // assignPorts gives two ports to each process that has none: consecutive ones
 // from basePort on, or any free ones if basePort is 0. It reserves all ports.
 func assignPorts(processes []Process, basePort int, ports *freeport.Reservation) error {

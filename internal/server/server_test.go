@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/freeport"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
@@ -36,12 +36,8 @@ func openListener(t *testing.T, address string) net.Listener {
 
 // reserveAddresses returns three addresses that stay free while their servers restart.
 func reserveAddresses(t *testing.T) (addresses []keyspace.Address) {
-	var ports freeport.Reservation
-	t.Cleanup(ports.Release)
 	for range 3 {
-		address, err := ports.ReserveAny()
-		require.NoError(t, err)
-		addresses = append(addresses, keyspace.Address(address))
+		addresses = append(addresses, keyspace.Address(freeporttest.ReserveAddress(t)))
 	}
 	return addresses
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/jorvik-market/jorvik/internal/freeport"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -45,11 +45,7 @@ func openListener(t testing.TB, address keyspace.Address) net.Listener {
 }
 
 func startServer(t testing.TB, config Config) *testPeer {
-	var ports freeport.Reservation
-	t.Cleanup(ports.Release)
-	listener, err := ports.Listen()
-	require.NoError(t, err)
-	config.Listener = listener
+	config.Listener = freeporttest.Listen(t)
 	return startPeer(t, config)
 }
 
