@@ -27,6 +27,19 @@ type crashChecker struct {
 	crashCount int
 }
 
+// linkGuard holds the checker's mutex during Link. vfs.MemFS.Link read-locks its
+// clone lock twice, and deadlocks with a CrashClone that starts in between.
+type linkGuard struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (g linkGuard) Link(oldPath, newPath string) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.FS.Link(oldPath, newPath)
+}
+
 func (c *crashChecker) allowOutcomes(directory string, outcomes ...contents) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -81,7 +94,8 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 				t: t, disk: vfs.NewCrashableMem(), newEngine: newEngine,
 				random: rand.New(rand.NewPCG(seed, 1)), allowed: map[string][]contents{},
 			}
-			engine := newEngine(errorfs.Wrap(checker.disk, errorfs.InjectorFunc(checker.interceptOperation)))
+			guardedDisk := linkGuard{FS: checker.disk, mutex: &checker.mutex}
+			engine := newEngine(errorfs.Wrap(guardedDisk, errorfs.InjectorFunc(checker.interceptOperation)))
 			runModelTest(t, engine, seed, 30, checker.allowOutcomes)
 			require.Greater(t, checker.crashCount, 100)
 		}
