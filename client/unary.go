@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -70,7 +71,10 @@ func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
 			if !c.canRetry(status.Code(err), call.sendCount) {
 				return err
 			}
-			lastError = err
+			// gRPC refuses a send after the deadline even if the timer of ctx has not fired yet.
+			if deadline, _ := ctx.Deadline(); time.Now().Before(deadline) {
+				lastError = err
+			}
 		}
 		isActive := sleep(ctx, getBackoff(status.Code(err), failureCount))
 		if c.lifetime.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,33 @@ func TestWriteCallClassifiesErrors(t *testing.T) {
 			assert.Equal(t, test.isUnknown, errors.Is(err, client.ErrUnknown))
 		})
 	}
+}
+
+// lateTimerContext passes its deadline without being done, as a context does until its timer fires.
+type lateTimerContext struct {
+	context.Context
+	deadline atomic.Pointer[time.Time]
+}
+
+func (c *lateTimerContext) Deadline() (time.Time, bool) { return *c.deadline.Load(), true }
+
+func TestSendAtTheDeadlineKeepsTheLastError(t *testing.T) {
+	parent, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ctx := &lateTimerContext{Context: parent}
+	ctx.deadline.Store(new(time.Now().Add(time.Minute)))
+	var callCount atomic.Int64
+	store := newClient(t, client.Config{Timeout: time.Hour}, startGateway(t, &mockGateway{
+		adjustStock: func() (*jorvikv1.AdjustStockResponse, error) {
+			if callCount.Add(1) == 2 {
+				ctx.deadline.Store(new(time.Now()))
+				time.AfterFunc(500*time.Millisecond, cancel)
+			}
+			return nil, status.Error(codes.ResourceExhausted, "injected")
+		},
+	}))
+	_, err := store.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{})
+	assert.Equal(t, codes.ResourceExhausted, status.Code(err), "%v", err)
 }
 
 func TestCallsFailOverFromDeadAndPausedGateways(t *testing.T) {
