@@ -198,6 +198,25 @@ process, and in the tests that reopen, or expect a refusal from, a port that the
 works across test binaries and needs no cleanup. Retrying the start would not have covered restarts, inherited
 listeners would accept connections for a killed process, and an IP address per cluster works only on Linux.
 
+## A hang in the power loss test, and other rare test failures
+
+A later CI run timed out in `TestPowerLossAtEveryWrite`. Pebble's `vfs.MemFS.Link` read-locks its clone lock
+twice, so a merge's `CrashClone` between the two deadlocked. The product does not use that file system. A dozen
+whole-suite runs had missed it; 24 copies of the one test under `-race` hung in 12 of 192 runs. With `Link` under the
+checker's mutex, none of 384 did. An independent review counted the same crash points as before, and the test
+caught its four new mutations.
+
+So every test was then repeated by itself, in 22 to 24 processes at once, with and without `-race`, and with
+`GOMAXPROCS` from 2 to 32. The reviewer also read the tests for races, and injected delays.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| The workload checker reported orders that committed before they were sent. A test that retries against a stopped store had reached another test's store on the reused port. Forcing the reuse gave the same report, 4 of 4. | Repetition, and review | Every listener that closes before its clients has a reserved port. |
+| A Go client call that timed out could report `DeadlineExceeded` in place of the gateway's last error: gRPC sees the deadline before the context's timer fires. 9 of 3,600 calls. | Review | In the client, with a deterministic test. |
+| Slow reads filled the report's 100 violations before the expected one. | Injected delay | Those cases make no reads. |
+| `http.Transport` discarded the connection that a drain test needs. | Injected delay | The test owns the connection. |
+| Five tests assumed that a health tick, a status reply or a restart had happened, or could loop forever. | Review | They wait for the condition, with a timeout. |
+
 ## Commit 30db006
 
 A third independent check, with new seeds except 7713. **No run gave a wrong answer, and no test failed.**

@@ -56,6 +56,7 @@ iterators and write stalls do not apply.
 | `SyncTo` bounds dirty pages and promises no durability. | It waits for earlier writeback and starts the rest; off ext4 it is a full sync. Its errors are handled, which matters because it consumes them. `SyncData` ends each segment. |
 | `Lock` excludes other processes and this one. | An `fcntl` lock and a map. A held lock gives an error that is no `PathError`, as the message assumes. |
 | Errors work with `errors.Is`. | They are wrapped with a stack only. |
+| `MemFS.CrashClone` (tests only) may run beside any operation. | False. `Link`, `Lock` and `ReuseForWrite` read-lock the clone lock twice, and can deadlock with it. The power loss test guards `Link`, and calls neither of the others. |
 | `Write` may change its argument. | The store discards the buffer afterwards, and the other callers use `WriteAt`. |
 
 ## google.golang.org/grpc v1.85.0

@@ -35,14 +35,12 @@ func newStore(t *testing.T, orderCount int) *referencestore.Store {
 
 // auditEdited audits store with edit applied to every response of type Page.
 func auditEdited[Page proto.Message](t *testing.T, store *referencestore.Store, edit func(Page)) *Report {
-	address, stop, err := store.Serve(referencestore.EditResponses(func(response proto.Message) error {
+	address, _ := store.Serve(t, referencestore.EditResponses(func(response proto.Message) error {
 		if page, ok := response.(Page); ok {
 			edit(page)
 		}
 		return nil
 	})...)
-	require.NoError(t, err)
-	defer stop()
 	report, err := Run(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Concurrency: 2})
 	require.NoError(t, err)
 	return report

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,17 @@ func TestStatusListsNodesAndShards(t *testing.T) {
 	require.Equal(t, "stock", shards[0].Table)
 }
 
+// getCompleteStatus returns the first status in which every shard has answered in time.
+func (f *fixture) getCompleteStatus() *jorvikv1.GetStatusResponse {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		response := callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{})
+		if !slices.ContainsFunc(response.Shards, func(shard *jorvikv1.ShardStatus) bool { return shard.Error != "" }) {
+			return response
+		}
+		require.True(f.t, time.Now().Before(deadline), "timeout waiting until every shard answers: status {%v}", response)
+	}
+}
+
 func requireRefusalsDuringRestore(f *fixture) {
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	requireCode(f, codes.ResourceExhausted, f.ResolveOrder, &jorvikv1.ResolveOrderRequest{OrderId: "o"})
@@ -36,7 +48,7 @@ func requireRefusalsDuringRestore(f *fixture) {
 	require.Contains(f.t, f.sendHTTP("POST", "/v1/orders", orderJSON).body, restoreNotice)
 	requireCode(f, codes.FailedPrecondition, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 	requireCode(f, codes.FailedPrecondition, f.Backup, &jorvikv1.BackupRequest{})
-	require.Equal(f.t, []string{restoreNotice}, callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{}).Warnings)
+	require.Equal(f.t, []string{restoreNotice}, f.getCompleteStatus().Warnings)
 }
 
 func TestGatewayIsNotReadyWithoutItsCluster(t *testing.T) {
@@ -83,7 +95,7 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
 	requireRefusalsDuringRestore(other)
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true})
-	require.Empty(t, callOK(other, other.GetStatus, &jorvikv1.GetStatusRequest{}).Warnings)
+	require.Empty(t, other.getCompleteStatus().Warnings)
 	requireCode(other, codes.NotFound, other.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 
 	f.requireCatalog(5, 800)

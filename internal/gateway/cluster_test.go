@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
@@ -32,7 +33,7 @@ func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Addres
 	directory := t.TempDir()
 	listeners := make([]net.Listener, nodeCount)
 	for index := range listeners {
-		listeners[index] = listenOnLoopback(t)
+		listeners[index] = freeporttest.Listen(t)
 		seeds = append(seeds, keyspace.Address(listeners[index].Addr().String()))
 	}
 	// The servers outlive t.Context, so that gateways can drain.
@@ -42,7 +43,7 @@ func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Addres
 		dataDirectory, err := os.MkdirTemp(directory, "node")
 		require.NoError(t, err)
 		config := server.Config{
-			DataDirectory: dataDirectory, Listener: listener, HTTPListener: listenOnLoopback(t),
+			DataDirectory: dataDirectory, Listener: listener, HTTPListener: freeporttest.Listen(t),
 			Seeds: seeds, MemoryBudget: node.MinMemoryBudget, Logger: testLogger,
 		}
 		servers.Go(func() error { return server.Run(ctx, config) })

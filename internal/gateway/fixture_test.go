@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -42,12 +42,6 @@ type fixture struct {
 	baseURL      string
 }
 
-func listenOnLoopback(t *testing.T) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	return listener
-}
-
 // startFixture starts a gateway on a new cluster of one node.
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
@@ -55,7 +49,7 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config)) *fixture {
-	config := Config{Listener: listenOnLoopback(t), HTTPListener: listenOnLoopback(t), Seeds: seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
+	config := Config{Listener: freeporttest.Listen(t), HTTPListener: freeporttest.Listen(t), Seeds: seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
 	config.MemoryBudget = maxScaledMemory
 	configure(&config)
 	f := &fixture{t: t, ctx: t.Context(), gateway: Start(config), baseURL: "http://" + config.HTTPListener.Addr().String()}

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -81,9 +83,17 @@ func TestMetricsOmitThoseOfServers(t *testing.T) {
 func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	f := startFixture(t)
 	f.gateway.gracePeriod = waitTimeout
-	client := http.Client{Transport: new(http.Transport)}
+	// http.Transport may discard an idle connection, and dial the closed listener.
+	connection, err := net.Dial("tcp", f.gateway.config.HTTPListener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	reader := bufio.NewReader(connection)
 	placeOrder := func() *http.Response {
-		response, err := client.Post(f.baseURL+"/v1/orders", "application/json", strings.NewReader(orderJSON))
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.baseURL+"/v1/orders", strings.NewReader(orderJSON))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(reader, request)
 		require.NoError(t, err)
 		_, err = io.Copy(io.Discard, response.Body)
 		require.NoError(t, errors.Join(err, response.Body.Close()))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,9 +73,13 @@ func TestStatusPageInBrowser(t *testing.T) {
 	if os.Geteuid() == 0 {
 		arguments = slices.Insert(arguments, 0, "--no-sandbox") // Chromium refuses to start as root without it.
 	}
-	output, err := exec.CommandContext(ctx, browser, arguments...).Output()
-	require.NoError(t, err)
-	page := string(output)
+	var page string
+	// On a loaded machine a shard can miss the status call's timeout.
+	for page == "" || strings.Contains(page, "shards did not answer") {
+		output, err := exec.CommandContext(ctx, browser, arguments...).Output()
+		require.NoError(t, err)
+		page = string(output)
+	}
 	for _, expected := range []string{html.EscapeString(itemID), "9,007,199,254,740,993", `<path class="committed"`, ">healthy<", string(f.gateway.config.Seeds[0])} {
 		require.Contains(t, page, expected)
 	}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -137,10 +138,10 @@ func TestBothListenersUseTLS(t *testing.T) {
 	clientTLS, err := security.LoadClientTLS(filepath.Join(options.CertDirectory, "ca.crt"))
 	require.NoError(t, err)
 	// The seed never answers, so the gateway is not ready.
-	seed := listenOnLoopback(t)
+	seed := freeporttest.Listen(t)
 	defer seed.Close()
 	config := Config{
-		Listener: listenOnLoopback(t), HTTPListener: listenOnLoopback(t), Seeds: []keyspace.Address{keyspace.Address(seed.Addr().String())},
+		Listener: freeporttest.Listen(t), HTTPListener: freeporttest.Listen(t), Seeds: []keyspace.Address{keyspace.Address(seed.Addr().String())},
 		Credentials: serverCredentials, Authenticator: new(security.Authenticator), Logger: testLogger,
 	}
 	defer Start(config).Close()

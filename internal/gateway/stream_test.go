@@ -23,6 +23,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -91,8 +92,11 @@ func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
 	})
 	watch, err := healthpb.NewHealthClient(f.connection).Watch(f.ctx, &healthpb.HealthCheckRequest{})
 	require.NoError(t, err)
-	_, err = watch.Recv()
-	require.NoError(t, err)
+	// The health status follows readiness after a tick.
+	for health := new(healthpb.HealthCheckResponse); health.Status != healthpb.HealthCheckResponse_SERVING; {
+		health, err = watch.Recv()
+		require.NoError(t, err)
+	}
 
 	closed := make(chan error)
 	go func() { closed <- f.closeGateway() }()
@@ -211,7 +215,7 @@ func TestLimitsFollowTheMemoryBudget(t *testing.T) {
 }
 
 func TestConnectionsAboveTheLimitAreClosed(t *testing.T) {
-	listener := limitConnections(listenOnLoopback(t), 1)
+	listener := limitConnections(freeporttest.Listen(t), 1)
 	defer listener.Close()
 	accepted := make(chan net.Conn)
 	go func() {

@@ -21,14 +21,12 @@ import (
 
 func TestCheckAcceptsReferenceStoreThatDropsReplies(t *testing.T) {
 	var replyCount atomic.Int64
-	address, stop, err := referencestore.New().Serve(referencestore.EditResponses(func(proto.Message) error {
+	address, _ := referencestore.New().Serve(t, referencestore.EditResponses(func(proto.Message) error {
 		if replyCount.Add(1)%10 == 0 {
 			return status.Error(codes.Unavailable, "reply dropped")
 		}
 		return nil
 	})...)
-	require.NoError(t, err)
-	defer stop()
 	recording, err := Start(t.Context(), Config{Connection: client.Config{Addresses: []string{address, address}}, Rate: 2000, ExpectedDuration: 2 * time.Second})
 	require.NoError(t, err)
 	defer recording.Close()
@@ -87,13 +85,12 @@ func newOrderRequest(orderID, itemID, couponCode string, limit int64) *jorvikv1.
 }
 
 func recordScenario(t *testing.T) *scenario {
-	address, stop, err := referencestore.New().Serve()
-	require.NoError(t, err)
-	defer stop()
+	address, _ := referencestore.New().Serve(t)
 	r := &Recording{}
 	r.catalog = Catalog{
 		Stock: map[string]int64{"lamp": 1, "desk": 9}, Balances: map[string]int64{"alice": 30}, Coupons: map[string]bool{"one": true, "two": true},
 	}
+	var err error
 	r.gateways, err = gatewaypool.Dial(client.Config{Addresses: []string{address}}, 0)
 	require.NoError(t, err)
 	defer r.gateways.Close()

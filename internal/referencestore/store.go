@@ -4,15 +4,16 @@
 package referencestore
 
 import (
-	"net"
 	"sort"
 	"sync"
+	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 )
 
 type version[Row any] struct {
@@ -68,18 +69,17 @@ func New() *Store {
 	}
 }
 
-// Serve starts a gateway on a free loopback port.
-func (s *Store) Serve(options ...grpc.ServerOption) (address string, stop func(), err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", nil, err
-	}
+// Serve runs a gateway until stop is called or t ends. Its port is reserved, so a
+// client that retries after stop reaches no other test's store.
+func (s *Store) Serve(t testing.TB, options ...grpc.ServerOption) (address string, stop func()) {
+	listener := freeporttest.Listen(t)
 	server := grpc.NewServer(append(options, grpc.ForceServerCodecV2(jorvikv1.Codec{}))...)
 	jorvikv1.RegisterOrderServiceServer(server, s)
 	jorvikv1.RegisterCatalogServiceServer(server, s)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }() // Returns when stop is called.
-	return listener.Addr().String(), server.Stop, nil
+	t.Cleanup(server.Stop)
+	return listener.Addr().String(), server.Stop
 }
 
 // lock acquires the mutex and advances the clock, so that each call has a timestamp of its own.

@@ -28,9 +28,7 @@ func newTestConfig(t *testing.T, specText string, edit func(proto.Message) error
 	if edit == nil {
 		edit = func(proto.Message) error { return nil }
 	}
-	address, stop, err := referencestore.New().Serve(referencestore.EditResponses(edit)...)
-	require.NoError(t, err)
-	t.Cleanup(stop)
+	address, _ := referencestore.New().Serve(t, referencestore.EditResponses(edit)...)
 	config := Config{Spec: spec.Scale(2000, 500*time.Millisecond), Interface: InterfaceStream, Prefix: "test", WorkerCount: 1, Logf: t.Logf}
 	config.Connection.Addresses = []string{address, address}
 	return config
@@ -67,11 +65,10 @@ func startTranscoder(t *testing.T, config client.Config) (address string) {
 
 func TestRunEndsWhenNoGatewayIsLeft(t *testing.T) {
 	t.Parallel()
-	address, stop, err := referencestore.New().Serve()
-	require.NoError(t, err)
+	address, stop := referencestore.New().Serve(t)
 	config := newTestConfig(t, "", nil)
 	config.Interface, config.Connection.Addresses = InterfaceUnary, []string{address}
-	_, err = Run(t.Context(), config, func(string) { stop() })
+	_, err := Run(t.Context(), config, func(string) { stop() })
 	require.ErrorContains(t, err, "no gateway of")
 }
 
@@ -137,6 +134,8 @@ func TestRunDetectsWrongAnswers(t *testing.T) {
 			result.Outcome = &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: 1}
 		}
 	})
+	// Reads of a falsified order would add violations, and could displace the expected one from the report.
+	const noReads = "\norder_read_rate: 0\nstock_read_rate: 0"
 	var uniqueTS atomic.Uint64
 	tests := []struct {
 		name, spec, expected string
@@ -145,15 +144,15 @@ func TestRunDetectsWrongAnswers(t *testing.T) {
 		{"false sold out", "", "unexpected outcome", rejectTenthResult(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT)},
 		{"false limit", "per_shopper_limit: 1000", "does not exceed", rejectTenthResult(jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED)},
 		{"false coupon", "shared_coupon_fraction: 0.001", "no other order has", rejectTenthResult(jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED)},
-		{"oversold", "stock_per_order: 0.5", "has stock 0, expected -", commitRejected},
-		{"coupon redeemed twice", "shared_coupon_fraction: 0.5", "commits and", commitRejected},
-		{"limit exceeded", "per_shopper_limit: 2", "above the limit", commitRejected},
+		{"oversold", "stock_per_order: 0.5" + noReads, "has stock 0, expected -", commitRejected},
+		{"coupon redeemed twice", "shared_coupon_fraction: 0.5" + noReads, "commits and", commitRejected},
+		{"limit exceeded", "per_shopper_limit: 2" + noReads, "above the limit", commitRejected},
 		{"refused order committed", "", "has balance", editResults(func(result *jorvikv1.PlaceOrderResult) {
 			if result.Sequence == 10 {
 				result.Outcome, result.ErrorCode = nil, int32(codes.ResourceExhausted)
 			}
 		})},
-		{"two outcomes", "duplicate_fraction: 0.05\norder_read_rate: 0\nstock_read_rate: 0", "two outcomes", editResults(func(result *jorvikv1.PlaceOrderResult) {
+		{"two outcomes", "duplicate_fraction: 0.05" + noReads, "two outcomes", editResults(func(result *jorvikv1.PlaceOrderResult) {
 			result.Outcome.CommitTs = uniqueTS.Add(1)
 		})},
 		{"wrong order ID", "", "has order_id other", editResults(func(result *jorvikv1.PlaceOrderResult) { result.OrderId = "other" })},

@@ -166,7 +166,8 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Advertise: network.startProxy})
 	// The read needs a timestamp at once, so the oracle must keep its leader.
 	var prefix, leader string
-	for leader == "" || leader == c.findOracle() {
+	for deadline := time.Now().Add(recoveryTimeout); leader == "" || leader == c.findOracle(); {
+		require.True(t, time.Now().Before(deadline), "%s leads the oracle and every stock shard", leader)
 		prefix = workload.NewPrefix()
 		leader = c.findVoters(prefix + "-item")[0]
 	}
