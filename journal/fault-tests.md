@@ -302,3 +302,41 @@ whether the smaller window caused the first two.
 - A send queue can still overflow. Between X's last power loss of all and the end of the audit, the metadata leader
   dropped 26,600 messages, and another server 15. These two were the last to become ready, apart from one that lost power again.
   The counter was read only once, and does not name the peer or the kind of message.
+
+## Commit 550e444
+
+A fifth independent check, with new seeds. **No run gave a wrong answer, and no test failed.** Each ran once.
+
+| On one machine (32 cores) | Result |
+|---|---|
+| `go test ./test/fault -long -seed 6143` | All 21 passed in 592 s. |
+| Simulation seeds 240,001 to 250,000 | All passed in 178 s. |
+
+Runs Y to AB shared one cluster of separate virtual machines, set up as for P (54 splits, 250 replicas moved or rebuilt).
+Gateways killed in AA restarted without `--fault-abandon-rate`. Every checker passed in each run. The audit was clean at
+31,448,783 orders, exactly the number that the clients saw committed.
+
+| Run | Load | Faults | Committed | Recorded calls | Ready after the power loss of all | Erased disk ready after |
+|---|---|---|---|---|---|---|
+| Y | `zipf`, 20,000/s, 930 s | Power loss of one server and of all, pauses, partitions, clock jumps; slow, full and erased disks; garbage collection | 18.5 M | 2,909,000 | 4.1 to 8.9 s | 11, 16 and 16 s |
+| Z | `hot`, 40,000/s, 190 s | The oracle's leader paused and killed, one-way partitions, clock jumps, power loss of all, an erased disk | 7.3 M | 589,000 | 6.8 to 10.4 s | 67 s |
+| AA | `carts`, 10,000/s, 240 s | Packet loss; gateways killed, paused and cut off; one power loss, an erased disk | 2.1 M | 740,000 | | 28 s |
+| AB | `zipf`, 20,000/s, 125 s | Power loss of one server and of all, a pause, a slow disk, a partition; garbage collection | 2.4 M | 387,000 | 4.6 to 6.8 s | |
+
+**Garbage collection.** In Y the safe point advanced five times, each during or just before a fault, and passed the first
+three minutes of the load. 4,573 reads of old snapshots got `OUT_OF_RANGE`. Splits also count as `storage_garbage_merge`,
+so Y does not show that collection rewrote a store. In AB the safe point passed all of Y, and the counter then rose by 19
+with no split in nine minutes. One server lost power and one was paused before those merges, and a disk was slow as they began.
+No metric counts the dropped versions.
+
+The three observations on commit 8dc5e09:
+
+- **A restart of all servers waits for the log replay.** The servers had opened their logs and heard from every voter within 1.5 s.
+  After that `/readyz` reported only replicas that were loading or catching up. Each server read 3 to 7 GB, 8 to 28 times the size of its log.
+  The likely cause is the guess that the first check rejected: a read spans gaps of up to 32 KiB, so each of 30 to 40 replicas also reads
+  the others' entries. No profile shows how much of the time that takes.
+- **A rebuild waits for its slowest senders.** A server receives four replicas at a time. In Z two senders reached only 15 to 20 MB/s, and
+  their transfers occupied most of those slots: 3.0 GB took 67 s. Without load, plain HTTP from those two to that server reached 39 and 49 MB/s, against
+  101 to 114 MB/s from the others. In AA another server received 3.5 GB in 28 s.
+- **Send queues overflowed five times,** each beginning within about 4 s of the end of a partition, and never after a power loss. The largest
+  overflow dropped 17,629 messages in 14 s.
