@@ -86,6 +86,28 @@ a small memory budget, can still overflow it (calculated); a window shared by th
 Alternated three times on one machine at 300,000 orders/s, the smaller window cost nothing: p99 was 45, 43, 31 ms against 619
 (with withheld cores), 83, 54 for `zipf`, and 36, 50, 32 against 37, 46, 59 for `hot`. Coupons loaded at 2.7 million a second with both.
 
+## Replay after a restart
+
+The check of 550e444 saw servers read 8 to 28 times their log after a power loss. To reproduce it, six servers on one machine
+(`--memory 4GiB --split-size 32MiB`, 40 replicas each) ran `zipf` at 20,000 orders/s for 90 s and were killed. Each build then
+reopened a copy of that data three times, alternating with the old one.
+
+| Build | All ready after, s | Read again per server |
+|---|---|---|
+| Reads span gaps of 32 KiB | 16 to 23 (six runs) | 9.9 GB |
+| Gaps of 4 KiB | 95, 94, 95 | 3.8 GB |
+| Gaps of 128 KiB | 22, 20, 20 | 11.5 GB |
+| Recovery keeps the replay's share of the log in memory | 4.1, 4.7, 4.7 | 0 |
+| **The same, copied outside the log's mutex** (three runs in a row) | 3.6, 4.0, 3.3 | 0 |
+
+At a low rate a block holds small entries of many groups, so each group read nearly the whole log, and no gap size avoids that. The
+first fault check had rejected this guess after a run at 100,000 orders/s with default settings, where entries are large and groups few.
+After 300,000 orders/s with 13 replicas each, the restart took 2.2, 1.8, 2.3 s against 3.4, 2.9, 3.8.
+
+The cost is a sixteenth of the memory budget, at most 256 MiB, for one minute. Buffered reads would also have shared the blocks, but
+would mix the page cache with direct writes to recycled files; they were not tried. A leader that serves a follower from beyond its caches
+still reads the other groups' bytes.
+
 ## Tests
 
 The crash test stops the process at a random disk operation, with torn sectors, failed fsyncs and a

@@ -152,7 +152,8 @@ func TestCrashKeepsAcknowledgedPrefix(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			node, state := newTestNode(t, seed), logModel{}
-			for range 12 {
+			for round := range 12 {
+				node.replayCacheSize = []int64{0, 0, 50 << 10, 1 << 30}[(int(seed)+round)%4]
 				history := &crashHistory{testNode: node, states: []logModel{state}}
 				history.runUntilCrash()
 				require.NoError(t, node.open())

@@ -24,6 +24,8 @@ type testNode struct {
 	host      *simenv.Host
 	faults    syncFaults
 	log       *Log
+	// replayCacheSize applies from the next open on.
+	replayCacheSize int64
 }
 
 func newTestNode(t *testing.T, seed uint64) *testNode {
@@ -37,7 +39,7 @@ func (n *testNode) open() (err error) {
 	process := n.host.Start()
 	n.log, err = Open(Config{
 		Runtime: process, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory,
-		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: 8 << 10, RetryInterval: time.Millisecond,
+		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: 8 << 10, ReplayCacheSize: n.replayCacheSize, RetryInterval: time.Millisecond,
 	})
 	return err
 }
@@ -103,9 +105,9 @@ func readAllEntries(t *testing.T, g *Group) []entryValue {
 	return copyEntries(entries)
 }
 
-// syncFaults counts the fsyncs of segment files, and fails the next failureCount.
+// syncFaults counts the fsyncs and reads of segment files, and fails the next failureCount fsyncs.
 type syncFaults struct {
-	syncCount, failureCount int
+	syncCount, failureCount, readByteCount int
 }
 
 type faultyFS struct {
@@ -132,6 +134,11 @@ type faultyFile struct {
 func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.lastOffset, f.lastSize = offset, int64(len(data))
 	return f.File.WriteAt(data, offset)
+}
+
+func (f *faultyFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.faults.readByteCount += len(data)
+	return f.File.ReadAt(data, offset)
 }
 
 func (f *faultyFile) SyncData() error {

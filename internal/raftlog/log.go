@@ -36,6 +36,8 @@ type Config struct {
 	SizeBudget int64
 	// CacheSize bounds the durable entries kept in memory. Default 64 MiB.
 	CacheSize int64
+	// ReplayCacheSize bounds the end of the log that stays in memory for a minute after Open. Default 0.
+	ReplayCacheSize int64
 	// RetryInterval is the delay after a failed write. Default 100 ms.
 	RetryInterval time.Duration
 }
@@ -67,12 +69,13 @@ type Log struct {
 
 	writer writer
 
-	mutex    sync.Mutex
-	groups   []*Group // sorted by ID
-	segments []*segment
-	free     []*segmentFile
-	pending  batch
-	cache    entryCache
+	mutex       sync.Mutex
+	groups      []*Group // sorted by ID
+	segments    []*segment
+	free        []*segmentFile
+	pending     batch
+	cache       entryCache
+	replayCache replayCache
 	// isScheduled is true while a call of flush is queued, running or awaiting a retry.
 	isScheduled bool
 	// writing describes the round in progress. Its buffer belongs to the writer.
@@ -97,6 +100,9 @@ func Open(config Config) (*Log, error) {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", config.Directory, err), l.closeFiles())
 	}
 	l.loop = config.Runtime.NewLoop("raftlog")
+	if l.replayCache.size > 0 {
+		l.loop.After(replayCacheLifetime, l.releaseReplayCache)
+	}
 	return l, nil
 }
 

@@ -30,7 +30,8 @@ var (
 		Help: "Size of the Raft log segments that a restart would replay.",
 	})
 
-	pathWriteRetry = coverage.NewPath("raftlog_write_retry")
-	pathDiskRead   = coverage.NewPath("raftlog_disk_read")
-	pathRelocation = coverage.NewPath("raftlog_relocation")
+	pathWriteRetry      = coverage.NewPath("raftlog_write_retry")
+	pathReplayCacheRead = coverage.NewPath("raftlog_replay_cache_read")
+	pathDiskRead        = coverage.NewPath("raftlog_disk_read")
+	pathRelocation      = coverage.NewPath("raftlog_relocation")
 )

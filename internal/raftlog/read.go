@@ -21,7 +21,7 @@ const (
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Entries implements raft.Storage. Entries that have left the cache are read
+// Entries implements raft.Storage. Entries that are in neither cache are read
 // from the disk, which can fail with an I/O error or ErrCorrupt. Unless maxSize
 // is math.MaxUint64, the result may then be shorter than maxSize allows.
 func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -79,19 +79,31 @@ type diskRead struct {
 type storedEntry struct {
 	indexEntry
 	index  uint64
-	offset int64
+	offset int64  // in the file of a diskRead
+	data   []byte // in the replay cache
+}
+
+// readPlan says where the entries of one call come from.
+type readPlan struct {
+	entries  []*raftpb.Entry // nil in place of those that replayed and reads supply
+	replayed []storedEntry
+	reads    []diskRead
 }
 
 func (g *Group) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	entries, reads, err := g.planReads(lo, hi, maxSize)
+	plan, err := g.planReads(lo, hi, maxSize)
 	if err != nil {
 		return nil, err
 	}
-	defer g.log.releaseFiles(reads)
-	pathDiskRead.Record()
+	defer g.log.releaseFiles(plan.reads)
+	for _, stored := range plan.replayed {
+		pathReplayCacheRead.Record()
+		plan.entries[stored.index-lo] = stored.newEntry(stored.data)
+	}
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
-	for _, read := range reads {
+	for _, read := range plan.reads {
+		pathDiskRead.Record()
 		if *buffer, err = read.file.readBlocks(*buffer, read.start, read.end); err != nil {
 			return nil, err
 		}
@@ -103,10 +115,10 @@ func (g *Group) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 				return nil, fmt.Errorf("%w: checksum mismatch in entry %d of group %v at offset %d of %s",
 					ErrCorrupt, stored.index, g.id, stored.offset, read.file.path)
 			}
-			entries[stored.index-lo] = stored.newEntry(data)
+			plan.entries[stored.index-lo] = stored.newEntry(data)
 		}
 	}
-	return entries, nil
+	return plan.entries, nil
 }
 
 func (s storedEntry) newEntry(data []byte) *raftpb.Entry {
@@ -117,32 +129,36 @@ func (s storedEntry) newEntry(data []byte) *raftpb.Entry {
 	return entry
 }
 
-// planReads returns the cached entries and the reads that supply the others. It
-// retains the files of the reads.
-func (g *Group) planReads(lo, hi, maxSize uint64) (entries []*raftpb.Entry, reads []diskRead, err error) {
+// planReads retains the files of the plan's reads.
+func (g *Group) planReads(lo, hi, maxSize uint64) (plan readPlan, err error) {
 	l := g.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	selected, err := g.selectEntries(lo, hi, maxSize)
-	entries, _ = getCachedEntries(selected)
+	plan.entries, _ = getCachedEntries(selected)
 	for i, entry := range selected {
 		if entry.cached != nil {
 			continue
 		}
+		if data, isFound := l.replayCache.find(entry); isFound {
+			plan.replayed = append(plan.replayed, storedEntry{indexEntry: entry, index: lo + uint64(i), data: data})
+			continue
+		}
 		s := l.segments[l.findSegment(entry.position)]
 		offset := s.getOffset(entry.position)
-		if len(reads) == 0 || !reads[len(reads)-1].canInclude(s.file, offset) {
-			if len(reads) == maxReadCount && maxSize != math.MaxUint64 {
-				return entries[:i], reads, nil
+		if len(plan.reads) == 0 || !plan.reads[len(plan.reads)-1].canInclude(s.file, offset) {
+			if len(plan.reads) == maxReadCount && maxSize != math.MaxUint64 {
+				plan.entries = plan.entries[:i]
+				break
 			}
 			s.file.readerCount++
-			reads = append(reads, diskRead{file: s.file, start: offset})
+			plan.reads = append(plan.reads, diskRead{file: s.file, start: offset})
 		}
-		read := &reads[len(reads)-1]
+		read := &plan.reads[len(plan.reads)-1]
 		read.end = offset + int64(entry.size)
 		read.entries = append(read.entries, storedEntry{indexEntry: entry, index: lo + uint64(i), offset: offset})
 	}
-	return entries, reads, err
+	return plan, err
 }
 
 func (r *diskRead) canInclude(file *segmentFile, offset int64) bool {

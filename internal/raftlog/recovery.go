@@ -143,6 +143,7 @@ func (l *Log) replayFrame(s *scanner, current *segment) ([]byte, error) {
 	if err := l.replayRecords(payload, l.pending.start); err != nil {
 		return nil, fmt.Errorf("frame at offset %d of %s: %w", current.size, current.file.path, err)
 	}
+	l.replayCache.add(l.pending.start, payload, l.config.ReplayCacheSize)
 	current.addFrame(l.pending.start, int64(len(frame)))
 	l.pending.start += position(len(payload))
 	return frame, nil

@@ -13,6 +13,8 @@ import (
 // The rest of the budget is for followers that lag.
 const maxLogGrowth = 256 << 20
 
+func (c *Config) getReplaySize() int64 { return min(c.Log.SizeBudget/4, maxLogGrowth) }
+
 // Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
 const overdueUrgency = 1.5
 
@@ -89,7 +91,7 @@ func (h *Host) computeUrgency(schedule *checkpointSchedule, state publishedState
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
 	}
 	urgency := max(float64(state.bufferedBytes)/float64(schedule.threshold),
-		float64(h.log.WrittenSize()-schedule.logOffset)/float64(min(h.config.Log.SizeBudget/4, maxLogGrowth)))
+		float64(h.log.WrittenSize()-schedule.logOffset)/float64(h.config.getReplaySize()))
 	switch {
 	case state.isApplyPaused || pinnedIndex > state.checkpointIndex:
 		return max(urgency, overdueUrgency)

@@ -34,6 +34,7 @@ var requiredPaths = []string{
 	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "lock_swept",
 	"rejoin_old_disk", "rejoin_lost_voter", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
+	"raftlog_disk_read", "raftlog_replay_cache_read",
 	"replica_voter_added", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",
 	"sim_order_committed", "sim_order_rejected", "sim_order_aborted", "sim_order_unknown",
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
