@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -87,6 +88,7 @@ func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	connection, err := net.Dial("tcp", f.gateway.config.HTTPListener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
 	reader := bufio.NewReader(connection)
 	placeOrder := func() *http.Response {
 		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.baseURL+"/v1/orders", strings.NewReader(orderJSON))

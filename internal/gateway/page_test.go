@@ -75,7 +75,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	}
 	var page string
 	// On a loaded machine a shard can miss the status call's timeout.
-	for page == "" || strings.Contains(page, "shards did not answer") {
+	for isComplete := false; !isComplete; isComplete = !strings.Contains(page, "shards did not answer") {
 		output, err := exec.CommandContext(ctx, browser, arguments...).Output()
 		require.NoError(t, err)
 		page = string(output)

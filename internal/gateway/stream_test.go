@@ -90,7 +90,9 @@ func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
 		item, err := other.GetItem(f.ctx, &jorvikv1.GetItemRequest{ItemId: "lamp"})
 		return err == nil && item.Stock < stock
 	})
-	watch, err := healthpb.NewHealthClient(f.connection).Watch(f.ctx, &healthpb.HealthCheckRequest{})
+	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
+	defer cancel()
+	watch, err := healthpb.NewHealthClient(f.connection).Watch(ctx, &healthpb.HealthCheckRequest{})
 	require.NoError(t, err)
 	// The health status follows readiness after a tick.
 	for health := new(healthpb.HealthCheckResponse); health.Status != healthpb.HealthCheckResponse_SERVING; {

@@ -8,8 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
@@ -46,8 +45,7 @@ func (n *network) heal() { n.partition(nil) }
 
 // startProxy is a localcluster.Config.Advertise function.
 func (n *network) startProxy(name, target string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(n.t, err)
+	listener := freeporttest.Listen(n.t)
 	context.AfterFunc(n.t.Context(), func() { _ = listener.Close() })
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
