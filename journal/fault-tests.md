@@ -340,3 +340,35 @@ The three observations on commit 8dc5e09:
   101 to 114 MB/s from the others. In AA another server received 3.5 GB in 28 s.
 - **Send queues overflowed five times,** each beginning within about 4 s of the end of a partition, and never after a power loss. The largest
   overflow dropped 17,629 messages in 14 s.
+
+## Commit e8f1cca
+
+A sixth independent check, with new seeds and an emphasis on restarts, which 0b09436 changed. **No run gave a wrong answer, and no
+test failed.** Each ran once.
+
+| On one machine (32 cores) | Result |
+|---|---|
+| `go test ./test/fault -long -seed 7219` | All 21 passed in 588 s. |
+| Simulation seeds 250,001 to 260,000 | All passed in 165 s. |
+
+Runs AC to AF shared one cluster of separate virtual machines, set up as for P (102 splits, 68 snapshots installed). A server had 33 to 41
+replicas from the end of AC until AF, and 63 or 64 at the end. Every checker passed in each run. The audit was clean at 41,773,139 orders,
+exactly the number that the clients saw committed. No run was long enough for garbage collection.
+
+| Run | Load | Faults | Committed | Recorded calls | Last server ready after each power loss of all | Most log read again by one server |
+|---|---|---|---|---|---|---|
+| AC | `zipf`, 160,000/s, 130 s | Power loss of one server twice in 15 s, and of all; a partition; the oracle's leader paused | 20.0 M | 402,000 | 2.0, 1.8 s | 2, 0 MB |
+| AD | `zipf`, 20,000/s, 310 s | Power loss of one server twice in 15 s, and of all, also during a restart and a partition; pauses; partitions, also one-way | 5.9 M | 938,000 | 2.7, 2.8, 4.7, 3.4 s | 0, 0, 1,154, 0 MB |
+| AE | `hot`, 20,000/s, 230 s | Power loss of all; clock jumps; the oracle's leader killed; slow, full and erased disks (ready after 39 s) | 4.4 M | 703,000 | 2.1, 5.2, 7.6 s | 0, 1,959, 616 MB |
+| AF | `zipf`, 200,000/s, 60 s | Power loss of one server and of all | 10.9 M | 182,000 | 3.1, 2.4 s | 120, 16 MB |
+
+- **The replay cache removes most reads.** In 54 of these 66 server starts, `jorvik_raftlog_read_bytes_total` stayed under 1 MB, against 3 to 7 GB
+  with 550e444. Servers were ready after 1.1 to 7.6 s, against 4.1 to 10.4 s on other hosts.
+- **A restart resets the bound on the replay.** The four starts that read over 600 MB were the slowest of their restarts, or nearly so, and each came
+  within 90 s of that server's previous start. While a replica loads, `scheduleCheckpoints` moves its `logOffset` to the end of the log, so the
+  entries that it then replays do not count toward its next checkpoint. In a simulation with a bound of 8 MiB, a restart every 3 s and a disk stall
+  of 300 ms at each start, 26 MiB followed the checkpoint. Without the stall, or with `logOffset` unchanged during the load, at most 8.1 MiB did.
+- **Memory.** With `--memory 4GiB`, a server had 0.6 to 1.6 GiB resident when it became ready, and at most 2.8 GiB later. In AC the one restarted server
+  had 1.4 GiB, and the others 1.0 to 1.1 GiB. Resident memory fell again after the cache's minute.
+- **Send queues overflowed seven times,** by 20 to 3,472 messages. Five were in sampling intervals with a pause or a partition. Unlike with 550e444, two followed
+  the power loss of one server: the smallest in AD, and the largest in AF, while that server caught up.
