@@ -217,6 +217,8 @@ So every test was then repeated by itself, in 22 to 24 processes at once, with a
 | `http.Transport` discarded the connection that a drain test needs. | Injected delay | The test owns the connection. |
 | Five tests assumed that a health tick, a status reply or a restart had happened, or could loop forever. | Review | They wait for the condition, with a timeout. |
 
+Before these fixes 376,000 test runs had one failure. After them 405,000 had none, with at least 35 of each test.
+
 ## Commit 30db006
 
 A third independent check, with new seeds except 7713. **No run gave a wrong answer, and no test failed.**

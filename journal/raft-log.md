@@ -106,7 +106,19 @@ After 300,000 orders/s with 13 replicas each, the restart took 2.2, 1.8, 2.3 s a
 
 The cost is a sixteenth of the memory budget, at most 256 MiB, for one minute. Buffered reads would also have shared the blocks, but
 would mix the page cache with direct writes to recycled files; they were not tried. A leader that serves a follower from beyond its caches
-still reads the other groups' bytes.
+still reads the other groups' bytes. A second restart soon after the first can replay more than the cache holds, because a
+loading replica's log offset is reset ([fault-tests.md](fault-tests.md#commit-e8f1cca)); that is not fixed.
+
+The order path is unchanged. `zipf` at 300,000 orders/s, alternating, p99 in ms:
+
+| Host | Before | With the cache |
+|---|---|---|
+| 1 (0.3 to 2 cores withheld) | 33, 44, 35 | 63, 44, 42 |
+| 2 | 116, 53, 32, 47 | 41, 56, 37, 88 |
+| 3 (12 to 16 cores withheld in the first pair) | miss, 35, 31 | miss, 32, 32 |
+
+The runs with 56 and 88 ms lost almost no CPU, so a disk stall is the suspect. The runs on the third host sampled the disk to
+test that, but no such stall occurred in them.
 
 ## Tests
 

@@ -15,6 +15,7 @@ const (
 
 // MemoryPlan divides a node's memory budget. The shares add up to about half of
 // it, which leaves the rest to the garbage collector and to requests in flight.
+// After a restart, the log's replay cache borrows up to a sixteenth from that rest.
 type MemoryPlan struct {
 	WriteBufferBytes    int
 	CheckpointBytes     int

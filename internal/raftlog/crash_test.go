@@ -160,6 +160,10 @@ func TestCrashKeepsAcknowledgedPrefix(t *testing.T) {
 				state = readModel(t, node.log)
 				require.True(t, slices.ContainsFunc(history.states[history.durableCount:], state.equals),
 					"the recovered state is none of states %d to %d", history.durableCount, len(history.states)-1)
+				cache := node.log.replayCache
+				node.log.releaseReplayCache()
+				require.True(t, state.equals(readModel(t, node.log)), "the disk differs from the replay cache")
+				node.log.replayCache = cache
 			}
 		})
 	}
