@@ -215,7 +215,8 @@ So every test was then repeated by itself, in 22 to 24 processes at once, with a
 | A Go client call that timed out could report `DeadlineExceeded` in place of the gateway's last error: gRPC sees the deadline before the context's timer fires. 9 of 3,600 calls. | Review | In the client, with a deterministic test. |
 | Slow reads filled the report's 100 violations before the expected one. | Injected delay | Those cases make no reads. |
 | `http.Transport` discarded the connection that a drain test needs. | Injected delay | The test owns the connection. |
-| Five tests assumed that a health tick, a status reply or a restart had happened, or could loop forever. | Review | They wait for the condition, with a timeout. |
+| Four tests assumed that a health tick or a status reply had happened, or could loop forever. | Review | They wait for the condition, with a timeout. |
+| `declare-lost` succeeds without a restarted server that misses its 3 s survey, and that server then keeps waiting. No run showed it; the test's margin was about 7 s. | Review | None. A wait before the command was added and removed again, because it changed a fault test's timing. |
 
 Before these fixes 376,000 test runs had one failure. After them 405,000 had none, with at least 35 of each test.
 

@@ -151,15 +151,6 @@ func (c *testCluster) waitUntilReady() {
 	c.logf("ready after %v", time.Since(start).Round(time.Millisecond))
 }
 
-// waitUntilAwaiting waits until the server name reports that it is unready for lack of the server awaited.
-func (c *testCluster) waitUntilAwaiting(name, awaited string) {
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		ctx, cancel := context.WithCancel(c.t.Context())
-		cancel() // WaitUntilReady still probes once, and returns the reason.
-		assert.ErrorContains(t, c.WaitUntilReady(ctx, name), c.getServer(awaited).Address)
-	}, recoveryTimeout, 100*time.Millisecond)
-}
-
 // waitForStatus polls the status of the shard of itemID, or of all shards if it is empty.
 func (c *testCluster) waitForStatus(description, itemID string, condition func(*jorvikv1.GetStatusResponse) bool) *jorvikv1.GetStatusResponse {
 	c.t.Helper()

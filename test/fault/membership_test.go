@@ -66,7 +66,6 @@ func TestDeclareLostEndsTheWaitForADeadVoter(t *testing.T) {
 		s.kill("server-1", "server-2")
 		s.restart("server-2")
 		s.runTraffic()
-		s.waitUntilAwaiting("server-2", "server-1")
 		s.runNodeCommand("declare-lost", s.getServer("server-1").Address)
 		s.waitUntilReady()
 		s.waitUntilAvailable()
