@@ -30,14 +30,12 @@ func TestStatusListsNodesAndShards(t *testing.T) {
 }
 
 // getCompleteStatus returns the first status in which every shard has answered in time.
-func (f *fixture) getCompleteStatus() *jorvikv1.GetStatusResponse {
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		response := callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{})
-		if !slices.ContainsFunc(response.Shards, func(shard *jorvikv1.ShardStatus) bool { return shard.Error != "" }) {
-			return response
-		}
-		require.True(f.t, time.Now().Before(deadline), "timeout waiting until every shard answers: status {%v}", response)
-	}
+func (f *fixture) getCompleteStatus() (response *jorvikv1.GetStatusResponse) {
+	waitUntil(f.t, func() bool {
+		response = callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{})
+		return !slices.ContainsFunc(response.Shards, func(shard *jorvikv1.ShardStatus) bool { return shard.Error != "" })
+	})
+	return response
 }
 
 func requireRefusalsDuringRestore(f *fixture) {
