@@ -17,7 +17,7 @@ import (
 
 const (
 	// formatVersion covers everything in a data directory.
-	formatVersion = 1
+	formatVersion = 2
 
 	identityFile  = "identity.json"
 	lockFile      = "LOCK"
@@ -79,6 +79,8 @@ func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 }
 
 // loadIdentity returns the directory's identity. An empty directory gets a new one (S14).
+// An older directory is marked with formatVersion before anything else is written
+// to it, so that an older binary never reads files that it would misinterpret.
 func loadIdentity(config *Config) (identity, error) {
 	encoded, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -92,9 +94,16 @@ func loadIdentity(config *Config) (identity, error) {
 		return identity{}, err
 	}
 	loaded, err := decodeIdentity(encoded)
-	if address := config.Network.LocalAddress(); err == nil && loaded.Address != "" && loaded.Address != address {
+	if err != nil {
+		return identity{}, err
+	}
+	if address := config.Network.LocalAddress(); loaded.Address != "" && loaded.Address != address {
 		return identity{}, fmt.Errorf("it belongs to the node at %s of cluster %s, but this process advertises %s; correct --data-dir or --advertise",
 			loaded.Address, loaded.ClusterID, address)
 	}
-	return loaded, err
+	if loaded.FormatVersion == formatVersion {
+		return loaded, nil
+	}
+	loaded.FormatVersion = formatVersion
+	return loaded, saveIdentity(config.FS, config.Directory, loaded)
 }

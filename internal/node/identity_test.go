@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -28,7 +30,7 @@ func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
 		expected string
 		damage   func(vfs.FS) error
 	}{
-		{"format version 2", replaceText(`"format_version": 1`, `"format_version": 2`)},
+		{"format version 3", replaceText(`"format_version": 2`, `"format_version": 3`)},
 		{"is corrupt", replaceText("12345", "12346")},
 		{"in use", func(fileSystem vfs.FS) error {
 			_, err := lockDirectory(fileSystem, testDirectory)
@@ -51,6 +53,29 @@ func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
 			require.ErrorContains(t, err, test.expected)
 		})
 	}
+}
+
+func TestVersion1DirectoryIsDurablyMarkedBeforeTheStoreOpens(t *testing.T) {
+	disk := simenv.NewDisk()
+	fileSystem := disk.FS()
+	version1 := testIdentity
+	version1.FormatVersion = 1
+	require.NoError(t, durable.CreateDirectory(fileSystem, testDirectory))
+	require.NoError(t, saveIdentity(fileSystem, testDirectory, version1))
+
+	var survivor vfs.FS
+	process := simenv.New(1, simenv.Config{}).AddHost("server").Start()
+	_, err := Open(Config{
+		Runtime: process, Network: process, FS: fileSystem, Engine: storage.NewMemoryEngine(fileSystem), Directory: testDirectory,
+		TuneHost: func(*replica.Config) { survivor = disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(1, 0))).FS() },
+	})
+	require.NoError(t, err)
+	encoded, err := durable.ReadFile(survivor, testDirectory+"/"+identityFile)
+	require.NoError(t, err)
+	actual, err := decodeIdentity(encoded)
+	require.NoError(t, err)
+	actual.Checksum = 0
+	require.Equal(t, testIdentity, actual)
 }
 
 func TestMemoryPlanFitsItsBudget(t *testing.T) {
