@@ -32,7 +32,7 @@ type harness struct {
 }
 
 func newHarness(t require.TestingT) *harness {
-	store, err := storage.NewMemoryEngine(vfs.NewMem()).Open("/store")
+	store, err := storage.NewMemoryEngine(vfs.NewMem()).Open("/store", storage.Owner{})
 	require.NoError(t, err)
 	h := &harness{t: t, store: store}
 	h.open()

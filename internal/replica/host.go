@@ -96,8 +96,10 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, entry: first}}
 	h.initializeReplica(initialization{
 		membership: record.membership, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
-		createStore: func(directory string) error { return createEmptyStore(h.config.Engine, directory, record) },
-		done:        done,
+		createStore: func(directory string) error {
+			return createEmptyStore(h.config.Engine, directory, h.getStoreOwner(descriptor.ID, member.ID), record)
+		},
+		done: done,
 	})
 }
 

@@ -119,7 +119,7 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 		if replace != nil {
 			replaceErr = replace(directory)
 		}
-		if r.store, err = r.config.Engine.Open(directory); err != nil {
+		if r.store, err = r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id)); err != nil {
 			r.store = nil
 			return err
 		}

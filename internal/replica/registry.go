@@ -31,6 +31,10 @@ func (h *Host) getStoreDirectory(shard keyspace.ShardID, id keyspace.ReplicaID) 
 	return h.config.FS.PathJoin(h.config.Directory, "stores", fmt.Sprintf("%d-%d", shard, id))
 }
 
+func (h *Host) getStoreOwner(shard keyspace.ShardID, id keyspace.ReplicaID) storage.Owner {
+	return storage.Owner{Node: h.config.NodeID, Shard: shard, Replica: id}
+}
+
 // recoverRegistry reads the registrations, and finishes interrupted deletions.
 func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 	for _, id := range h.log.ListGroups() {
@@ -194,8 +198,8 @@ func (h *Host) initializeReplica(request initialization) {
 	}
 }
 
-func createEmptyStore(engine storage.Engine, directory string, record stateRecord) error {
-	store, err := engine.Open(directory)
+func createEmptyStore(engine storage.Engine, directory string, owner storage.Owner, record stateRecord) error {
+	store, err := engine.Open(directory, owner)
 	if err != nil {
 		return err
 	}

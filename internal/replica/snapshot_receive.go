@@ -71,7 +71,7 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 		}
 		r.runInBackground(func() (err error) {
 			if d.importer == nil {
-				if d.importer, err = r.config.Engine.Import(r.host.getStoreDirectory(r.shard, r.id)); err != nil {
+				if d.importer, err = r.config.Engine.Import(r.host.getStoreDirectory(r.shard, r.id), r.host.getStoreOwner(r.shard, r.id)); err != nil {
 					d.importer = nil
 					return err
 				}

@@ -84,10 +84,10 @@ func (r *replica) createChild(split command, machineState []byte, done func(erro
 	if !skipsHandshake {
 		pathSplitChildAsks.Record()
 	}
-	store := r.store
+	store, owner := r.store, r.host.getStoreOwner(split.child.ID, r.id)
 	r.host.initializeReplica(initialization{
 		membership: record.membership, id: r.id, preferredLeader: r.leaderID, skipsHandshake: skipsHandshake,
-		createStore: func(directory string) error { return store.Clone(directory, split.child.Range, record.encode()) },
+		createStore: func(directory string) error { return store.Clone(directory, owner, split.child.Range, record.encode()) },
 		done:        func(err error) { r.loop.Post(func() { done(err) }) },
 	})
 }

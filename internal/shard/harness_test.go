@@ -68,7 +68,7 @@ func newHarness(t *testing.T, stock int64) *harness {
 	process := h.AddHost("server").Start()
 	h.loop = process.NewLoop("shard")
 	h.Intercept(h.recordReplies)
-	store, err := storage.NewMemoryEngine(process.FS()).Open("/store")
+	store, err := storage.NewMemoryEngine(process.FS()).Open("/store", storage.Owner{})
 	require.NoError(t, err)
 	h.store = store
 	_, view, err := store.Load()

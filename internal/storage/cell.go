@@ -13,6 +13,10 @@ import (
 // ErrCorrupt marks every error that reports damaged or missing stored data.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrUnreadable marks an I/O error in opening or reading a store's file. The
+// data may be intact, so a later attempt may succeed.
+var ErrUnreadable = errors.New("stored data is unreadable")
+
 // maxCellSize keeps a cell within one frame and one partition.
 const maxCellSize = 512 << 20
 

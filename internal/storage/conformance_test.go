@@ -167,7 +167,7 @@ func exportStore(t testing.TB, store Store) []byte {
 }
 
 func importStream(engine Engine, directory string, stream []byte, chunkSize int) error {
-	importer, err := engine.Import(directory)
+	importer, err := engine.Import(directory, testOwner)
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ type modelTest struct {
 func (m *modelTest) openStore(directory string) {
 	var err error
 	m.directory = directory
-	m.store, err = m.engine.Open(directory)
+	m.store, err = m.engine.Open(directory, testOwner)
 	require.NoError(m.t, err)
 }
 
@@ -259,7 +259,7 @@ func (m *modelTest) runStep(step int) {
 	case 1:
 		keys, parent, directory := generateRange(m.random), m.expected, fmt.Sprintf("/data/stores/%d", step)
 		child := parent.applyRestriction(keys, state)
-		m.changeDirectory(directory, contents{}, child, func() error { return m.store.Clone(directory, keys, state) })
+		m.changeDirectory(directory, contents{}, child, func() error { return m.store.Clone(directory, testOwner, keys, state) })
 		require.NoError(m.t, m.store.Close())
 		m.changeDirectory(m.directory, parent, contents{}, func() error { return m.engine.Destroy(m.directory) })
 		m.expected = child
@@ -303,3 +303,5 @@ func TestStoreMatchesModel(t *testing.T) {
 		}
 	})
 }
+
+var testOwner = Owner{Node: 7, Shard: 2, Replica: 3}

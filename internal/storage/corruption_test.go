@@ -15,7 +15,7 @@ import (
 
 // createTestStore commits checkpoints to a closed store in /store.
 func createTestStore(t testing.TB, engine Engine, checkpointCount, cellCount int) (expected contents, stream []byte) {
-	store, err := engine.Open("/store")
+	store, err := engine.Open("/store", testOwner)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(3, 4))
 	for range checkpointCount {
@@ -30,7 +30,7 @@ func createTestStore(t testing.TB, engine Engine, checkpointCount, cellCount int
 
 // readDamagedStore requires every answer to be right, and returns the first error.
 func readDamagedStore(t *testing.T, engine Engine, expected contents) error {
-	store, err := engine.Open("/store")
+	store, err := engine.Open("/store", testOwner)
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func TestMergeThatFindsCorruptionFailsTheStore(t *testing.T) {
 	damaged[10]++
 	require.NoError(t, durable.ReplaceFile(disk, path, damaged))
 
-	store, err := engine.Open("/store")
+	store, err := engine.Open("/store", testOwner)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
 	for attempt := 0; attempt < 20 && err == nil; attempt++ {

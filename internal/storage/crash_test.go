@@ -79,7 +79,7 @@ func (c *crashChecker) checkCrash() {
 }
 
 func readDirectory(engine Engine, directory string) (contents, error) {
-	store, err := engine.Open(directory)
+	store, err := engine.Open(directory, testOwner)
 	if err != nil {
 		return contents{}, err
 	}
@@ -122,7 +122,7 @@ func (f *faultInjector) String() string { return "faultInjector" }
 // commitUntilError commits checkpoints, and returns the outcomes that the results allow.
 func commitUntilError(engine Engine, random *rand.Rand) (outcomes []contents, err error) {
 	var expected contents
-	store, err := engine.Open("/store")
+	store, err := engine.Open("/store", testOwner)
 	if err != nil {
 		return []contents{expected}, err
 	}

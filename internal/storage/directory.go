@@ -142,8 +142,8 @@ func (m *directoryManager) finishReplacement(directory string) error {
 	return durable.Rename(m.fs, directory+replacementSuffix, directory)
 }
 
-// destroyDirectory durably deletes directory, which need not exist.
-func (m *directoryManager) destroyDirectory(directory string) error {
+// Destroy durably deletes directory, which need not exist.
+func (m *directoryManager) Destroy(directory string) error {
 	if _, err := m.recoverDirectory(directory); err != nil {
 		return err
 	}

@@ -59,10 +59,10 @@ var defaultTuning = tuning{
 // runEngine keeps each store as a list of immutable sorted runs.
 type runEngine struct {
 	Config
-	directories *directoryManager
-	cache       *pageCache
-	scheduler   *mergeScheduler
-	reclaimer   *reclaimer
+	*directoryManager
+	cache     *pageCache
+	scheduler *mergeScheduler
+	reclaimer *reclaimer
 	// writebackMutex keeps one write of the process in the disk's queue, which
 	// bounds what an fsync of the Raft log waits for.
 	writebackMutex sync.Mutex
@@ -80,12 +80,12 @@ func NewEngine(config Config) Engine {
 		scheduler: newMergeScheduler(config.tuning),
 		reclaimer: &reclaimer{fs: config.FS, logger: config.Logger, isSynchronous: config.IsSynchronous},
 	}
-	engine.directories = newDirectoryManager(config.FS, engine.reclaimer.removeDirectory)
+	engine.directoryManager = newDirectoryManager(config.FS, engine.reclaimer.removeDirectory)
 	return engine
 }
 
-func (e *runEngine) Open(directory string) (Store, error) {
-	err := e.directories.ensureDirectory(directory, func(temporary string) error {
+func (e *runEngine) Open(directory string, _ Owner) (Store, error) {
+	err := e.ensureDirectory(directory, func(temporary string) error {
 		return writeManifest(e.FS, temporary, nil, nil)
 	})
 	if err != nil {
@@ -94,8 +94,8 @@ func (e *runEngine) Open(directory string) (Store, error) {
 	return openStore(e, directory)
 }
 
-func (e *runEngine) Import(directory string) (Importer, error) {
-	temporary, err := e.directories.createTemporary(directory)
+func (e *runEngine) Import(directory string, _ Owner) (Importer, error) {
+	temporary, err := e.createTemporary(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -103,8 +103,6 @@ func (e *runEngine) Import(directory string) (Importer, error) {
 	importer.addCell = importer.writer.addCell
 	return importer, nil
 }
-
-func (e *runEngine) Destroy(directory string) error { return e.directories.destroyDirectory(directory) }
 
 // Close waits for the engine's goroutines. Every store must be closed.
 func (e *runEngine) Close() error {
@@ -133,7 +131,7 @@ func (i *runImporter) Commit() error {
 		return err
 	}
 	i.writer, i.err = nil, errImportFinished
-	return temporary.engine.directories.replaceDirectory(i.directory, temporary.path)
+	return temporary.engine.replaceDirectory(i.directory, temporary.path)
 }
 
 func (i *runImporter) writeStore() error {

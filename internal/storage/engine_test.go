@@ -32,7 +32,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 
 // openTestStore opens a store that is closed, with its engine, when the test ends.
 func openTestStore(t *testing.T, engine Engine, directory string) Store {
-	store, err := engine.Open(directory)
+	store, err := engine.Open(directory, testOwner)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, store.Close())
@@ -96,7 +96,7 @@ func TestViewAndExportOutliveTheirStore(t *testing.T) {
 	runOnEngines(t, func(t *testing.T, newEngine engineFactory) {
 		engine, directory := newEngine(vfs.Default), filepath.Join(t.TempDir(), "store")
 		random := rand.New(rand.NewPCG(1, 2))
-		store, err := engine.Open(directory)
+		store, err := engine.Open(directory, testOwner)
 		require.NoError(t, err)
 		expected := contents{[]byte("first"), generateCells(random, 2000)}
 		view, err := store.Commit(newCheckpoint(expected.state, expected.cells))
@@ -161,11 +161,11 @@ func TestSplitHalvesTheSizeAndReclaimsTheRest(t *testing.T) {
 		parent, table := openTestStore(t, engine, "/parent"), keyspace.Table(1).Range()
 		commitCells(t, parent, nil, generateRows(5000, 1))
 		size, middle := parent.Size(), (table.Start+table.End)/2
-		require.NoError(t, parent.Clone("/child", keyspace.Range{Start: middle, End: table.End}, nil))
+		require.NoError(t, parent.Clone("/child", testOwner, keyspace.Range{Start: middle, End: table.End}, nil))
 		view, err := parent.Restrict(keyspace.Range{Start: table.Start, End: middle}, nil)
 		require.NoError(t, err)
 		view.Release()
-		child, err := engine.Open("/child")
+		child, err := engine.Open("/child", testOwner)
 		require.NoError(t, err)
 
 		require.InEpsilon(t, size/2, parent.Size(), 0.1)
@@ -360,7 +360,7 @@ func TestOpenDeletesWhatACrashLeft(t *testing.T) {
 	disk := vfs.NewMem()
 	engine := NewEngine(newSmallConfig(disk, true))
 	createTestStore(t, engine, 1, 5)
-	importer, err := engine.Import("/store")
+	importer, err := engine.Import("/store", testOwner)
 	require.NoError(t, err)
 	require.NotNil(t, importer)
 	for _, name := range []string{getSegmentName(7), "MANIFEST.tmp", "notes.txt"} {

@@ -74,7 +74,7 @@ func FuzzSegment(f *testing.F) {
 		require.NoError(t, durable.ReplaceFile(disk, "/store/"+getSegmentName(1), file))
 		require.NoError(t, writeManifest(disk, "/store", nil, []runRecord{{allPositions, []segmentRecord{record}}}))
 
-		store, err := NewEngine(newSmallConfig(disk, true)).Open("/store")
+		store, err := NewEngine(newSmallConfig(disk, true)).Open("/store", testOwner)
 		var view View
 		if err == nil {
 			_, view, err = store.Load()

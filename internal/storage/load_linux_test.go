@@ -129,7 +129,7 @@ func (l *orderLoad) openShard(engine Engine, directory string) *shardLoad {
 	shard := new(shardLoad)
 	for table := range shard.stores {
 		var err error
-		shard.stores[table], err = engine.Open(fmt.Sprintf("%s-%d", directory, table))
+		shard.stores[table], err = engine.Open(fmt.Sprintf("%s-%d", directory, table), testOwner)
 		require.NoError(l.b, err)
 	}
 	l.commitCells(shard, 0, nil)

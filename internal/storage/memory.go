@@ -21,16 +21,15 @@ const memoryFileName = "checkpoint"
 func NewMemoryEngine(fileSystem vfs.FS) Engine {
 	// After a failed removal the next process deletes the directory.
 	removeTemporary := func(path string) { _ = fileSystem.RemoveAll(path) }
-	return &memoryEngine{fs: fileSystem, directories: newDirectoryManager(fileSystem, removeTemporary)}
+	return &memoryEngine{newDirectoryManager(fileSystem, removeTemporary)}
 }
 
 type memoryEngine struct {
-	fs          vfs.FS
-	directories *directoryManager
+	*directoryManager
 }
 
-func (e *memoryEngine) Open(directory string) (Store, error) {
-	err := e.directories.ensureDirectory(directory, func(temporary string) error {
+func (e *memoryEngine) Open(directory string, _ Owner) (Store, error) {
+	err := e.ensureDirectory(directory, func(temporary string) error {
 		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), encodeMemoryStore(nil, nil))
 	})
 	if err != nil {
@@ -49,17 +48,13 @@ func (e *memoryEngine) Open(directory string) (Store, error) {
 }
 
 func (e *memoryEngine) createStore(directory string, contents []byte) error {
-	return e.directories.buildDirectory(directory, func(temporary string) error {
+	return e.buildDirectory(directory, func(temporary string) error {
 		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), contents)
 	})
 }
 
-func (e *memoryEngine) Import(directory string) (Importer, error) {
+func (e *memoryEngine) Import(directory string, _ Owner) (Importer, error) {
 	return &memoryImporter{engine: e, directory: directory}, nil
-}
-
-func (e *memoryEngine) Destroy(directory string) error {
-	return e.directories.destroyDirectory(directory)
 }
 
 func (e *memoryEngine) Close() error { return nil }
@@ -135,7 +130,7 @@ func (s *memoryStore) replaceContents(state []byte, cells memoryView) (View, err
 
 func (s *memoryStore) Load() ([]byte, View, error) { return bytes.Clone(s.state), s.cells, nil }
 
-func (s *memoryStore) Clone(directory string, keys keyspace.Range, state []byte) error {
+func (s *memoryStore) Clone(directory string, _ Owner, keys keyspace.Range, state []byte) error {
 	return s.engine.createStore(directory, encodeMemoryStore(state, s.cells.restrictCells(keys)))
 }
 

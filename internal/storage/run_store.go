@@ -163,7 +163,7 @@ func (s *runStore) Load() ([]byte, View, error) {
 	return append([]byte(nil), s.state...), s.view, nil
 }
 
-func (s *runStore) Clone(directory string, keys keyspace.Range, state []byte) error {
+func (s *runStore) Clone(directory string, _ Owner, keys keyspace.Range, state []byte) error {
 	// The mutex keeps a merge from unlinking the segments meanwhile.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -171,7 +171,7 @@ func (s *runStore) Clone(directory string, keys keyspace.Range, state []byte) er
 		return s.err
 	}
 	fileSystem, runs := s.engine.FS, restrictRuns(s.view.runs, keys)
-	return s.engine.directories.buildDirectory(directory, func(temporary string) error {
+	return s.engine.buildDirectory(directory, func(temporary string) error {
 		for segment := range iterateSegments(runs) {
 			if err := fileSystem.Link(s.getSegmentPath(segment.number), fileSystem.PathJoin(temporary, getSegmentName(segment.number))); err != nil {
 				return err

@@ -46,9 +46,9 @@ type Store interface {
 	Commit(checkpoint Checkpoint) (View, error)
 	// Load returns the last committed state record, nil if none, and its view.
 	Load() (state []byte, view View, err error)
-	// Clone durably and atomically creates a store in directory with the given
-	// state record and this store's cells within keys. It shares files.
-	Clone(directory string, keys keyspace.Range, state []byte) error
+	// Clone durably and atomically creates owner's store in directory with the
+	// given state record and this store's cells within keys. It shares files.
+	Clone(directory string, owner Owner, keys keyspace.Range, state []byte) error
 	// Restrict is a Commit that replaces the state record and drops the cells
 	// outside keys.
 	Restrict(keys keyspace.Range, state []byte) (View, error)
@@ -90,11 +90,22 @@ type Importer interface {
 // Engine holds what the stores of one process share. Its methods block on the
 // disk and are safe for concurrent use on different directories.
 type Engine interface {
-	// Open opens the store in directory, creating an empty one if there is none.
-	Open(directory string) (Store, error)
-	// Import starts receiving an exported store that will replace directory.
-	Import(directory string) (Importer, error)
+	// Open opens owner's store in directory, creating an empty one if there is
+	// none. A store with another owner is ErrCorrupt.
+	Open(directory string, owner Owner) (Store, error)
+	// Import starts receiving an exported store that will replace directory and
+	// belong to owner.
+	Import(directory string, owner Owner) (Importer, error)
 	// Destroy atomically deletes the closed store in directory.
 	Destroy(directory string) error
+	// Retire atomically and durably moves the closed store in directory aside,
+	// if there is one, without reading it. Its files remain until DestroyRetired,
+	// or until a write of another store needs their space.
+	Retire(directory string) error
+	// ListRetired returns the directories in parent that have a retired store,
+	// as they were passed to Retire.
+	ListRetired(parent string) ([]string, error)
+	// DestroyRetired deletes every store that was retired from directory.
+	DestroyRetired(directory string) error
 	Close() error
 }

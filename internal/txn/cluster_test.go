@@ -52,7 +52,7 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 			ID: keyspace.ShardID(table) + 1, Range: table.Range(), Replicas: []keyspace.Replica{{Address: process.LocalAddress()}},
 		}
 		c.routes = append(c.routes, keyspace.Route{Descriptor: descriptor, Leader: process.LocalAddress()})
-		store, err := storage.NewMemoryEngine(process.FS()).Open("/store")
+		store, err := storage.NewMemoryEngine(process.FS()).Open("/store", storage.Owner{})
 		require.NoError(t, err)
 		_, view, err := store.Load()
 		require.NoError(t, err)

@@ -26,8 +26,8 @@ type trackedStore struct {
 	simulation *simulation
 }
 
-func (e trackedEngine) Open(directory string) (storage.Store, error) {
-	store, err := e.Engine.Open(directory)
+func (e trackedEngine) Open(directory string, owner storage.Owner) (storage.Store, error) {
+	store, err := e.Engine.Open(directory, owner)
 	if err != nil {
 		return nil, err
 	}
