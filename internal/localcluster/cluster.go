@@ -31,7 +31,7 @@ type Config struct {
 	// Directory holds the data, one log per process, and cluster.json. A cluster
 	// that is already there is reopened, with its servers at their old addresses.
 	Directory string
-	// Binary is the jorvik executable. The default is the running one.
+	// Binary is the jorvik executable. The default is the running one. See also SetBinary.
 	Binary string
 	// NodeCount defaults to the number of servers in Directory, or else 3.
 	NodeCount int
@@ -210,15 +210,4 @@ func getAddresses(processes []Process) []string {
 		addresses[i] = p.Address
 	}
 	return addresses
-}
-
-// BuildBinary builds jorvik into directory and returns its path. It must run
-// inside the module, as tests do.
-func BuildBinary(directory string) (string, error) {
-	path := filepath.Join(directory, "jorvik")
-	build := exec.CommandContext(context.Background(), "go", "build", "-buildvcs=false", "-pgo=off", "-o", path, "github.com/jorvik-market/jorvik/cmd/jorvik")
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w: %s", err, output)
-	}
-	return path, nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -127,6 +129,23 @@ func (c *Cluster) Restart(name string) error {
 		return err
 	}
 	return writeManifest(c.config.Directory, c.processes)
+}
+
+// SetBinary makes the named process run the executable at path from its next restart on.
+func (c *Cluster) SetBinary(name, path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, err := c.getProcess(name)
+	if err != nil {
+		return err
+	}
+	// Copies of p that callers hold share the old slice.
+	p.Command = slices.Concat([]string{path}, p.Command[1:])
+	return nil
 }
 
 // AddServer starts another server, which joins by itself. It does not wait until

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
@@ -55,7 +56,7 @@ func startAnotherCluster(t *testing.T, config localcluster.Config) *testCluster 
 		}
 		assert.NoError(t, os.RemoveAll(directory))
 	})
-	config.Directory, config.Binary, config.GatewayCount = directory, *binaryPath, 2
+	config.Directory, config.Binary, config.GatewayCount = directory, cmp.Or(config.Binary, *binaryPath), 2
 	if config.NodeCount == 0 {
 		config.NodeCount = selectBySize(4, 6)
 	}
