@@ -5,15 +5,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
 	"strings"
-	"sync/atomic"
-	"time"
 )
-
-// tokenReloadInterval is how long a change to the token file may go unnoticed.
-const tokenReloadInterval = 2 * time.Second
 
 var (
 	// ErrUnauthenticated reports a missing or unknown token.
@@ -23,21 +16,18 @@ var (
 )
 
 // Authenticator checks callers' tokens against a file, and follows changes to
-// it. It is safe for concurrent use. The zero value admits everyone.
+// it. It is safe for concurrent use. The zero value and nil admit everyone.
 type Authenticator struct {
-	path       string
-	startedAt  time.Time
-	tokens     atomic.Pointer[tokenTable]
-	nextReload atomic.Int64 // nanoseconds since startedAt
+	source *tokenSource
 }
 
 // LoadAuthenticator reads tokenFile. Without one every caller is an admin, which
 // is refused for listenAddresses that are not on loopback, unless o.Insecure is set.
 func (o Options) LoadAuthenticator(tokenFile string, listenAddresses ...string) (*Authenticator, error) {
-	a := &Authenticator{path: tokenFile, startedAt: time.Now()}
+	a := &Authenticator{}
 	var err error
-	if a.IsEnabled() {
-		err = a.reload()
+	if tokenFile != "" {
+		a.source, err = openTokenSource(tokenFile)
 	} else {
 		err = o.checkExposure("--token-file", listenAddresses)
 	}
@@ -48,7 +38,7 @@ func (o Options) LoadAuthenticator(tokenFile string, listenAddresses ...string) 
 }
 
 // IsEnabled reports whether callers need a token.
-func (a *Authenticator) IsEnabled() bool { return a.path != "" }
+func (a *Authenticator) IsEnabled() bool { return a != nil && a.source != nil }
 
 // Authorize checks that an Authorization header carries a token with at least
 // the required role. For browsers, the token may be the password of the Basic scheme.
@@ -56,9 +46,8 @@ func (a *Authenticator) Authorize(header string, required Role) error {
 	if !a.IsEnabled() {
 		return nil
 	}
-	a.reloadIfDue()
 	token := parseAuthorization(header)
-	record, isKnown := (*a.tokens.Load())[sha256.Sum256([]byte(token))]
+	record, isKnown := a.source.getTokens()[sha256.Sum256([]byte(token))]
 	if !isKnown || token == "" {
 		return ErrUnauthenticated
 	}
@@ -78,30 +67,4 @@ func parseAuthorization(header string) (token string) {
 		_, token, _ = strings.Cut(string(decoded), ":")
 	}
 	return token
-}
-
-// reloadIfDue keeps the previous tokens if the file is invalid, so that a typing
-// error does not stop a sale.
-func (a *Authenticator) reloadIfDue() {
-	now, due := int64(time.Since(a.startedAt)), a.nextReload.Load()
-	if now < due || !a.nextReload.CompareAndSwap(due, now+int64(tokenReloadInterval)) {
-		return
-	}
-	if err := a.reload(); err != nil {
-		tokenReloadErrors.Inc()
-		slog.Error("cannot reload tokens; the previous ones stay valid", "error", err)
-	}
-}
-
-func (a *Authenticator) reload() error {
-	content, err := os.ReadFile(a.path)
-	if err != nil {
-		return fmt.Errorf("--token-file: %w", err)
-	}
-	table, err := parseTokenFile(string(content))
-	if err != nil {
-		return fmt.Errorf("--token-file %s: %w", a.path, err)
-	}
-	a.tokens.Store(&table)
-	return nil
 }

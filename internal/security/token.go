@@ -48,33 +48,51 @@ type tokenRecord struct {
 
 type tokenTable map[tokenHash]tokenRecord
 
-// parseTokenFile reads lines of the form "NAME ROLE SHA256". A # starts a comment.
-func parseTokenFile(content string) (tokenTable, error) {
-	table := tokenTable{}
-	for i, line := range strings.Split(content, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(line)
-		if len(fields) == 0 {
-			continue
+func (t tokenTable) containsAll(other tokenTable) bool {
+	for hash := range other {
+		if _, isPresent := t[hash]; !isPresent {
+			return false
 		}
-		// The errors do not quote the line, which may be a token pasted by mistake.
-		if len(fields) != 3 {
-			return nil, fmt.Errorf("line %d has %d fields, expected NAME ROLE SHA256", i+1, len(fields))
-		}
-		role, err := ParseRole(fields[1])
-		if err != nil {
-			return nil, fmt.Errorf("line %d: the second field is not read, order or admin", i+1)
-		}
-		hash, err := hex.DecodeString(fields[2])
-		if err != nil || len(hash) != sha256.Size {
-			return nil, fmt.Errorf("line %d: the third field is not a hexadecimal SHA-256 hash", i+1)
-		}
-		if _, isDuplicate := table[tokenHash(hash)]; isDuplicate {
-			return nil, fmt.Errorf("line %d repeats the hash of an earlier line", i+1)
-		}
-		table[tokenHash(hash)] = tokenRecord{name: fields[0], role: role}
 	}
-	return table, nil
+	return true
+}
+
+// parseTokenFile reads lines of the form "NAME ROLE SHA256". A # starts a comment.
+// It returns the tokens of all valid lines, and the error of the first invalid one.
+func parseTokenFile(content string) (table tokenTable, firstErr error) {
+	table = tokenTable{}
+	for index, line := range strings.Split(strings.TrimPrefix(content, "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if fields := strings.Fields(line); len(fields) > 0 {
+			if err := table.addLine(fields); err != nil && firstErr == nil {
+				firstErr = fmt.Errorf("line %d: %w", index+1, err)
+			}
+		}
+	}
+	return table, firstErr
+}
+
+// addLine's errors do not quote the fields, which may be a token pasted by mistake.
+func (t tokenTable) addLine(fields []string) error {
+	if len(fields) != 3 {
+		return fmt.Errorf("found %d fields, expected NAME ROLE SHA256", len(fields))
+	}
+	role, err := ParseRole(fields[1])
+	if err != nil {
+		return errors.New("the second field is not read, order or admin")
+	}
+	hash, err := hex.DecodeString(fields[2])
+	if err != nil || len(hash) != sha256.Size {
+		return errors.New("the third field is not a hexadecimal SHA-256 hash")
+	}
+	earlier, isDuplicate := t[tokenHash(hash)]
+	if !isDuplicate || role < earlier.role {
+		t[tokenHash(hash)] = tokenRecord{name: fields[0], role: role}
+	}
+	if isDuplicate {
+		return errors.New("an earlier line has the same hash")
+	}
+	return nil
 }
 
 // CreateToken returns a new token and appends its hash to the file at path,

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -45,43 +47,137 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 	}
 }
 
-func TestTokenFileChangesTakeEffect(t *testing.T) {
+func formatTokenLine(token, role string) string {
+	return fmt.Sprintf("name %s %x\n", role, sha256.Sum256([]byte(token)))
+}
+
+// getGrantedRole returns 0 for a token that is refused.
+func getGrantedRole(authenticator *Authenticator, token string) Role {
+	role := RoleAdmin
+	for role > 0 && authenticator.Authorize("Bearer "+token, role) != nil {
+		role--
+	}
+	return role
+}
+
+func TestCreatedTokenTakesEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authenticator, tokens := createAuthenticator(t)
-		content, err := os.ReadFile(authenticator.path)
+		path := authenticator.source.path
+		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NotContains(t, string(content), tokens[RoleRead])
 
-		require.NoError(t, os.WriteFile(authenticator.path, []byte("invalid"), 0o600))
-		time.Sleep(tokenReloadInterval)
-		require.NoError(t, authenticator.Authorize("Bearer "+tokens[RoleRead], RoleRead), "an invalid file changes nothing")
-
 		_, withoutFirstLine, _ := strings.Cut(strings.TrimSpace(string(content)), "\n")
-		require.NoError(t, os.WriteFile(authenticator.path, []byte(withoutFirstLine), 0o600))
-		added, err := CreateToken(authenticator.path, "added", RoleOrder)
+		require.NoError(t, os.WriteFile(path, []byte(withoutFirstLine), 0o600))
+		added, err := CreateToken(path, "added", RoleOrder)
 		require.NoError(t, err)
-		time.Sleep(tokenReloadInterval)
-		require.ErrorIs(t, authenticator.Authorize("Bearer "+tokens[RoleRead], RoleRead), ErrUnauthenticated)
-		require.NoError(t, authenticator.Authorize("Bearer "+added, RoleOrder))
+		time.Sleep(maxTokenAge)
+		require.Zero(t, getGrantedRole(authenticator, tokens[RoleRead]))
+		require.Equal(t, RoleOrder, getGrantedRole(authenticator, added))
 	})
+}
+
+func TestOnlyValidLinesOfChangedTokenFileGrantRoles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, tokens := createAuthenticator(t)
+		path, token := authenticator.source.path, tokens[RoleAdmin]
+		adminLine, checkoutLine := formatTokenLine(token, "admin"), formatTokenLine(tokens[RoleOrder], "order")
+		for _, test := range []struct {
+			lines        string
+			expectedRole Role
+		}{
+			{"invalid\n", 0},
+			{"invalid\n" + adminLine, RoleAdmin},
+			{"// " + adminLine, 0},
+			{adminLine + formatTokenLine(token, "read") + adminLine, RoleRead},
+			{formatTokenLine(token, "raed"), 0},
+		} {
+			require.NoError(t, os.WriteFile(path, []byte(test.lines+checkoutLine), 0o600))
+			time.Sleep(maxTokenAge)
+			require.Equal(t, test.expectedRole, getGrantedRole(authenticator, token), test.lines)
+			require.Equal(t, RoleOrder, getGrantedRole(authenticator, tokens[RoleOrder]), test.lines)
+			_, err := Options{}.LoadAuthenticator(path)
+			require.ErrorContains(t, err, "line ", "a process does not start on an invalid file")
+		}
+	})
+}
+
+func TestDeletedOrUnreadableTokenFileGrantsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, tokens := createAuthenticator(t)
+		path, token := authenticator.source.path, tokens[RoleAdmin]
+		requireRole := func(expected Role) {
+			time.Sleep(maxTokenAge)
+			require.Equal(t, expected, getGrantedRole(authenticator, token))
+		}
+		require.NoError(t, os.Remove(path))
+		requireRole(0)
+		require.NoError(t, os.WriteFile(path, []byte("\ufeff# comment\r\n"+formatTokenLine(token, "admin")), 0o600))
+		requireRole(RoleAdmin)
+		require.NoError(t, authenticator.source.current.Load().err)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700)) // Even root cannot read a directory as a file.
+		requireRole(0)
+	})
+}
+
+func TestUnreadableTokenFileKeepsTokensWhileUnchanged(t *testing.T) {
+	source := &tokenSource{path: t.TempDir()}
+	fileInfo, err := os.Stat(source.path)
+	require.NoError(t, err)
+	previous := &tokenSnapshot{table: tokenTable{{1}: {role: RoleRead}}, fileInfo: fileInfo}
+	next := source.readFile(previous)
+	require.Error(t, next.err)
+	require.Equal(t, previous.table, next.table)
+
+	require.NoError(t, os.Chtimes(source.path, time.Time{}, fileInfo.ModTime().Add(time.Hour)))
+	require.Empty(t, source.readFile(next).table)
+}
+
+func TestRewritingTokenFileRefusesNoCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, tokens := createAuthenticator(t)
+		path, token := authenticator.source.path, tokens[RoleAdmin]
+		time.Sleep(maxTokenAge)
+		require.NoError(t, os.Truncate(path, 0))
+		time.AfterFunc(rereadDelay/2, func() { assert.NoError(t, os.WriteFile(path, []byte(formatTokenLine(token, "admin")), 0o600)) })
+		require.Equal(t, RoleAdmin, getGrantedRole(authenticator, token))
+	})
+}
+
+func TestIdleProcessRefusesRevokedTokenToConcurrentCallers(t *testing.T) {
+	authenticator, tokens := createAuthenticator(t)
+	require.NoError(t, os.Truncate(authenticator.source.path, 0))
+	authenticator.source.current.Load().readAt = time.Now().Add(-time.Hour)
+	var callers sync.WaitGroup
+	for range 16 {
+		callers.Go(func() { assert.Zero(t, getGrantedRole(authenticator, tokens[RoleAdmin])) })
+	}
+	callers.Wait()
 }
 
 func TestCreateTokenRefusesBadNames(t *testing.T) {
 	authenticator, _ := createAuthenticator(t)
 	for _, name := range []string{"", "two words", "line\nbreak", "#comment", "read-caller"} {
-		_, err := CreateToken(authenticator.path, name, RoleRead)
+		_, err := CreateToken(authenticator.source.path, name, RoleRead)
 		require.Error(t, err, name)
 	}
 }
 
 func FuzzParseTokenFile(f *testing.F) {
 	f.Add(fmt.Sprintf("# comment\r\ncheckout order %x # note\r\n", sha256.Sum256(nil)))
+	f.Add("\ufeff" + formatTokenLine("a", "admin") + formatTokenLine("a", "read"))
+	f.Add("# " + formatTokenLine("a", "admin") + formatTokenLine("b", "odrer") + "name read 00\njorvik_PASTED")
 	f.Fuzz(func(t *testing.T, content string) {
 		table, _ := parseTokenFile(content)
 		for hash, record := range table {
-			require.Contains(t, strings.ToLower(content), fmt.Sprintf("%x", hash))
-			require.Contains(t, content, record.role.String())
+			require.Regexp(t, fmt.Sprintf(`(?m)^[^#\n]*%s[^#\n]+(?i)%x`, record.role, hash), content)
 		}
+		withInvalidLine, err := parseTokenFile(content + "\njorvik_PASTED")
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "PASTED")
+		require.Equal(t, table, withInvalidLine)
 	})
 }
 
