@@ -26,10 +26,14 @@ var (
 type Config struct {
 	// Addresses lists the gRPC addresses of gateways, as HOST:PORT.
 	Addresses []string
-	// TLS enables TLS. Without it, all traffic including Token is plaintext.
+	// TLS enables TLS. Without it, all traffic is plaintext.
 	TLS *tls.Config
-	// Token is the bearer token, if the gateways require one.
+	// Token is the bearer token, if the gateways require one. Without TLS it is sent only over loopback.
 	Token string
+	// AllowPlaintextToken sends Token without TLS to any address, which saves certificates. It is off
+	// because anyone on the path can then copy the token. Turn it on if the network is isolated or
+	// encrypts by itself, as a service mesh does. See journal/tokens.md.
+	AllowPlaintextToken bool
 	// Timeout bounds each order, call or page, including its retries. The default is 30 s.
 	Timeout time.Duration
 	// FailoverTimeout is how long a gateway may respond to neither requests nor health checks before
@@ -77,6 +81,9 @@ func New(config Config) (*Client, error) {
 	}
 	if config.ListConcurrency < 0 || config.ListConcurrency > jorvikv1.MaxPartitionCount {
 		return nil, fmt.Errorf("client: ListConcurrency is %d, expected 0 to %d", config.ListConcurrency, jorvikv1.MaxPartitionCount)
+	}
+	if err := config.CheckTokenTransport(); err != nil {
+		return nil, fmt.Errorf("client: %w; set Config.TLS or Config.AllowPlaintextToken", err)
 	}
 	config.Timeout = cmp.Or(config.Timeout, 30*time.Second)
 	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/credentials/local"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
@@ -58,14 +59,10 @@ func newGateway(client *Client, address string) (*gateway, error) {
 }
 
 // GetDialOptions returns the client's TLS, token, codec and flow control settings, for callers that
-// use the generated gRPC stubs directly.
+// use the generated gRPC stubs directly. Without TLS or AllowPlaintextToken, a connection with a token
+// fails unless its peer is on loopback.
 func (c Config) GetDialOptions() []grpc.DialOption {
-	transportCredentials := insecure.NewCredentials()
-	if c.TLS != nil {
-		transportCredentials = credentials.NewTLS(c.TLS)
-	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(jorvikv1.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
 		grpc.WithStaticConnWindowSize(receiveWindowBytes),
@@ -79,7 +76,15 @@ func (c Config) GetDialOptions() []grpc.DialOption {
 	if c.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.Token)))
 	}
-	return options
+	switch {
+	case c.TLS != nil:
+		return append(options, grpc.WithTransportCredentials(credentials.NewTLS(c.TLS)))
+	case c.requiresLoopback():
+		// A proxy on loopback would pass the check of the peer's address.
+		return append(options, grpc.WithTransportCredentials(local.NewCredentials()), grpc.WithNoProxy())
+	default:
+		return append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	}
 }
 
 func (g *gateway) getSession() context.Context {
@@ -131,12 +136,3 @@ func (g *gateway) checkHealth(timeout time.Duration) {
 		g.isAvailable.Store(true) // Any other error is a response.
 	}
 }
-
-// bearerToken implements credentials.PerRPCCredentials.
-type bearerToken string
-
-func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
-}
-
-func (bearerToken) RequireTransportSecurity() bool { return false }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ type clientFlags struct {
 	timeout     time.Duration
 	outputJSON  bool
 	concurrency int
+	// allowPlaintextToken is a boolean, or empty if the flag is absent.
+	allowPlaintextToken string
 }
 
 // addClientFlags registers the client flags on cmd.
@@ -43,6 +46,8 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags.StringVar(&f.token, "token", "", "bearer `TOKEN` (default $JORVIK_TOKEN)")
 	flags.BoolVar(&f.useTLS, "tls", false, "use TLS and trust the system's certificate authorities")
 	flags.StringVar(&f.caFile, "ca-file", "", "use TLS and trust the certificate authority in `FILE` (default $JORVIK_CA_FILE)")
+	flags.StringVar(&f.allowPlaintextToken, "allow-plaintext-token", "", "`BOOLEAN`: send the token to other machines without TLS (default $JORVIK_ALLOW_PLAINTEXT_TOKEN)")
+	flags.Lookup("allow-plaintext-token").NoOptDefVal = "true"
 	flags.DurationVar(&f.timeout, "timeout", 30*time.Second, "timeout of each request, including its retries")
 	flags.BoolVar(&f.outputJSON, "json", false, "print the result as JSON")
 	return f
@@ -60,13 +65,20 @@ func (f *clientFlags) getConfig() (client.Config, error) {
 	for address := range strings.SplitSeq(cmp.Or(f.addresses, os.Getenv("JORVIK_ADDRESS"), defaultGatewayAddress), ",") {
 		config.Addresses = append(config.Addresses, strings.TrimSpace(address))
 	}
+	allowPlaintextToken := cmp.Or(f.allowPlaintextToken, os.Getenv("JORVIK_ALLOW_PLAINTEXT_TOKEN"), "false")
+	var err error
+	if config.AllowPlaintextToken, err = strconv.ParseBool(allowPlaintextToken); err != nil {
+		return client.Config{}, newUsageError("--allow-plaintext-token or JORVIK_ALLOW_PLAINTEXT_TOKEN is %q, expected true or false", allowPlaintextToken)
+	}
 	if caFile := cmp.Or(f.caFile, os.Getenv("JORVIK_CA_FILE")); caFile != "" {
-		var err error
 		if config.TLS, err = security.LoadClientTLS(caFile); err != nil {
 			return client.Config{}, err
 		}
 	} else if f.useTLS {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if err := config.CheckTokenTransport(); err != nil {
+		return client.Config{}, newUsageError("%w", err)
 	}
 	return config, nil
 }

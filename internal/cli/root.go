@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/client"
 )
 
 var grpcErrorPrefix = regexp.MustCompile(`rpc error: code = (\w+) desc = `)
@@ -33,6 +35,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	fmt.Fprintln(stderr, "jorvik:", grpcErrorPrefix.ReplaceAllString(err.Error(), "$1: "))
 	if status.Code(err) == codes.Unauthenticated {
 		fmt.Fprintln(stderr, "Set JORVIK_TOKEN, or pass --token.")
+	}
+	if errors.Is(err, client.ErrPlaintextToken) {
+		fmt.Fprintln(stderr, "Pass --ca-file or --tls, or on an isolated network --allow-plaintext-token.")
 	}
 	// An error without an exit status comes from cobra's validation of flags and arguments.
 	if exit, ok := errors.AsType[*exitError](err); ok && exit.status != exitUsage {
@@ -93,7 +98,7 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 		},
 	}
 	// Without these, cobra takes the subcommand in "jorvik --json status" for the flag's value.
-	for _, name := range []string{"json", "tls"} {
+	for _, name := range []string{"json", "tls", "allow-plaintext-token"} {
 		group.Flags().Bool(name, false, "")
 		group.Flags().Lookup(name).Hidden = true
 	}

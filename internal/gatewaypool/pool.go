@@ -44,6 +44,9 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("no gateway address")
 	}
+	if err := config.CheckTokenTransport(); err != nil {
+		return nil, err
+	}
 	pool := &Pool{}
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,5 +83,7 @@ func (c Config) Validate() error {
 	case orderCount/c.WorkerCount > math.MaxInt32:
 		return fmt.Errorf("%d orders are too many for %d workers", orderCount, c.WorkerCount)
 	}
-	return nil
+	connection := c.Connection
+	connection.Addresses = slices.Concat(connection.Addresses, c.HTTPAddresses)
+	return connection.CheckTokenTransport()
 }
