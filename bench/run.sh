@@ -117,7 +117,7 @@ take_sample() {
 
 # fetch_from_processes PATH SUFFIX saves PATH of every process, concurrently.
 fetch_from_processes() {
-  list_processes "$scheme://\\(.http_address)$1 -o \\(.name)$2" | (cd "$output_directory" && xargs -P0 -L1 curl -sf --max-time $((profile_seconds + 5))) || true
+  list_processes "$scheme://\\(.http_address)$1 -o \\(.name)$2" | (cd "$output_directory" && xargs -P0 -L1 curl -sf -H "Authorization: Bearer ${JORVIK_TOKEN:-}" --max-time $((profile_seconds + 5))) || true
 }
 
 inject_fault() {

@@ -119,4 +119,4 @@ groups:
         expr: increase(jorvik_token_reload_errors_total[1m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot read its token file, so revoked tokens stay valid. Its log names the line."
+          summary: "{{ $labels.instance }} has an invalid or unreadable token file, and may refuse valid tokens. Its log names the cause."

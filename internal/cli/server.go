@@ -18,7 +18,7 @@ import (
 const minDeadNodeDelay = 5 * time.Second
 
 type serverFlags struct {
-	dataDirectory, zone                          string
+	dataDirectory, zone, tokenFile               string
 	listenAddress, httpAddress, advertiseAddress string
 	joinAddresses                                []string
 	deadNodeDelay                                time.Duration
@@ -61,6 +61,7 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 	set.StringVar(&flags.zone, "zone", "", "failure domain's `name`; a shard's replicas go to different zones")
 	set.DurationVar(&flags.deadNodeDelay, "dead-node-delay", meta.DefaultDeadNodeDelay, "silence after which a node's replicas are rebuilt elsewhere")
 	set.Var(&flags.splitSize, "split-size", "size above which a shard splits")
+	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; profiles then need an admin token")
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
 	requireFlags(command, "data-dir", "join")
@@ -89,6 +90,10 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 		Meta: meta.Config{DeadNodeDelay: f.deadNodeDelay, SplitSizeBytes: int64(f.splitSize)},
 	}
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
+		return config, err
+	}
+	// A server has no API, so it may listen on any address without tokens.
+	if config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile); err != nil {
 		return config, err
 	}
 	config.Credentials, err = f.security.Load(f.listenAddress, f.httpAddress)

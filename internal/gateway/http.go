@@ -22,7 +22,7 @@ var pageFiles embed.FS
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
 
 func (g *Gateway) newHTTPHandler() http.Handler {
-	mux := process.NewMux(metrics.GatewayRegistry, process.Check{Name: "gateway", Run: g.CheckReady})
+	mux := process.NewMux(metrics.GatewayRegistry, g.config.Authenticator, process.Check{Name: "gateway", Run: g.CheckReady})
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, jorvikv1.OpenAPI)

@@ -32,6 +32,9 @@ import (
 const noRole security.Role = 0
 
 func getRequiredRole(method string) security.Role {
+	if method == "ListCoupons" {
+		return security.RoleAdmin
+	}
 	for prefix, role := range map[string]security.Role{
 		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "ServerReflection": security.RoleRead,
 		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder,
@@ -100,6 +103,8 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 			code := f.sendHTTP("GET", path, "", "Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+token))).statusCode
 			require.Equal(t, role != noRole, code == http.StatusOK, "role %d, path %s", role, path)
 		}
+		code := f.sendHTTP("GET", "/debug/pprof/goroutine", "", "Authorization", "Bearer "+token).statusCode
+		requireAccess(t, role, "pprof", code == http.StatusUnauthorized, code == http.StatusForbidden)
 	}
 
 	requireCode(f, codes.Unauthenticated, f.ListItems, &jorvikv1.ListItemsRequest{})

@@ -107,7 +107,8 @@ func (s catalogServer) ListAccounts(ctx context.Context, request *jorvikv1.ListA
 }
 
 func (s catalogServer) ListCoupons(ctx context.Context, request *jorvikv1.ListCouponsRequest) (*jorvikv1.ListCouponsResponse, error) {
-	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListCoupons, request)
+	// Whoever knows an unredeemed code can spend it.
+	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.ListCoupons, request)
 }
 
 func (s adminServer) GetStatus(ctx context.Context, request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {

@@ -24,15 +24,15 @@ type Check struct {
 }
 
 // NewMux returns the routes of every process: /healthz, /readyz, /metrics and /debug/pprof/.
-// /metrics exports roleMetrics and the default registry.
-func NewMux(roleMetrics prometheus.Gatherer, checks ...Check) *http.ServeMux {
+// /metrics exports roleMetrics and the default registry. Profiles need an admin token of authenticator.
+func NewMux(roleMetrics prometheus.Gatherer, authenticator *security.Authenticator, checks ...Check) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newCheckHandler(nil))
 	mux.Handle("GET /readyz", newCheckHandler(checks))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{}))
-	mux.Handle("GET /debug/pprof/", requireLocalClient(pprof.Index))
-	mux.Handle("GET /debug/pprof/profile", requireLocalClient(pprof.Profile))
-	mux.Handle("GET /debug/pprof/trace", requireLocalClient(pprof.Trace))
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+name, requireLocalClient(requireAdminToken(authenticator, handler)))
+	}
 	return mux
 }
 
@@ -49,6 +49,21 @@ func newCheckHandler(checks []Check) http.HandlerFunc {
 			return
 		}
 		_, _ = fmt.Fprintln(w, "ok")
+	}
+}
+
+// requireAdminToken stops a local proxy that adds no header, which requireLocalClient cannot detect.
+func requireAdminToken(authenticator *security.Authenticator, handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch err := authenticator.Authorize(r.Header.Get("Authorization"), security.RoleAdmin); {
+		case err == nil:
+			handler(w, r)
+		case errors.Is(err, security.ErrPermissionDenied):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		default:
+			w.Header().Set("Www-Authenticate", `Basic realm="jorvik"`)
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		}
 	}
 }
 

@@ -44,7 +44,9 @@ type Config struct {
 	MemoryBudget process.ByteSize
 	Meta         meta.Config
 	Credentials  security.Credentials
-	Logger       *slog.Logger
+	// Authenticator guards the profile endpoints. It may be nil.
+	Authenticator *security.Authenticator
+	Logger        *slog.Logger
 }
 
 // Run serves until ctx ends, hands over the node's leaderships and stops. HTTP
@@ -58,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return errors.New("reading the Raft log")
 	}}
-	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(metrics.ServerRegistry, readiness), config.Logger)
+	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness), config.Logger)
 	defer httpServer.Close()
 
 	memory := node.PlanMemory(int64(config.MemoryBudget))
