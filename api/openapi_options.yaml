@@ -17,3 +17,16 @@ openapiOptions:
               token: {}
     - file: jorvik/v1/order_store.proto
       option: *document
+  message:
+    - message: jorvik.v1.PlaceOrderRequest
+      option: {jsonSchema: {required: [order_id, shopper_id, lines, amount]}}
+    - message: jorvik.v1.OrderLine
+      option: {jsonSchema: {required: [item_id, quantity]}}
+    - message: jorvik.v1.Item
+      option: {jsonSchema: {required: [item_id, stock]}}
+    - message: jorvik.v1.Account
+      option: {jsonSchema: {required: [shopper_id, balance]}}
+    - message: jorvik.v1.AdjustStockRequest
+      option: {jsonSchema: {required: [request_id, item_id, delta]}}
+    - message: jorvik.v1.AdjustBalanceRequest
+      option: {jsonSchema: {required: [request_id, shopper_id, delta]}}

@@ -39,9 +39,9 @@ type AdminServiceClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
-	// run concurrently. From the first call until one with `finish`, the cluster refuses all calls
-	// but Restore and GetStatus. A call with neither rows nor `finish` gives FAILED_PRECONDITION
-	// once the restore has finished. It needs the admin role.
+	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
+	// with `finish`, the cluster refuses all calls but Restore and GetStatus. A call with neither rows
+	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. It needs the admin role.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 }
 
@@ -96,9 +96,9 @@ type AdminServiceServer interface {
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
-	// run concurrently. From the first call until one with `finish`, the cluster refuses all calls
-	// but Restore and GetStatus. A call with neither rows nor `finish` gives FAILED_PRECONDITION
-	// once the restore has finished. It needs the admin role.
+	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
+	// with `finish`, the cluster refuses all calls but Restore and GetStatus. A call with neither rows
+	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. It needs the admin role.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

@@ -262,7 +262,7 @@ type PlaceOrderRequest struct {
 	ShopperId     string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
 	Lines         []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`                             // 1 to 100 lines with distinct items.
 	CouponCode    string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"` // Optional.
-	Amount        int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`                          // Moved from the shopper's balance into a hold. At least 0.
+	Amount        int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`                          // Moved from the shopper's balance into a hold. At least 0. Required in JSON.
 	SaleId        string                 `protobuf:"bytes,6,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`             // Optional. The scope of per_shopper_limit.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,8 +341,11 @@ func (x *PlaceOrderRequest) GetSaleId() string {
 }
 
 type PlaceOrderResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The state of a committed order at some moment during the call. The outcome of a cancelled order
+	// stays committed, so confirm an order only if its state is held or captured.
+	State         OrderState `protobuf:"varint,2,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +385,13 @@ func (x *PlaceOrderResponse) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *PlaceOrderResponse) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
 }
 
 // Outcome is durable and never changes: every call for one order_id returns the same fields.
@@ -558,6 +568,7 @@ type PlaceOrderResult struct {
 	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`                       // Set if error_code is 0.
 	ErrorCode     int32                  `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // A gRPC status code, as for PlaceOrder.
 	ErrorMessage  string                 `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	State         OrderState             `protobuf:"varint,6,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"` // As in PlaceOrderResponse.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +638,13 @@ func (x *PlaceOrderResult) GetErrorMessage() string {
 	return ""
 }
 
+func (x *PlaceOrderResult) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
+}
+
 type ResolveOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
@@ -674,6 +692,7 @@ func (x *ResolveOrderRequest) GetOrderId() string {
 type ResolveOrderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	State         OrderState             `protobuf:"varint,2,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"` // As in PlaceOrderResponse.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +732,13 @@ func (x *ResolveOrderResponse) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *ResolveOrderResponse) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
 }
 
 type GetOutcomeRequest struct {
@@ -762,6 +788,7 @@ func (x *GetOutcomeRequest) GetOrderId() string {
 type GetOutcomeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	State         OrderState             `protobuf:"varint,2,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"` // As in PlaceOrderResponse.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +828,13 @@ func (x *GetOutcomeResponse) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *GetOutcomeResponse) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
 }
 
 type Order struct {
@@ -914,7 +948,7 @@ func (x *Order) GetSaleId() string {
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	Stock         int64                  `protobuf:"varint,2,opt,name=stock,proto3" json:"stock,omitempty"`
+	Stock         int64                  `protobuf:"varint,2,opt,name=stock,proto3" json:"stock,omitempty"`                                      // Required in JSON.
 	TotalSupplied int64                  `protobuf:"varint,3,opt,name=total_supplied,json=totalSupplied,proto3" json:"total_supplied,omitempty"` // Output only: starting stock plus adjustments.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -974,7 +1008,7 @@ func (x *Item) GetTotalSupplied() int64 {
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShopperId     string                 `protobuf:"bytes,1,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Balance       int64                  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`                            // Funds that are neither held nor captured.
+	Balance       int64                  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`                            // Funds that are neither held nor captured. Required in JSON.
 	TotalFunded   int64                  `protobuf:"varint,3,opt,name=total_funded,json=totalFunded,proto3" json:"total_funded,omitempty"` // Output only: starting balance plus adjustments.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1391,7 +1425,8 @@ func (x *CancelOrderResponse) GetOutcome() *Outcome {
 type ReadSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 takes a fresh snapshot, which includes every acknowledged commit. A timestamp that the oracle
-	// has not reached, or one older than the retention window, gives OUT_OF_RANGE.
+	// has not reached, or one older than the retention window, gives OUT_OF_RANGE. So does one before
+	// the end of a restore, except the backup's own.
 	SnapshotTs    uint64     `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	ItemIds       []string   `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
 	ShopperIds    []string   `protobuf:"bytes,3,rep,name=shopper_ids,json=shopperIds,proto3" json:"shopper_ids,omitempty"`
@@ -2646,7 +2681,7 @@ type AdjustStockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ItemId        string                 `protobuf:"bytes,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"` // Required in JSON.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2750,7 +2785,7 @@ type AdjustBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ShopperId     string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"` // Required in JSON.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2867,9 +2902,10 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vcoupon_code\x18\x04 \x01(\tR\n" +
 	"couponCode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x17\n" +
-	"\asale_id\x18\x06 \x01(\tR\x06saleId\"B\n" +
+	"\asale_id\x18\x06 \x01(\tR\x06saleId\"o\n" +
 	"\x12PlaceOrderResponse\x12,\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"\xaf\x01\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xaf\x01\n" +
 	"\aOutcome\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.jorvik.v1.OutcomeStatusR\x06status\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12<\n" +
@@ -2879,22 +2915,25 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x1c.jorvik.v1.PlaceOrderRequestR\x06orders\"h\n" +
 	"\x13PlaceOrdersResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.jorvik.v1.PlaceOrderResultR\aresults\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xbb\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xe8\x01\n" +
 	"\x10PlaceOrderResult\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\x05R\terrorCode\x12#\n" +
-	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"0\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12+\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"0\n" +
 	"\x13ResolveOrderRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"D\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"q\n" +
 	"\x14ResolveOrderResponse\x12,\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\".\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\".\n" +
 	"\x11GetOutcomeRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"B\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"\xb1\x02\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xb1\x02\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3173,76 +3212,80 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
 	6,  // 1: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	0,  // 2: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
-	1,  // 3: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
-	4,  // 4: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	9,  // 5: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	6,  // 6: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
-	6,  // 7: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	6,  // 8: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
-	3,  // 9: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
-	2,  // 10: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	2,  // 11: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 12: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 13: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 14: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	18, // 15: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 16: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 17: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 18: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 19: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 20: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	2,  // 21: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 22: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 23: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 24: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 25: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 26: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 27: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 28: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	4,  // 29: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 30: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 31: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 32: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 33: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 34: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 35: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 36: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	28, // 37: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	30, // 38: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	38, // 39: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	40, // 40: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	42, // 41: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	44, // 42: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	46, // 43: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	27, // 44: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	32, // 45: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	34, // 46: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	36, // 47: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 48: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 49: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 50: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 51: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 52: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 53: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 54: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 55: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	29, // 56: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	31, // 57: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	39, // 58: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	41, // 59: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	43, // 60: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	45, // 61: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	47, // 62: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	15, // 63: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	33, // 64: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	35, // 65: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	37, // 66: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 2: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
+	0,  // 3: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
+	1,  // 4: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
+	4,  // 5: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	9,  // 6: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	6,  // 7: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 8: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
+	6,  // 9: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 10: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
+	6,  // 11: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
+	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
+	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
+	2,  // 15: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	14, // 16: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	14, // 17: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 18: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	18, // 19: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	15, // 20: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	16, // 21: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 22: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 23: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	19, // 24: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	2,  // 25: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 26: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 27: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 28: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 29: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 30: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 31: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 32: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	4,  // 33: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 34: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 35: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 36: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 37: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 38: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 39: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	26, // 40: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	28, // 41: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	30, // 42: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	38, // 43: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	40, // 44: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	42, // 45: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	44, // 46: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	46, // 47: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	27, // 48: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	32, // 49: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	34, // 50: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	36, // 51: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 52: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 53: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 54: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 55: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 56: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 57: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 58: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 59: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	29, // 60: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	31, // 61: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	39, // 62: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	41, // 63: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	43, // 64: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	45, // 65: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	47, // 66: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	15, // 67: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	33, // 68: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	35, // 69: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	37, // 70: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	52, // [52:71] is the sub-list for method output_type
+	33, // [33:52] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
