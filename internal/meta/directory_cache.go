@@ -24,6 +24,8 @@ const (
 type directoryCache struct {
 	published   atomic.Pointer[routeTable]
 	isRequested atomic.Bool
+	// isForRestore is set before the first route is published.
+	isForRestore atomic.Bool
 
 	positionMutex      sync.Mutex
 	requestedPositions []keyspace.Position
@@ -48,6 +50,10 @@ func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
 	}
 	return nil, 0
 }
+
+// IsForRestore reports whether InitializeForRestore created the cluster.
+// The result is valid once GetRoutes has returned a route.
+func (c *Client) IsForRestore() bool { return c.directory.isForRestore.Load() }
 
 // Refresh implements router.Directory.
 func (c *Client) Refresh(position keyspace.Position) {
@@ -125,6 +131,9 @@ func (d *directoryCache) merge(changes directoryReply) {
 	// A deposed leader may answer with an older version.
 	if changes.Version < d.version || changes.Version == d.version && len(changes.Routes) == 0 {
 		return
+	}
+	if changes.IsForRestore {
+		d.isForRestore.Store(true)
 	}
 	if d.routes == nil {
 		d.routes = map[keyspace.ShardID]keyspace.Route{}

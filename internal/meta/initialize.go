@@ -18,6 +18,8 @@ type InitResult struct {
 	ClusterID          ClusterID
 	NodeCount          int
 	ShardCount         int
+	// IsForRestore reports that Client.InitializeForRestore created the cluster.
+	IsForRestore bool
 }
 
 // Initialize makes a cluster of the running servers that the seeds lead to. Unless
@@ -28,20 +30,31 @@ type InitResult struct {
 // the other voters then receive; concurrent calls choose the same first voter. The
 // metadata group then applies one initialization.
 func (c *Client) Initialize(tables []TableSpec, done func(InitResult, error)) {
+	c.startInitializer(&initializer{client: c, tables: tables, done: done})
+}
+
+// InitializeForRestore is Initialize for a cluster whose data will come from a backup.
+// That property is part of the initialization, so no gateway sees the cluster without it.
+func (c *Client) InitializeForRestore(tables []TableSpec, done func(InitResult, error)) {
+	c.startInitializer(&initializer{client: c, tables: tables, isForRestore: true, done: done})
+}
+
+func (c *Client) startInitializer(run *initializer) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
-			run := &initializer{client: c, tables: tables, survey: result, done: done}
+			run.survey = result
 			run.start()
 		})
 	})
 }
 
 type initializer struct {
-	client     *Client
-	tables     []TableSpec
-	survey     survey
-	membership Membership
-	done       func(InitResult, error)
+	client       *Client
+	tables       []TableSpec
+	isForRestore bool
+	survey       survey
+	membership   Membership
+	done         func(InitResult, error)
 }
 
 func (i *initializer) start() {
@@ -118,7 +131,7 @@ func (i *initializer) bootstrapVoters(index int) {
 }
 
 func (i *initializer) proposeLayout() {
-	proposal := &initialization{ClusterID: i.membership.ClusterID, CallID: i.client.config.Runtime.Uint64(), Tables: i.tables}
+	proposal := &initialization{ClusterID: i.membership.ClusterID, CallID: i.client.config.Runtime.Uint64(), Tables: i.tables, IsForRestore: i.isForRestore}
 	var nodes []placement.Node
 	for _, server := range i.survey.servers {
 		proposal.Nodes = append(proposal.Nodes, server.Node)
@@ -129,7 +142,7 @@ func (i *initializer) proposeLayout() {
 	i.client.startCall("", request{Initialize: proposal}, callTimeout, func(r reply, err error) {
 		i.done(InitResult{
 			AlreadyInitialized: r.AlreadyInitialized, ClusterID: proposal.ClusterID,
-			NodeCount: len(r.Status.Nodes), ShardCount: len(r.Status.Shards),
+			NodeCount: len(r.Status.Nodes), ShardCount: len(r.Status.Shards), IsForRestore: r.Status.IsForRestore,
 		}, err)
 	})
 }

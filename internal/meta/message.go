@@ -148,6 +148,8 @@ type directoryReply struct {
 	Routes  []keyspace.Route `json:",omitzero"`
 	Version uint64
 	HasMore bool `json:",omitzero"`
+	// IsForRestore is in every reply, so that a client has it before it can reach a shard.
+	IsForRestore bool `json:",omitzero"`
 }
 
 type decommissionRequest struct {

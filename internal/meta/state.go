@@ -21,9 +21,10 @@ func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 // state is the whole replicated state of the metadata group.
 type state struct {
 	// ClusterID is zero until an initialization applies.
-	ClusterID  ClusterID
-	InitCallID uint64
-	Tables     []TableSpec
+	ClusterID    ClusterID
+	InitCallID   uint64
+	Tables       []TableSpec
+	IsForRestore bool `json:",omitzero"`
 	// Nodes is sorted by address, and Shards by ID.
 	Nodes  []nodeRecord
 	Shards []shardRecord
@@ -70,10 +71,11 @@ type command struct {
 type initialization struct {
 	ClusterID ClusterID
 	// CallID tells a resent request from another call.
-	CallID uint64
-	Tables []TableSpec
-	Nodes  []nodeRecord
-	Shards []keyspace.Descriptor
+	CallID       uint64
+	Tables       []TableSpec
+	Nodes        []nodeRecord
+	Shards       []keyspace.Descriptor
+	IsForRestore bool `json:",omitzero"`
 }
 
 func (s *state) apply(c command) {
@@ -98,6 +100,7 @@ func (s *state) apply(c command) {
 
 func (s *state) initialize(initial *initialization) {
 	s.ClusterID, s.InitCallID, s.Tables = initial.ClusterID, initial.CallID, initial.Tables
+	s.IsForRestore = initial.IsForRestore
 	s.NextShardID = keyspace.MetaShardID + 1
 	for _, node := range initial.Nodes {
 		s.registerNode(node)
@@ -170,7 +173,7 @@ func (s *state) mergeShard(reported shardRecord) {
 
 // getDirectoryChanges returns the oldest page of the changes after afterVersion.
 func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
-	changes := directoryReply{Version: s.DirectoryVersion}
+	changes := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore}
 	if afterVersion >= s.DirectoryVersion {
 		return changes
 	}
@@ -194,7 +197,7 @@ func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
 // findRoutes returns the routes that hold positions, which it sorts.
 func (s *state) findRoutes(positions []keyspace.Position) directoryReply {
 	slices.Sort(positions)
-	found := directoryReply{Version: s.DirectoryVersion}
+	found := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore}
 	for i := range s.Shards {
 		shard := &s.Shards[i]
 		if index, _ := slices.BinarySearch(positions, shard.Range.Start); index < len(positions) && shard.Range.Contains(positions[index]) {

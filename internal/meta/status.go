@@ -17,6 +17,8 @@ type Status struct {
 	// Shards holds the data shards, sorted by range.
 	Shards    []ShardStatus
 	SafePoint keyspace.Timestamp
+	// IsForRestore reports that Client.InitializeForRestore created the cluster.
+	IsForRestore bool `json:",omitzero"`
 }
 
 // NodeStatus describes the current identity at one address.
@@ -52,7 +54,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 
 func (l *leader) getStatus() Status {
 	status := Status{
-		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint,
+		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
 		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
