@@ -49,7 +49,7 @@ func (g *Gateway) runPlacement(r *http.Request) (responseBody []byte, err error)
 	if err != nil {
 		return nil, err
 	}
-	if responseBody, isPlain := encodePlainOutcome(response.Outcome); isPlain {
+	if responseBody, isPlain := encodePlainResponse(response); isPlain {
 		return responseBody, nil
 	}
 	return responseFormat.Marshal(response)

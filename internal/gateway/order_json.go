@@ -143,17 +143,19 @@ func isPlainString(text string) bool {
 	return true
 }
 
-// encodePlainOutcome returns a PlaceOrderResponse whose item_id needs no escape.
-func encodePlainOutcome(outcome *jorvikv1.Outcome) ([]byte, bool) {
+// encodePlainResponse encodes a response whose item_id needs no escape.
+func encodePlainResponse(response *jorvikv1.PlaceOrderResponse) ([]byte, bool) {
+	outcome, state := response.Outcome, jorvikv1.OrderState_name[int32(response.State)]
 	status, reason := jorvikv1.OutcomeStatus_name[int32(outcome.Status)], jorvikv1.RejectReason_name[int32(outcome.RejectReason)]
-	if status == "" || reason == "" || !isPlainString(outcome.ItemId) {
+	if status == "" || reason == "" || state == "" || !isPlainString(outcome.ItemId) {
 		return nil, false
 	}
-	const fixedSize = 160
+	const fixedSize = 192
 	data := make([]byte, 0, fixedSize+len(outcome.ItemId))
 	data = append(append(data, `{"outcome":{"status":"`...), status...)
 	data = strconv.AppendUint(append(data, `","commit_ts":"`...), outcome.CommitTs, 10)
 	data = append(append(data, `","reject_reason":"`...), reason...)
 	data = append(append(data, `","item_id":"`...), outcome.ItemId...)
-	return append(data, `"}}`...), true
+	data = append(append(data, `"},"state":"`...), state...)
+	return append(data, `"}`...), true
 }

@@ -37,15 +37,17 @@ func FuzzPlainOrderDecoderMatchesProtojson(f *testing.F) {
 	})
 }
 
-func FuzzPlainOutcomeEncoderMatchesProtojson(f *testing.F) {
-	f.Add(int32(committed), int32(0), uint64(1)<<63, "")
-	f.Add(int32(rejected), int32(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT), uint64(0), "<lamp>")
-	f.Add(int32(rejected), int32(1), uint64(0), `"\`)
-	f.Add(int32(99), int32(99), uint64(0), "")
-	f.Fuzz(func(t *testing.T, status, reason int32, commitTS uint64, itemID string) {
+func FuzzPlainResponseEncoderMatchesProtojson(f *testing.F) {
+	f.Add(int32(committed), int32(0), int32(jorvikv1.OrderState_ORDER_STATE_CANCELLED), uint64(1)<<63, "")
+	f.Add(int32(rejected), int32(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT), int32(0), uint64(0), "<lamp>")
+	f.Add(int32(rejected), int32(1), int32(0), uint64(0), `"\`)
+	f.Add(int32(99), int32(99), int32(0), uint64(0), "")
+	f.Add(int32(committed), int32(0), int32(99), uint64(1), "")
+	f.Fuzz(func(t *testing.T, status, reason, state int32, commitTS uint64, itemID string) {
 		outcome := &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus(status), RejectReason: jorvikv1.RejectReason(reason), CommitTs: commitTS, ItemId: itemID}
-		if actual, isPlain := encodePlainOutcome(outcome); isPlain {
-			expected, err := responseFormat.Marshal(&jorvikv1.PlaceOrderResponse{Outcome: outcome})
+		response := &jorvikv1.PlaceOrderResponse{Outcome: outcome, State: jorvikv1.OrderState(state)}
+		if actual, isPlain := encodePlainResponse(response); isPlain {
+			expected, err := responseFormat.Marshal(response)
 			require.NoError(t, err)
 			require.JSONEq(t, string(expected), string(actual))
 		}
@@ -57,7 +59,7 @@ func BenchmarkOrderJSON(b *testing.B) {
 	for name, convert := range map[string]func(){
 		"decode/plain":     func() { decodePlainOrder(fullOrderJSON, new(jorvikv1.PlaceOrderRequest)) },
 		"decode/protojson": func() { _ = protojson.Unmarshal([]byte(fullOrderJSON), new(jorvikv1.PlaceOrderRequest)) },
-		"encode/plain":     func() { encodePlainOutcome(response.Outcome) },
+		"encode/plain":     func() { encodePlainResponse(response) },
 		"encode/protojson": func() { _, _ = responseFormat.Marshal(response) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -41,7 +41,7 @@ func (e *resultEncoder) buildResponse(results []placementResult) *jorvikv1.Place
 func (m *resultMessages) fill(result *placementResult) *jorvikv1.PlaceOrderResult {
 	m.result = jorvikv1.PlaceOrderResult{OrderId: result.getRequest().OrderId, Sequence: result.batch.firstSequence + uint64(result.index)}
 	if result.err == nil {
-		m.result.Outcome = result.outcome.CopyTo(&m.outcome)
+		m.result.Outcome, m.result.State = result.outcome.CopyTo(&m.outcome), result.outcome.State
 		return &m.result
 	}
 	failure := status.Convert(result.err)

@@ -34,7 +34,7 @@ func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 			done(nil, err)
 			return
 		}
-		done(&jorvikv1.PlaceOrderResponse{Outcome: outcome.CopyTo(new(jorvikv1.Outcome))}, nil)
+		done(outcome.BuildPlacementResponse(), nil)
 	}))
 }
 

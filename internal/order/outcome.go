@@ -10,12 +10,14 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// Outcome is jorvikv1.Outcome as a plain value.
+// Outcome is jorvikv1.Outcome as a plain value, with the state that responses give beside it.
 type Outcome struct {
 	Status       jorvikv1.OutcomeStatus
 	RejectReason jorvikv1.RejectReason
 	CommitTS     keyspace.Timestamp
 	ItemID       string
+	// State is that of a committed order when its primary answered. Unlike the other fields, it can change.
+	State jorvikv1.OrderState
 }
 
 // CopyTo sets every field of message, and returns it.
@@ -27,8 +29,13 @@ func (o Outcome) CopyTo(message *jorvikv1.Outcome) *jorvikv1.Outcome {
 
 func (o Outcome) buildMessage() *jorvikv1.Outcome { return o.CopyTo(new(jorvikv1.Outcome)) }
 
-func newCommittedOutcome(commitTS keyspace.Timestamp) Outcome {
-	return Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTS: commitTS}
+// BuildPlacementResponse returns the answer to PlaceOrder.
+func (o Outcome) BuildPlacementResponse() *jorvikv1.PlaceOrderResponse {
+	return &jorvikv1.PlaceOrderResponse{Outcome: o.buildMessage(), State: o.State}
+}
+
+func newCommittedOutcome(commitTS keyspace.Timestamp, state jorvikv1.OrderState) Outcome {
+	return Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTS: commitTS, State: state}
 }
 
 // abortedFence has no fingerprint: it closes an order ID for any contents. A
@@ -75,7 +82,7 @@ func decodeOutcome(orderID string, result txn.Result) (Outcome, error) {
 		return outcome, err
 	case kv.StatusExists:
 		order, err := decodeOrder(orderID, result.Value, result.CommitTS)
-		return newCommittedOutcome(keyspace.Timestamp(order.GetCommitTs())), err
+		return newCommittedOutcome(keyspace.Timestamp(order.GetCommitTs()), order.GetState()), err
 	default:
 		return Outcome{}, convertFailure(result)
 	}

@@ -33,7 +33,7 @@ func (s *Service) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 			done(nil, err)
 			return
 		}
-		done(&jorvikv1.PlaceOrderResponse{Outcome: outcome.buildMessage()}, nil)
+		done(outcome.BuildPlacementResponse(), nil)
 	}))
 }
 
@@ -191,7 +191,8 @@ func (p *placement) Finish(result txn.Result) {
 func decodePlacementResult(request *jorvikv1.PlaceOrderRequest, result txn.Result) (Outcome, error) {
 	switch result.Status {
 	case kv.StatusCommitted:
-		return newCommittedOutcome(result.CommitTS), nil
+		// The commit took place during this call, and an order is held when it commits.
+		return newCommittedOutcome(result.CommitTS, stateHeld), nil
 	case kv.StatusExists:
 		order, err := decodeOrder(request.OrderId, result.Value, result.CommitTS)
 		if err != nil {
@@ -200,7 +201,7 @@ func decodePlacementResult(request *jorvikv1.PlaceOrderRequest, result txn.Resul
 		if !hasSameContents(order, request) {
 			return Outcome{}, newReusedIdentifierError("order_id", request.OrderId)
 		}
-		return newCommittedOutcome(keyspace.Timestamp(order.CommitTs)), nil
+		return newCommittedOutcome(keyspace.Timestamp(order.CommitTs), order.State), nil
 	case kv.StatusFenced:
 		outcome, fingerprint, err := decodeFence(request.OrderId, result.Value)
 		if outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED && fingerprint != computeFingerprint(request) {

@@ -21,7 +21,7 @@ func (s *Service) ResolveOrder(request *jorvikv1.ResolveOrderRequest, done func(
 			done(nil, err)
 			return
 		}
-		done(&jorvikv1.ResolveOrderResponse{Outcome: outcome.buildMessage()}, nil)
+		done(&jorvikv1.ResolveOrderResponse{Outcome: outcome.buildMessage(), State: outcome.State}, nil)
 	})
 }
 
@@ -41,6 +41,6 @@ func (s *Service) GetOutcome(request *jorvikv1.GetOutcomeRequest, done func(*jor
 			done(nil, err)
 			return
 		}
-		done(&jorvikv1.GetOutcomeResponse{Outcome: outcome.buildMessage()}, nil)
+		done(&jorvikv1.GetOutcomeResponse{Outcome: outcome.buildMessage(), State: outcome.State}, nil)
 	})
 }
