@@ -126,3 +126,23 @@ func TestIntegerFlagsWithLeadingZerosAreDecimal(t *testing.T) {
 	s.run(0, "order place --order-id @1 --shopper-id @bob --item @lamp --amount 050")
 	assert.Equal(t, "60", s.getField("account get --shopper-id @bob", "balance"))
 }
+
+func TestEmptyFiltersAndNumbersAreUsageErrors(t *testing.T) {
+	s := newShell(t)
+	for _, command := range []string{"order list", "export orders"} {
+		for _, flag := range []string{"--shopper-id", "--item-id", "--sale-id", "--state"} {
+			result := s.run(2, command, flag, "")
+			assert.Contains(t, result.stderr, flag)
+			assert.Empty(t, result.stdout)
+		}
+	}
+	assert.Contains(t, s.run(2, "status --item", "").stderr, "the filter is empty")
+	for command, flag := range map[string]string{
+		"order place --order-id @1 --shopper-id @alice --item @lamp": "amount",
+		"item adjust --request-id @1 --item-id @lamp":                "delta",
+		"account adjust --request-id @1 --shopper-id @alice":         "delta",
+	} {
+		assert.Contains(t, s.run(2, command).stderr, flag)
+		assert.Contains(t, s.run(2, command, "--"+flag, "").stderr, flag)
+	}
+}

@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		return writeStatusTables(cmd.OutOrStdout(), response)
 	})
-	cmd.Flags().StringVar(&request.ItemId, "item", "", "list only the shard that holds the stock of item `ID`")
+	addFilterFlag(cmd, &request.ItemId, "item", "list only the shard that holds the stock of item `ID`")
 	return cmd
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -40,7 +39,7 @@ func (g *Gateway) runPlacement(r *http.Request) (responseBody []byte, err error)
 	}
 	body, request := make([]byte, r.ContentLength), new(jorvikv1.PlaceOrderRequest)
 	if _, err = io.ReadFull(r.Body, body); err == nil && !decodePlainOrder(string(body), request) {
-		err = protojson.Unmarshal(body, request)
+		err = decodeRequestJSON(body, request)
 	}
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -8,13 +8,14 @@ import (
 )
 
 // The functions here are shortcuts for the plain form of PlaceOrder's JSON. They
-// report false for all other input, valid or not, so protojson still defines the
-// format and words every error. Fuzz tests compare them with it.
+// report false for all other input, valid or not, so decodeRequestJSON and protojson
+// still define the format and word every error. Fuzz tests compare them with those.
 
 // decodePlainOrder accepts snake_case names, ASCII strings without escapes, and
 // unsigned integers. Every decoded string is a substring of text.
 func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 	s := plainScanner{rest: text}
+	hasAmount := false
 	s.scanObject(func(name string) (fieldNumber int) {
 		switch name {
 		case "order_id":
@@ -30,7 +31,7 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 			request.CouponCode = s.scanString()
 			return 4
 		case "amount":
-			request.Amount = s.scanInteger()
+			request.Amount, hasAmount = s.scanInteger(), true
 			return 5
 		case "sale_id":
 			request.SaleId = s.scanString()
@@ -39,7 +40,7 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 		return 0
 	})
 	s.skipWhitespace()
-	return !s.hasFailed && s.rest == ""
+	return hasAmount && !s.hasFailed && s.rest == ""
 }
 
 // plainScanner consumes no more input once it has failed.

@@ -19,10 +19,11 @@ func TestPlainOrdersTakeTheShortcut(t *testing.T) {
 	}
 }
 
-func FuzzPlainOrderDecoderMatchesProtojson(f *testing.F) {
+func FuzzPlainOrderDecoderMatchesGeneralDecoder(f *testing.F) {
+	f.Add(strings.Replace(orderJSON, `"amount": 10,`, "", 1))
 	f.Add(orderJSON)
 	f.Add(fullOrderJSON)
-	for _, amount := range []string{`010`, `1e1`, `10.5`, `-10`, `"+10"`, `""`, `" 10"`, `null`, `9223372036854775808`, `1,"amount":2`, `1,`, `1,"amont":2`} {
+	for _, amount := range []string{`0`, `"0"`, `010`, `1e1`, `10.5`, `-10`, `"+10"`, `""`, `" 10"`, `null`, `9223372036854775808`, `1,"amount":2`, `1,`, `1,"amont":2`} {
 		f.Add(strings.Replace(orderJSON, "10", amount, 1))
 	}
 	for _, orderID := range []string{`"\u006f"`, `"a\"b"`, "\"\xff\"", "\"\t\"", `"o`} {
@@ -31,7 +32,7 @@ func FuzzPlainOrderDecoderMatchesProtojson(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		expected, actual := new(jorvikv1.PlaceOrderRequest), new(jorvikv1.PlaceOrderRequest)
 		if decodePlainOrder(text, actual) {
-			require.NoError(t, protojson.Unmarshal([]byte(text), expected))
+			require.NoError(t, decodeRequestJSON([]byte(text), expected))
 			requireEqualMessages(t, expected, actual)
 		}
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,19 +68,25 @@ func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 		if err != nil || len(data) == 0 {
 			return err
 		}
-		return protojson.Unmarshal(data, message.(proto.Message))
+		return decodeRequestJSON(data, message.(proto.Message))
 	})
 }
 
-// strictQueryParser refuses unknown parameters, so that a misspelt filter does
-// not list everything.
+// strictQueryParser refuses unknown and empty parameters, so that a misspelt filter
+// or an unset variable does not list everything.
 type strictQueryParser struct{}
 
 func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFields *utilities.DoubleArray) error {
 	fields := message.ProtoReflect().Descriptor().Fields()
 	for name := range values {
-		if fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+		field := cmp.Or(fields.ByTextName(name), fields.ByJSONName(name))
+		switch {
+		case field == nil:
 			return fmt.Errorf("unknown query parameter %q", name)
+		case name != field.TextName() && values.Has(field.TextName()):
+			return fmt.Errorf("query parameter %q repeats %q", name, field.TextName())
+		case values.Get(name) == "" && field.TextName() != "page_token": // An empty token selects the first page.
+			return fmt.Errorf("query parameter %q is empty; give it a value or omit it", name)
 		}
 	}
 	return new(runtime.DefaultQueryParser).Parse(message, values, pathFields)

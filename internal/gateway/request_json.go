@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// requiredNumbers has the fields for which 0 is valid and cannot be undone under the same
+// ID: a free order, an empty row, or a spent request ID. A nil field is absent or null.
+// protojson decodes both as 0, and JavaScript writes NaN as null.
+type requiredNumbers struct {
+	Amount   *json.RawMessage  `json:"amount"`
+	Delta    *json.RawMessage  `json:"delta"`
+	Stock    *json.RawMessage  `json:"stock"`
+	Balance  *json.RawMessage  `json:"balance"`
+	Items    []requiredNumbers `json:"items"`
+	Accounts []requiredNumbers `json:"accounts"`
+}
+
+// decodeRequestJSON is protojson.Unmarshal, except that it refuses a request without
+// one of its requiredNumbers. Only a request that has a 0 there is parsed twice.
+func decodeRequestJSON(data []byte, request proto.Message) error {
+	if err := protojson.Unmarshal(data, request); err != nil || !hasZeroInRequiredNumber(request) {
+		return err
+	}
+	if proto.Size(request) == 0 {
+		return nil // Like an empty body, it fails the validation of its ID.
+	}
+	var given requiredNumbers
+	if err := json.Unmarshal(data, &given); err != nil {
+		return err
+	}
+	if field := given.findMissingField(request); field != "" {
+		return fmt.Errorf("%s is absent or null; it is required, and may be 0", field)
+	}
+	return nil
+}
+
+type adjustmentRequest interface{ GetDelta() int64 }
+
+func hasZeroInRequiredNumber(request proto.Message) bool {
+	switch request := request.(type) {
+	case *jorvikv1.PlaceOrderRequest:
+		return request.Amount == 0
+	case adjustmentRequest:
+		return request.GetDelta() == 0
+	case *jorvikv1.CreateItemsRequest:
+		return slices.ContainsFunc(request.Items, func(item *jorvikv1.Item) bool { return item.Stock == 0 })
+	case *jorvikv1.CreateAccountsRequest:
+		return slices.ContainsFunc(request.Accounts, func(account *jorvikv1.Account) bool { return account.Balance == 0 })
+	}
+	return false
+}
+
+// findMissingField returns the path of the first number that request needs and n lacks, if any.
+func (n requiredNumbers) findMissingField(request proto.Message) string {
+	if _, isOrder := request.(*jorvikv1.PlaceOrderRequest); isOrder && n.Amount == nil {
+		return "amount"
+	}
+	if _, isAdjustment := request.(adjustmentRequest); isAdjustment && n.Delta == nil {
+		return "delta"
+	}
+	if index := slices.IndexFunc(n.Items, func(item requiredNumbers) bool { return item.Stock == nil }); index >= 0 {
+		return fmt.Sprintf("items[%d].stock", index)
+	}
+	if index := slices.IndexFunc(n.Accounts, func(account requiredNumbers) bool { return account.Balance == nil }); index >= 0 {
+		return fmt.Sprintf("accounts[%d].balance", index)
+	}
+	return ""
+}
