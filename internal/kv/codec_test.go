@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,16 @@ var testCommands = []Command{
 	{Op: OpPrewriteFirst, Lock: Lock{Mutation: Mutation{Kind: Add, Key: testKey, Delta: -3, Bound: -1 << 63}, Primary: testKey}},
 	{Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 12},
 	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
+}
+
+var invalidCommands = []Command{
+	{ID: 1, Op: OpScan, Lock: Lock{Mutation: Mutation{Key: make([]byte, MaxKeySize+1)}}},
+	{ID: 2, Op: OpRead},
+	{ID: 3, Op: OpRestore, Lock: Lock{Mutation: Mutation{Key: testKey, Value: make([]byte, MaxValueSize+1)}}},
+	{ID: 4, Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 9},
+	{ID: 5, Op: OpPrewrite, Lock: Lock{Mutation: Mutation{Kind: AddOrCreate + 1, Key: testKey}}},
+	{ID: 6, Op: 0, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
+	{ID: 7, Op: opCount, Lock: Lock{Mutation: Mutation{Key: testKey}}},
 }
 
 func decodeCommand(encoded []byte) (Command, error) {
@@ -42,8 +53,29 @@ func TestCommandRoundTripAndTruncation(t *testing.T) {
 	}
 }
 
+func TestInvalidCommandLeavesTheNextReadable(t *testing.T) {
+	for _, invalid := range invalidCommands {
+		reader := wire.NewReader(testCommands[2].Append(invalid.Append(nil)))
+		var actual Command
+		require.ErrorIs(t, actual.Decode(&reader), ErrInvalidCommand, "command %d", invalid.ID)
+		require.Equal(t, invalid.ID, actual.ID)
+		require.NoError(t, actual.Decode(&reader))
+		require.Equal(t, testCommands[2], actual)
+	}
+}
+
+func TestStatusInvalidIsATimeoutForOlderRouters(t *testing.T) {
+	encoded := (&Reply{Status: StatusInvalid}).Append(nil, 7)
+	require.Equal(t, []byte{7, 13}, encoded)
+	var actual Reply
+	reader := wire.NewReader(encoded)
+	_, err := actual.Decode(&reader)
+	require.NoError(t, err)
+	require.Equal(t, Reply{Status: StatusInvalid}, actual)
+}
+
 func FuzzRequest(f *testing.F) {
-	for _, command := range testCommands {
+	for _, command := range slices.Concat(testCommands, invalidCommands) {
 		message, start := BeginBatch(BeginRequest(nil, 5), 7)
 		f.Add(wire.EndSection(command.Append(message), start))
 	}

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"errors"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -102,23 +104,30 @@ func (c *Command) Append(buffer []byte) []byte {
 	return wire.AppendBytes(buffer, c.Value)
 }
 
+// ErrInvalidCommand reports a complete command with a field outside its limits.
+// Its ID is valid, and so are the commands after it.
+var ErrInvalidCommand = errors.New("a command has a field outside its limits")
+
 // Decode replaces the command with the next one in reader, whose input it aliases.
+// The error is ErrInvalidCommand, or wire.ErrMalformed if the command's end is unknown.
 func (c *Command) Decode(reader *wire.Reader) error {
 	id, op := RequestID(reader.Uvarint()), reader.Byte()
 	*c = Command{ID: id, Op: Op(op &^ flagHasWaited), HasWaited: op&flagHasWaited != 0}
-	if c.Op < OpPrewrite || c.Op >= opCount {
-		return wire.ErrMalformed
-	}
-	if c.Op.IsPrewrite() {
+	isValid := OpPrewrite <= c.Op && c.Op < opCount
+	switch {
+	case c.Op.IsPrewrite():
 		c.EncodedLock = reader.Section()
-		return c.Lock.Decode(c.EncodedLock)
+		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil
+	case c.Op.IsCommit():
+		c.Key, c.StartTS = reader.Bytes(), keyspace.Timestamp(reader.Uint64())
+		c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint())
+		isValid = IsValidKey(c.Key) && c.CommitTS > c.StartTS
+	default:
+		c.Key, c.StartTS, c.Value = reader.Bytes(), keyspace.Timestamp(reader.Uint64()), reader.Bytes()
+		isValid = isValid && IsValidKey(c.Key) && len(c.Value) <= MaxValueSize
 	}
-	c.Key = readKey(reader)
-	c.StartTS = keyspace.Timestamp(reader.Uint64())
-	if !c.Op.IsCommit() {
-		c.Value = readValue(reader)
-	} else if c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint()); c.CommitTS <= c.StartTS {
-		reader.Fail()
+	if err := reader.Err(); err != nil || isValid {
+		return err
 	}
-	return reader.Err()
+	return ErrInvalidCommand
 }

@@ -60,17 +60,18 @@ func (l *Lock) Decode(encoded []byte) error {
 	} else {
 		l.Delta, l.Bound, l.Value, l.Expected = 0, 0, readValue(&reader), reader.Bytes()
 	}
-	if l.Kind < Insert || l.Kind > AddOrCreate || !isValidKey(l.GetPrimary()) {
+	if l.Kind < Insert || l.Kind > AddOrCreate || !IsValidKey(l.GetPrimary()) {
 		reader.Fail()
 	}
 	return reader.Err()
 }
 
-func isValidKey(key []byte) bool { return len(key) >= keyspace.PrefixSize && len(key) <= MaxKeySize }
+// IsValidKey reports whether a command may name key.
+func IsValidKey(key []byte) bool { return len(key) >= keyspace.PrefixSize && len(key) <= MaxKeySize }
 
 func readKey(reader *wire.Reader) []byte {
 	key := reader.Bytes()
-	if !isValidKey(key) {
+	if !IsValidKey(key) {
 		reader.Fail()
 	}
 	return key

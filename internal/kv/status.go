@@ -34,4 +34,7 @@ const (
 	// StatusTimeout is the router's answer to a command that no shard answered
 	// before its deadline. The command may still take effect.
 	StatusTimeout
+	// StatusInvalid means that a field of the command is outside its limits. The
+	// command had no effect, and repeating it will not help.
+	StatusInvalid
 )

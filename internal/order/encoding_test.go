@@ -200,17 +200,32 @@ func FuzzStoredValues(f *testing.F) {
 	})
 }
 
+func TestPageTokenWithOversizedKeyIsInvalid(t *testing.T) {
+	keys := newTableRange("items", TableStock, TableStock)
+	key := appendKey(nil, TableStock, strings.Repeat("x", kv.MaxKeySize-keyspace.PrefixSize))
+	_, _, err := keys.decodePageToken(keys.encodePageToken(7, key))
+	require.NoError(t, err)
+	_, _, err = keys.decodePageToken(keys.encodePageToken(7, append(key, 'x')))
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+// FuzzPageToken also encodes its input as a key, because mutation cannot find a valid checksum.
 func FuzzPageToken(f *testing.F) {
 	keys := newTableRange("items", TableStock, TableStock)
-	f.Add(keys.encodePageToken(7, appendKey(nil, TableStock, "i")))
-	f.Add(keys.encodePageToken(7, appendKey(nil, TableOrder, "o")))
-	f.Fuzz(func(t *testing.T, token string) {
-		snapshotTS, key, err := keys.decodePageToken(token)
-		if err != nil {
-			require.Equal(t, codes.InvalidArgument, status.Code(err))
-			return
+	for _, key := range [][]byte{appendKey(nil, TableStock, "i"), appendKey(nil, TableOrder, "o"), appendKey(nil, TableStock, strings.Repeat("x", kv.MaxKeySize))} {
+		f.Add(keys.encodePageToken(7, key))
+		f.Add(string(key))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, token := range []string{text, keys.encodePageToken(7, []byte(text))} {
+			snapshotTS, key, err := keys.decodePageToken(token)
+			if err != nil {
+				require.Equal(t, codes.InvalidArgument, status.Code(err))
+				continue
+			}
+			require.NotZero(t, snapshotTS)
+			require.LessOrEqual(t, len(key), kv.MaxKeySize)
+			require.Equal(t, TableStock, keyspace.GetPosition(key).Table())
 		}
-		require.NotZero(t, snapshotTS)
-		require.Equal(t, TableStock, keyspace.GetPosition(key).Table())
 	})
 }

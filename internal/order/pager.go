@@ -73,7 +73,7 @@ func (r keyRange) decodePageToken(token string) (snapshotTS keyspace.Timestamp, 
 	reader := wire.NewReader(data)
 	reader.Uint64() // The checksum, which encoding again verifies.
 	snapshotTS, key = keyspace.Timestamp(reader.Uint64()), reader.Rest()
-	if err != nil || snapshotTS == 0 || len(key) < keyspace.PrefixSize || r.encodePageToken(snapshotTS, key) != token ||
+	if err != nil || snapshotTS == 0 || !kv.IsValidKey(key) || r.encodePageToken(snapshotTS, key) != token ||
 		bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) >= 0 {
 		return 0, nil, newInvalidError("page_token is malformed, or was issued for another call or other filters")
 	}

@@ -93,6 +93,8 @@ func ConvertError(err error) error {
 		return ErrOverloaded
 	case errors.Is(err, txn.ErrSnapshotOutOfRange):
 		return status.Error(codes.OutOfRange, "snapshot_ts: "+err.Error())
+	case errors.Is(err, kv.ErrInvalidCommand): // Validation has missed it, and a retry would not help.
+		return status.Error(codes.Internal, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}

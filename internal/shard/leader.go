@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -87,30 +88,38 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		l.open.replies.getMessage(l, from)
 		l.open.isUrgent = l.open.isUrgent || len(commands) == 0
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
-			if l.handleGroup(from, &reader) != nil {
-				malformedRequests.Inc()
-				return
-			}
+			l.handleGroup(from, &reader)
 		}
 	})
 }
 
 // handleGroup handles the next few commands, whose cache misses then overlap.
-func (l *leader) handleGroup(from client, reader *wire.Reader) error {
+func (l *leader) handleGroup(from client, reader *wire.Reader) {
 	var commands [prefetch.GroupSize]*kv.Command
 	count := 0
-	for ; count < len(commands) && reader.Len() > 0; count++ {
+	for count < len(commands) && reader.Len() > 0 {
 		next := &l.group[count]
-		if err := next.Decode(reader); err != nil {
-			return err
+		next.client, next.receivedAt = from, l.now
+		switch err := next.Decode(reader); {
+		case err == nil:
+			commands[count] = &next.Command
+			count++
+		case errors.Is(err, kv.ErrInvalidCommand):
+			l.refuseInvalid(next)
+		default: // The batch is truncated, and reader is at its end.
+			malformedRequests.Inc()
 		}
-		next.client, next.receivedAt, commands[count] = from, l.now, &next.Command
 	}
 	l.evaluator.Prefetch(commands[:count])
 	for i := range count {
 		l.handleRequest(&l.group[i])
 	}
-	return nil
+}
+
+// refuseInvalid answers, so that the router does not repeat the command until its deadline.
+func (l *leader) refuseInvalid(r *request) {
+	malformedRequests.Inc()
+	l.reply(r, kv.Reply{Status: kv.StatusInvalid})
 }
 
 func (l *leader) addClient(from client) {

@@ -16,7 +16,7 @@ var (
 	loadedRows        = newCounter("jorvik_shard_loaded_rows_total", "Keys whose history a leader had to look up.")
 	lockWaits         = newCounter("jorvik_shard_lock_waits_total", "Commands that waited for a lock.")
 	droppedPrewrites  = newCounter("jorvik_shard_dropped_prewrites_total", "Prewrites dropped because the shard was backed up.")
-	malformedRequests = newCounter("jorvik_shard_malformed_requests_total", "Shard requests that could not be decoded.")
+	malformedRequests = newCounter("jorvik_shard_malformed_requests_total", "Shard requests that could not be decoded, or had a field outside its limits.")
 
 	roundDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_shard_round_duration_seconds", Help: "Time from a proposal or ReadIndex to the release of its replies.",

@@ -24,7 +24,7 @@ func (l *leader) startRead(r *request) {
 	if r.Op == kv.OpScan {
 		var err error
 		if started.bounds, err = kv.DecodeScanBounds(r.Value); err != nil || bytes.Compare(r.Key, started.bounds.End) >= 0 {
-			malformedRequests.Inc()
+			l.refuseInvalid(r)
 			return
 		}
 	}

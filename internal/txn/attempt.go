@@ -127,6 +127,8 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 	case kv.StatusTimeout:
 		a.keys[index] = keyLocked
 		a.abort(Result{Err: a.describeTimeout("prewrite", index)})
+	case kv.StatusInvalid:
+		a.abort(newResult(reply))
 	case kv.StatusBlocked:
 		a.retry(index)
 	case kv.StatusConflict, kv.StatusRolledBack:

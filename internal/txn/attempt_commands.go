@@ -60,8 +60,12 @@ func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 }
 
 func newResult(reply kv.Reply) Result {
-	if reply.Status == kv.StatusTimeout {
+	switch reply.Status {
+	case kv.StatusTimeout:
 		return Result{Err: errShardTimeout}
+	case kv.StatusInvalid:
+		return Result{Err: kv.ErrInvalidCommand}
+	default:
+		return Result{Status: reply.Status, CommitTS: reply.CommitTS, Value: reply.Value}
 	}
-	return Result{Status: reply.Status, CommitTS: reply.CommitTS, Value: reply.Value}
 }
