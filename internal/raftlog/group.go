@@ -67,6 +67,8 @@ type Group struct {
 	version   uint64
 	isStored  bool
 	isDropped bool
+	// corruption is not nil if damage may have hidden a change to the group.
+	corruption error
 }
 
 // Append applies write without blocking; reads see it at once. Done may be nil.

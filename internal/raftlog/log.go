@@ -18,6 +18,8 @@ import (
 var (
 	// ErrCorrupt reports damage to data that had been synced.
 	ErrCorrupt = errors.New("raft log is corrupt")
+	// ErrUnreadable reports an I/O error in a read of retained entries.
+	ErrUnreadable = errors.New("raft log is unreadable")
 	// ErrFormat reports a directory written in an unsupported format.
 	ErrFormat = errors.New("unsupported raft log format")
 	// ErrClosed reports a disk read after Close.
