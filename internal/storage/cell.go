@@ -3,19 +3,11 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
-
-// ErrCorrupt marks every error that reports damaged or missing stored data.
-var ErrCorrupt = errors.New("stored data is corrupt")
-
-// ErrUnreadable marks an I/O error in opening or reading a store's file. The
-// data may be intact, so a later attempt may succeed.
-var ErrUnreadable = errors.New("stored data is unreadable")
 
 // maxCellSize keeps a cell within one frame and one partition.
 const maxCellSize = 512 << 20

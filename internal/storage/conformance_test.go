@@ -15,6 +15,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
+var testOwner = Owner{Node: 7, Shard: 2, Replica: 3}
+
 type engineFactory func(vfs.FS) Engine
 
 var engineFactories = map[string]engineFactory{
@@ -23,7 +25,11 @@ var engineFactories = map[string]engineFactory{
 		return NewEngine(Config{FS: fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	},
 	"small":             func(fileSystem vfs.FS) Engine { return NewEngine(newSmallConfig(fileSystem, false)) },
-	"small_synchronous": func(fileSystem vfs.FS) Engine { return NewEngine(newSmallConfig(fileSystem, true)) },
+	"small_synchronous": newSynchronousEngine,
+}
+
+func newSynchronousEngine(fileSystem vfs.FS) Engine {
+	return NewEngine(newSmallConfig(fileSystem, true))
 }
 
 // newSmallConfig makes a few cells fill blocks, partitions, segments, tiers and the cache.
@@ -303,5 +309,3 @@ func TestStoreMatchesModel(t *testing.T) {
 		}
 	})
 }
-
-var testOwner = Owner{Node: 7, Shard: 2, Replica: 3}

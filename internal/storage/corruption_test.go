@@ -35,11 +35,12 @@ func readDamagedStore(t *testing.T, engine Engine, expected contents) error {
 		return err
 	}
 	defer func() { require.NoError(t, store.Close()) }()
-	_, view, err := store.Load()
+	state, view, err := store.Load()
 	if err != nil {
 		return err
 	}
 	defer view.Release()
+	require.Equal(t, expected.state, state)
 	var keys [][]byte
 	for _, cell := range expected.cells {
 		keys = append(keys, cell.Key)
@@ -51,9 +52,14 @@ func readDamagedStore(t *testing.T, engine Engine, expected contents) error {
 	})
 	if lookupErr == nil {
 		requireCells(t, expected.cells, sortCells(found))
+	} else {
+		requireCells(t, expected.cells[:len(found)], sortCells(found))
 	}
 	actual, scanErr := loadContents(store)
 	requireCells(t, expected.cells[:len(actual.cells)], actual.cells)
+	if scanErr == nil {
+		require.Len(t, actual.cells, len(expected.cells))
+	}
 	return errors.Join(lookupErr, scanErr)
 }
 
@@ -145,9 +151,9 @@ func TestMergeThatFindsCorruptionFailsTheStore(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	manifest := encodeManifest(nil, nil)
-	manifest[len(manifestMagic)]++
-	_, _, err := decodeManifest(appendChecksum(manifest[:len(manifest)-checksumSize], 0, 0))
-	require.ErrorContains(t, err, "format version 2")
+	encoded := encodeManifest(manifest{owner: &testOwner})
+	encoded[len(manifestMagic)]++
+	_, err := decodeManifest(appendChecksum(encoded[:len(encoded)-checksumSize], 0, 0))
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, ErrCorrupt, "a corrupt store would be deleted and rebuilt")
 }

@@ -3,9 +3,11 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -165,4 +167,69 @@ func requireRecovery(t *testing.T, engine Engine, outcomes ...contents) contents
 	require.NoError(t, errors.Join(err, engine.Close()))
 	require.True(t, slices.ContainsFunc(outcomes, actual.isEqual), "state %q is not an allowed outcome", actual.state)
 	return actual
+}
+
+// A replica opens the directory again after a failed split or import, in the same engine,
+// and then relies on it. A later Commit must survive a power loss.
+func TestCommitSurvivesPowerLossAfterFailedCreation(t *testing.T) {
+	const directory = "/stores/new"
+	for name, create := range map[string]func(engine Engine, source Store) error{
+		"clone": func(_ Engine, source Store) error {
+			return source.Clone(directory, testOwner, allPositions, []byte("cloned"))
+		},
+		"import": func(engine Engine, source Store) error {
+			export, err := source.Export()
+			if err != nil {
+				return err
+			}
+			stream, err := io.ReadAll(export)
+			return errors.Join(err, export.Close(), importStream(engine, directory, stream, 1000))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for ordinal, wasInjected := 1, true; wasInjected; ordinal++ {
+				disk, injector := vfs.NewCrashableMem(), &faultInjector{}
+				engine, random := newSynchronousEngine(errorfs.Wrap(disk, injector)), rand.New(rand.NewPCG(1, 2))
+				source := openTestStore(t, engine, "/stores/source")
+				commitCells(t, source, []byte("source"), generateCells(random, 20))
+
+				injector.countdown = ordinal
+				createErr := create(engine, source)
+				wasInjected, injector.countdown = injector.countdown <= 0, 0
+
+				names, err := listDirectory(disk, "/stores")
+				require.NoError(t, err)
+				require.NotContains(t, strings.Join(names, " "), temporarySuffix, "operation %d failed with %v", ordinal, createErr)
+
+				store := openTestStore(t, engine, directory)
+				commitCells(t, store, []byte("committed"), generateCells(random, 20))
+				expected, err := loadContents(store)
+				require.NoError(t, err)
+				actual, err := readDirectory(newSynchronousEngine(disk.CrashClone(vfs.CrashCloneCfg{})), directory)
+				require.NoError(t, err)
+				require.True(t, expected.isEqual(actual), "operation %d failed with %v: state %q and %d cells survive, expected %q and %d",
+					ordinal, createErr, actual.state, len(actual.cells), expected.state, len(expected.cells))
+			}
+		})
+	}
+}
+
+// A caller that repeats a failed removal relies on its success.
+func TestRepeatedRemovalSurvivesPowerLoss(t *testing.T) {
+	for name, remove := range map[string]func(Engine, string) error{"destroy": Engine.Destroy, "retire": Engine.Retire} {
+		t.Run(name, func(t *testing.T) {
+			for ordinal, wasInjected := 1, true; wasInjected; ordinal++ {
+				disk, injector := vfs.NewCrashableMem(), &faultInjector{}
+				engine := newSynchronousEngine(errorfs.Wrap(disk, injector))
+				createTestStore(t, engine, 1, 20)
+				injector.countdown = ordinal
+				err := remove(engine, "/store")
+				wasInjected, injector.countdown = injector.countdown <= 0, 0
+				if err != nil {
+					require.NoError(t, remove(engine, "/store"))
+				}
+				requireRecovery(t, newSynchronousEngine(disk.CrashClone(vfs.CrashCloneCfg{})), contents{})
+			}
+		})
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,17 +25,25 @@ const (
 
 // directoryManager creates, replaces and deletes store directories atomically.
 type directoryManager struct {
-	fs vfs.FS
-	// removeTemporary deletes a temporary directory, possibly in the background.
-	removeTemporary func(path string)
+	fs        vfs.FS
+	logger    *slog.Logger
+	reclaimer *reclaimer
+
+	// freeMutex serializes freeSpace, and freeCount counts its successes, so that
+	// writes which find the disk full together delete only one retired store.
+	freeMutex sync.Mutex
+	freeCount atomic.Uint64
 
 	mutex          sync.Mutex
 	preparedParent map[string]bool
 	lastID         uint64
 }
 
-func newDirectoryManager(fileSystem vfs.FS, removeTemporary func(path string)) *directoryManager {
-	return &directoryManager{fs: fileSystem, removeTemporary: removeTemporary, preparedParent: map[string]bool{}}
+func newDirectoryManager(fileSystem vfs.FS, logger *slog.Logger, isSynchronous bool) *directoryManager {
+	return &directoryManager{
+		fs: fileSystem, logger: logger, preparedParent: map[string]bool{},
+		reclaimer: &reclaimer{fs: fileSystem, logger: logger, isSynchronous: isSynchronous},
+	}
 }
 
 // recoverDirectory finishes an interrupted replacement of directory, and
@@ -53,7 +63,8 @@ func (m *directoryManager) recoverDirectory(directory string) (bool, error) {
 }
 
 // ensureDirectory calls build to create directory if it does not exist, and
-// makes what the directory lists durable: an earlier process may not have.
+// makes the directory and what it lists durable: an earlier process or an
+// operation that failed may not have.
 func (m *directoryManager) ensureDirectory(directory string, build func(temporary string) error) error {
 	exists, err := m.recoverDirectory(directory)
 	if err != nil {
@@ -62,7 +73,24 @@ func (m *directoryManager) ensureDirectory(directory string, build func(temporar
 	if !exists {
 		return m.buildDirectory(directory, build)
 	}
-	return durable.SyncDirectory(m.fs, directory)
+	if err := m.syncParent(directory); err != nil {
+		return err
+	}
+	return classifyReadError(directory, durable.SyncDirectory(m.fs, directory))
+}
+
+// syncParent makes the presence or absence of directory durable. Whatever finds
+// its work already done calls it, because the sync after that rename may have failed.
+func (m *directoryManager) syncParent(directory string) error {
+	return durable.SyncDirectory(m.fs, m.fs.PathDir(directory))
+}
+
+// renameDirectory durably renames a directory within its parent.
+func (m *directoryManager) renameDirectory(oldPath, newPath string) error {
+	if err := m.retryWhileFull(newPath, func() error { return m.fs.Rename(oldPath, newPath) }); err != nil {
+		return err
+	}
+	return m.syncParent(newPath)
 }
 
 // prepareParent creates parent and, on its first use, deletes the temporary
@@ -84,7 +112,7 @@ func (m *directoryManager) prepareParent(parent string) error {
 		var id uint64
 		if _, err := fmt.Sscanf(name, "store-%d"+temporarySuffix, &id); err == nil && strings.HasSuffix(name, temporarySuffix) {
 			m.lastID = max(m.lastID, id)
-			m.removeTemporary(m.fs.PathJoin(parent, name))
+			m.reclaimer.removeDirectory(m.fs.PathJoin(parent, name))
 		}
 	}
 	m.preparedParent[parent] = true
@@ -104,7 +132,7 @@ func (m *directoryManager) createTemporary(directory string) (string, error) {
 		return "", err
 	}
 	temporary := m.allocateTemporaryPath(directory)
-	return temporary, m.fs.MkdirAll(temporary, 0o700)
+	return temporary, m.retryWhileFull(directory, func() error { return m.fs.MkdirAll(temporary, 0o700) })
 }
 
 // buildDirectory replaces directory with what build writes and syncs in a temporary directory.
@@ -114,22 +142,28 @@ func (m *directoryManager) buildDirectory(directory string, build func(temporary
 		return err
 	}
 	if err := build(temporary); err != nil {
-		m.removeTemporary(temporary)
+		m.reclaimer.removeDirectory(temporary)
 		return err
 	}
 	return m.replaceDirectory(directory, temporary)
 }
 
 // replaceDirectory durably replaces directory with temporary, whose contents are synced.
-func (m *directoryManager) replaceDirectory(directory, temporary string) error {
+// It leaves no temporary directory.
+func (m *directoryManager) replaceDirectory(directory, temporary string) (err error) {
+	defer func() {
+		if err != nil {
+			m.reclaimer.removeDirectory(temporary)
+		}
+	}()
 	exists, err := m.recoverDirectory(directory)
 	if err != nil {
 		return err
 	}
 	if !exists {
-		return durable.Rename(m.fs, temporary, directory)
+		return m.renameDirectory(temporary, directory)
 	}
-	if err := durable.Rename(m.fs, temporary, directory+replacementSuffix); err != nil {
+	if err := m.renameDirectory(temporary, directory+replacementSuffix); err != nil {
 		return err
 	}
 	return m.finishReplacement(directory)
@@ -139,13 +173,16 @@ func (m *directoryManager) finishReplacement(directory string) error {
 	if err := m.discardDirectory(directory); err != nil {
 		return err
 	}
-	return durable.Rename(m.fs, directory+replacementSuffix, directory)
+	return m.renameDirectory(directory+replacementSuffix, directory)
 }
 
-// Destroy durably deletes directory, which need not exist.
 func (m *directoryManager) Destroy(directory string) error {
-	if _, err := m.recoverDirectory(directory); err != nil {
+	exists, err := m.recoverDirectory(directory)
+	if err != nil {
 		return err
+	}
+	if !exists {
+		return m.syncParent(directory)
 	}
 	return m.discardDirectory(directory)
 }
@@ -155,10 +192,11 @@ func (m *directoryManager) discardDirectory(directory string) error {
 		return err
 	}
 	temporary := m.allocateTemporaryPath(directory)
-	if err := durable.Rename(m.fs, directory, temporary); err != nil {
+	// No file is deleted before the rename is durable, or a power loss could leave half a store.
+	if err := m.renameDirectory(directory, temporary); err != nil {
 		return err
 	}
-	m.removeTemporary(temporary)
+	m.reclaimer.removeDirectory(temporary)
 	return nil
 }
 
@@ -167,7 +205,7 @@ func checkExists(fileSystem vfs.FS, path string) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return err == nil, err
+	return err == nil, classifyReadError(path, err)
 }
 
 // listDirectory returns the names in sorted order, which keeps simulations deterministic.
@@ -175,12 +213,4 @@ func listDirectory(fileSystem vfs.FS, directory string) ([]string, error) {
 	names, err := fileSystem.List(directory)
 	slices.Sort(names)
 	return names, err
-}
-
-// markMissingAsCorrupt converts the error of opening a file that must exist.
-func markMissingAsCorrupt(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: a file is missing: %s", ErrCorrupt, err.Error())
-	}
-	return err
 }

@@ -17,6 +17,10 @@
 //     nothing, because either manifest may be the durable one.
 //   - Every byte read is covered by a checksum, the filters included, so damage
 //     cannot make a key appear absent.
+//   - The manifest names the store's owner and holds each segment's checksum salt,
+//     so a store, a file or a block that belongs elsewhere is corrupt too.
+//   - Nothing repeats a failed read. The caller reopens the store, and decides
+//     when an I/O error has lasted.
 //   - Results do not depend on the order of runs: any run may hold any version.
 //   - Nothing uses a store's paths once Close has returned.
 //   - An idle engine has no goroutine and no timer.

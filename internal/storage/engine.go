@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,6 +24,9 @@ type Config struct {
 	// simulation can replay the engine. It is off because it makes a checkpoint
 	// wait for unpaced merges; turn it on only in tests (journal/storage.md).
 	IsSynchronous bool
+	// GenerateSalt returns a random number for each new segment file. Only a seeded
+	// simulation needs to replace the default.
+	GenerateSalt func() uint64
 
 	tuning tuning
 }
@@ -62,7 +67,8 @@ type runEngine struct {
 	*directoryManager
 	cache     *pageCache
 	scheduler *mergeScheduler
-	reclaimer *reclaimer
+	// reservedBytes is the disk space that running merges have yet to fill.
+	reservedBytes atomic.Int64
 	// writebackMutex keeps one write of the process in the disk's queue, which
 	// bounds what an fsync of the Raft log waits for.
 	writebackMutex sync.Mutex
@@ -74,32 +80,34 @@ func NewEngine(config Config) Engine {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.tuning = cmp.Or(config.tuning, defaultTuning)
-	engine := &runEngine{
-		Config:    config,
-		cache:     newPageCache(config.CacheBytes),
-		scheduler: newMergeScheduler(config.tuning),
-		reclaimer: &reclaimer{fs: config.FS, logger: config.Logger, isSynchronous: config.IsSynchronous},
+	if config.GenerateSalt == nil {
+		config.GenerateSalt = rand.Uint64
 	}
-	engine.directoryManager = newDirectoryManager(config.FS, engine.reclaimer.removeDirectory)
-	return engine
+	return &runEngine{
+		Config:           config,
+		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
+		cache:            newPageCache(config.CacheBytes),
+		scheduler:        newMergeScheduler(config.tuning),
+	}
 }
 
-func (e *runEngine) Open(directory string, _ Owner) (Store, error) {
+func (e *runEngine) Open(directory string, owner Owner) (Store, error) {
 	err := e.ensureDirectory(directory, func(temporary string) error {
-		return writeManifest(e.FS, temporary, nil, nil)
+		return e.writeManifest(temporary, manifest{owner: &owner})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return openStore(e, directory)
+	return openStore(e, directory, owner)
 }
 
-func (e *runEngine) Import(directory string, _ Owner) (Importer, error) {
+func (e *runEngine) Import(directory string, owner Owner) (Importer, error) {
 	temporary, err := e.createTemporary(directory)
 	if err != nil {
 		return nil, err
 	}
-	importer := &runImporter{directory: directory, writer: newRunWriter(&segmentDirectory{engine: e, path: temporary}, importBytes.Add)}
+	writer := newRunWriter(&segmentDirectory{engine: e, path: temporary}, writeOptions{afterWrite: importBytes.Add, mayEvictRetired: true})
+	importer := &runImporter{directory: directory, owner: owner, writer: writer}
 	importer.addCell = importer.writer.addCell
 	return importer, nil
 }
@@ -115,6 +123,7 @@ func (e *runEngine) Close() error {
 type runImporter struct {
 	streamDecoder
 	directory string
+	owner     Owner
 	// writer is nil once the import has been committed or aborted.
 	writer *runWriter
 }
@@ -143,7 +152,8 @@ func (i *runImporter) writeStore() error {
 	if err != nil {
 		return err
 	}
-	return writeManifest(i.writer.directory.engine.FS, i.writer.directory.path, state, []runRecord{record})
+	temporary := i.writer.directory
+	return temporary.engine.writeManifest(temporary.path, manifest{&i.owner, state, []runRecord{record}})
 }
 
 func (i *runImporter) Abort() {

@@ -60,6 +60,13 @@ func sumFileSizes(disk vfs.FS, directory string) (size int64) {
 	return size
 }
 
+func countRuns(store Store) int {
+	s := store.(*runStore)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.view.runs)
+}
+
 // newSafePointFilter keeps the cells above safePoint, and each key's newest at or below it.
 func newSafePointFilter(safePoint uint64) func() Filter {
 	return func() Filter {

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,17 +19,21 @@ import (
 // The fuzz tests add correct checksums, so that their input reaches the decoders.
 
 func FuzzManifest(f *testing.F) {
-	seed := encodeManifest([]byte("state"), []runRecord{{allPositions, []segmentRecord{{1, 5000, 5100}}}})
-	f.Add(seed[:len(seed)-checksumSize])
+	version1, err := os.ReadFile("testdata/version1/store/" + manifestName)
+	require.NoError(f, err)
+	version2 := encodeManifest(manifest{&testOwner, []byte("state"), []runRecord{{allPositions, []segmentRecord{{1, 5000, 5100, 77, 88}}}}})
+	for _, seed := range [][]byte{version1, version2, version2[:30]} {
+		f.Add(seed[:len(seed)-checksumSize])
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		state, runs, err := decodeManifest(appendChecksum(bytes.Clone(payload), 0, 0))
+		expected, err := decodeManifest(appendChecksum(bytes.Clone(payload), 0, 0))
 		if err != nil {
 			return
 		}
-		actualState, actualRuns, err := decodeManifest(encodeManifest(state, runs))
+		expected.owner = cmp.Or(expected.owner, &testOwner)
+		actual, err := decodeManifest(encodeManifest(expected))
 		require.NoError(t, err)
-		require.Equal(t, state, actualState)
-		require.Equal(t, runs, actualRuns)
+		require.Equal(t, expected, actual)
 	})
 }
 
@@ -72,7 +78,7 @@ func FuzzSegment(f *testing.F) {
 		disk := vfs.NewMem()
 		require.NoError(t, disk.MkdirAll("/store", 0o700))
 		require.NoError(t, durable.ReplaceFile(disk, "/store/"+getSegmentName(1), file))
-		require.NoError(t, writeManifest(disk, "/store", nil, []runRecord{{allPositions, []segmentRecord{record}}}))
+		require.NoError(t, durable.ReplaceFile(disk, "/store/"+manifestName, encodeManifest(manifest{&testOwner, nil, []runRecord{{allPositions, []segmentRecord{record}}}})))
 
 		store, err := NewEngine(newSmallConfig(disk, true)).Open("/store", testOwner)
 		var view View

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 const memoryFileName = "checkpoint"
@@ -19,42 +21,49 @@ const memoryFileName = "checkpoint"
 // holds every cell in memory, rewrites one checksummed file per store at each
 // Commit, applies the garbage filter at once, and starts no goroutine.
 func NewMemoryEngine(fileSystem vfs.FS) Engine {
-	// After a failed removal the next process deletes the directory.
-	removeTemporary := func(path string) { _ = fileSystem.RemoveAll(path) }
-	return &memoryEngine{newDirectoryManager(fileSystem, removeTemporary)}
+	return &memoryEngine{newDirectoryManager(fileSystem, slog.New(slog.DiscardHandler), true)}
 }
 
 type memoryEngine struct {
 	*directoryManager
 }
 
-func (e *memoryEngine) Open(directory string, _ Owner) (Store, error) {
+func (e *memoryEngine) Open(directory string, owner Owner) (Store, error) {
 	err := e.ensureDirectory(directory, func(temporary string) error {
-		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), encodeMemoryStore(nil, nil))
+		return e.writeStream(temporary, owner, encodeMemoryStore(nil, nil))
 	})
 	if err != nil {
 		return nil, err
 	}
-	store := &memoryStore{engine: e, path: e.fs.PathJoin(directory, memoryFileName)}
-	contents, err := durable.ReadFile(e.fs, store.path)
+	path := e.fs.PathJoin(directory, memoryFileName)
+	contents, err := durable.ReadFile(e.fs, path)
 	if err != nil {
-		return nil, markMissingAsCorrupt(err)
+		return nil, classifyReadError(path, err)
 	}
-	if store.state, store.cells, err = decodeMemoryStore(contents); err != nil {
+	reader := wire.NewReader(contents)
+	actualOwner, stream := readOwner(&reader), reader.Rest()
+	store := &memoryStore{engine: e, directory: directory, owner: owner}
+	if store.state, store.cells, err = decodeMemoryStore(stream); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := checkOwner(path, actualOwner, owner); err != nil {
 		return nil, err
 	}
-	store.size.Store(int64(len(contents)))
+	store.size.Store(int64(len(stream)))
 	return store, nil
 }
 
-func (e *memoryEngine) createStore(directory string, contents []byte) error {
-	return e.buildDirectory(directory, func(temporary string) error {
-		return durable.ReplaceFile(e.fs, e.fs.PathJoin(temporary, memoryFileName), contents)
-	})
+// writeStream replaces a store's file, which holds its owner and its export stream.
+func (e *memoryEngine) writeStream(directory string, owner Owner, stream []byte) error {
+	return e.replaceFile(directory, memoryFileName, append(appendOwner(nil, owner), stream...))
 }
 
-func (e *memoryEngine) Import(directory string, _ Owner) (Importer, error) {
-	return &memoryImporter{engine: e, directory: directory}, nil
+func (e *memoryEngine) createStore(directory string, owner Owner, stream []byte) error {
+	return e.buildDirectory(directory, func(temporary string) error { return e.writeStream(temporary, owner, stream) })
+}
+
+func (e *memoryEngine) Import(directory string, owner Owner) (Importer, error) {
+	return &memoryImporter{engine: e, directory: directory, owner: owner}, nil
 }
 
 func (e *memoryEngine) Close() error { return nil }
@@ -82,20 +91,22 @@ type memoryImporter struct {
 	bytes.Buffer
 	engine    *memoryEngine
 	directory string
+	owner     Owner
 }
 
 func (i *memoryImporter) Commit() error {
 	if _, _, err := decodeMemoryStore(i.Bytes()); err != nil {
 		return err
 	}
-	return i.engine.createStore(i.directory, i.Bytes())
+	return i.engine.createStore(i.directory, i.owner, i.Bytes())
 }
 
 func (i *memoryImporter) Abort() { i.Reset() }
 
 type memoryStore struct {
 	engine    *memoryEngine
-	path      string
+	directory string
+	owner     Owner
 	state     []byte
 	cells     memoryView
 	newFilter func() Filter
@@ -120,7 +131,7 @@ func (s *memoryStore) Commit(checkpoint Checkpoint) (View, error) {
 
 func (s *memoryStore) replaceContents(state []byte, cells memoryView) (View, error) {
 	contents := encodeMemoryStore(state, cells)
-	if err := durable.ReplaceFile(s.engine.fs, s.path, contents); err != nil {
+	if err := s.engine.writeStream(s.directory, s.owner, contents); err != nil {
 		return nil, err
 	}
 	s.state, s.cells = append([]byte(nil), state...), cells
@@ -130,8 +141,8 @@ func (s *memoryStore) replaceContents(state []byte, cells memoryView) (View, err
 
 func (s *memoryStore) Load() ([]byte, View, error) { return bytes.Clone(s.state), s.cells, nil }
 
-func (s *memoryStore) Clone(directory string, _ Owner, keys keyspace.Range, state []byte) error {
-	return s.engine.createStore(directory, encodeMemoryStore(state, s.cells.restrictCells(keys)))
+func (s *memoryStore) Clone(directory string, owner Owner, keys keyspace.Range, state []byte) error {
+	return s.engine.createStore(directory, owner, encodeMemoryStore(state, s.cells.restrictCells(keys)))
 }
 
 func (s *memoryStore) Restrict(keys keyspace.Range, state []byte) (View, error) {

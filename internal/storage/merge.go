@@ -3,13 +3,18 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 )
 
-// stallFactor times the fan-in is the tier length at which Commit waits for a merge.
-const stallFactor = 4
+const (
+	// stallFactor times the fan-in is the tier length at which Commit waits for a merge.
+	stallFactor = 4
+	// maxMergeBackoff bounds the checkpoints between two attempts at a merge that fails.
+	maxMergeBackoff = 64
+)
 
 var (
 	errMergeAbandoned = errors.New("merge was abandoned")
@@ -40,10 +45,14 @@ func (j *mergeJob) getPriority() int {
 // The caller holds s.mutex, as for every method in this file that does not take it.
 func (s *runStore) planMerge(class mergeClass) mergeJob {
 	job := mergeJob{class: class, newFilter: s.newFilter, generation: s.generation.Load()}
-	if s.err != nil {
+	if s.err != nil || !s.hasOwner || s.mergeDelay > 0 {
 		return job
 	}
-	job.inputs = s.engine.tuning.findDueTier(splitIdleRuns(s.view.runs, s.mergeInputs), class)
+	if idle := splitIdleRuns(s.view.runs, s.mergeInputs); s.engine.tuning.findDueTier(idle, class, math.MaxInt64) != nil {
+		if job.inputs = s.engine.tuning.findDueTier(idle, class, s.engine.getMergeLimit(s.path)); job.inputs == nil {
+			s.warnOfDeferredMerge()
+		}
+	}
 	if job.inputs == nil && class == majorMerge && s.mayHoldGarbage && !s.isMerging() && len(s.view.runs) > 0 {
 		job.inputs, job.isOptional = s.view.runs, true
 	}
@@ -67,7 +76,7 @@ func (s *runStore) scheduleMerges() {
 	}
 }
 
-// runScheduledMerge is the scheduler's call. After a failure the next Commit retries.
+// runScheduledMerge is the scheduler's call. After a failure a later Commit retries.
 func (s *runStore) runScheduledMerge(class mergeClass) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -96,38 +105,61 @@ func (s *runStore) runMerge(class mergeClass) bool {
 	if err == nil {
 		err = s.installMerge(job, outputs)
 	}
-	switch {
-	case errors.Is(err, errMergeAbandoned):
+	if errors.Is(err, errMergeAbandoned) {
 		pathMergeAbandoned.Record()
 		return true
-	case errors.Is(err, ErrCorrupt):
-		s.err = cmp.Or(s.err, err)
 	}
 	if err != nil {
 		s.mayHoldGarbage = s.mayHoldGarbage || job.isOptional
-		mergeFailures.Inc()
-		s.engine.Logger.Error("merging runs failed", "directory", s.path, "error", err)
+		s.handleMergeFailure(err)
 	}
 	return err == nil
 }
 
+func (s *runStore) handleMergeFailure(err error) {
+	switch {
+	case errors.Is(err, errNoMergeSpace):
+		s.warnOfDeferredMerge()
+		return
+	case errors.Is(err, ErrCorrupt), errors.Is(err, ErrUnreadable):
+		s.err = cmp.Or(s.err, err)
+	default:
+		// A quota, for example, is not in the reported free space, and each attempt fills it.
+		s.mergeBackoff = min(max(2*s.mergeBackoff, 1), maxMergeBackoff)
+		s.mergeDelay = s.mergeBackoff
+	}
+	mergeFailures.Inc()
+	s.engine.Logger.Error("merging runs failed", "directory", s.path, "error", err)
+}
+
 // mergeRuns returns what replaces the job's inputs. It runs without s.mutex.
 func (s *runStore) mergeRuns(job mergeJob) ([]*run, error) {
+	outputSize, fileSize := sumRunSizes(job.inputs)
 	if job.isOptional {
-		if fraction, err := estimateGarbage(job.inputs, job.newFilter); err != nil || fraction < maxGarbageFraction {
+		fraction, err := estimateGarbage(job.inputs, job.newFilter)
+		if err != nil || fraction < maxGarbageFraction {
 			return job.inputs, err
+		}
+		if outputSize = int64((1 - fraction) * float64(fileSize)); outputSize > s.engine.getMergeLimit(s.path) {
+			return nil, errNoMergeSpace
 		}
 		pathGarbageMerge.Record()
 	}
+	reservation := s.engine.reserveSpace(outputSize)
+	defer reservation.releaseBytes(outputSize)
 	keep := func(Cell) bool { return true }
 	if job.newFilter != nil {
 		keep = job.newFilter()
 	}
-	afterWrite := mergeBytes.Add
-	if !s.engine.IsSynchronous {
-		afterWrite = s.engine.scheduler.newPacer(job.class, job.getPriority())
+	paceWrite := s.engine.scheduler.newPacer(job.class, job.getPriority())
+	afterWrite := func(byteCount float64) {
+		mergeBytes.Add(byteCount)
+		reservation.releaseBytes(int64(byteCount))
+		if !s.engine.IsSynchronous {
+			paceWrite(byteCount)
+		}
 	}
-	written, err := writeRun(&s.segmentDirectory, afterWrite, func(add func(Cell) error) error {
+	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: afterWrite}, func(add func(Cell) error) error {
 		var addErr error
 		scanErr := scanRuns(job.inputs, nil, func(cell Cell) bool {
 			if s.generation.Load() != job.generation {
@@ -153,6 +185,7 @@ func (s *runStore) installMerge(job mergeJob, outputs []*run) error {
 		}
 		return errMergeAbandoned
 	}
+	s.mergeBackoff, s.hasDeferredMerge = 0, false
 	start := slices.Index(s.view.runs, job.inputs[0])
 	return s.installRuns(s.state, slices.Concat(s.view.runs[:start], outputs, s.view.runs[start+len(job.inputs):]))
 }
@@ -165,7 +198,8 @@ func (s *runStore) waitForMergeBacklog() error {
 	for class := range mergeClassCount {
 		if job := s.planMerge(class); job.getPriority() >= stallFactor*s.engine.tuning.mergeFanIn && !s.engine.IsSynchronous {
 			writeStalls.Inc()
-			s.scheduleMerges()
+			// Planning again could find less free space and queue nothing, and no merge would end the wait.
+			s.engine.scheduler.setPriority(class, s, job.getPriority())
 			s.mergeFinished.Wait()
 		}
 	}

@@ -69,7 +69,6 @@ func (m *mergeScheduler) findMostUrgent(class mergeClass) (urgent *runStore, hig
 func (m *mergeScheduler) newPacer(class mergeClass, priority int) func(byteCount float64) {
 	deadline := time.Now()
 	return func(byteCount float64) {
-		mergeBytes.Add(byteCount)
 		m.mutex.Lock()
 		_, waiting := m.findMostUrgent(class)
 		m.mutex.Unlock()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ type openFile struct {
 }
 
 func (r *reclaimer) logFailure(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.logger.Warn("deleting an obsolete file failed", "error", err)
 	}
 }
@@ -46,7 +47,8 @@ func (r *reclaimer) logFailure(err error) {
 func (r *reclaimer) removeFile(path string) {
 	file, err := r.fs.Open(path)
 	if err != nil {
-		r.logFailure(err)
+		// An unreadable file is deleted without pacing.
+		r.logFailure(r.fs.Remove(path))
 		return
 	}
 	var size int64
@@ -100,6 +102,18 @@ func (r *reclaimer) popFile() (vfs.File, time.Duration) {
 		return next.file, 0
 	}
 	return next.file, time.Duration(float64(next.size) / rate * float64(time.Second))
+}
+
+// closeQueuedFiles frees the queue's space at once, and reports whether it held any.
+func (r *reclaimer) closeQueuedFiles() bool {
+	r.mutex.Lock()
+	queue := r.queue
+	r.queue, r.queuedBytes = nil, 0
+	r.mutex.Unlock()
+	for _, next := range queue {
+		r.logFailure(next.file.Close())
+	}
+	return len(queue) > 0
 }
 
 // drainQueue stops pacing and waits until every queued file is closed.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-
-	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 // retiredPattern matches the name of a retired store, and captures its former name.
@@ -19,8 +17,11 @@ type retiredStore struct {
 
 func (m *directoryManager) Retire(directory string) error {
 	exists, err := m.recoverDirectory(directory)
-	if err != nil || !exists {
+	if err != nil {
 		return err
+	}
+	if !exists {
+		return m.syncParent(directory)
 	}
 	// An earlier store of the same directory may hold more data, so it is kept too.
 	for number := 1; ; number++ {
@@ -28,7 +29,7 @@ func (m *directoryManager) Retire(directory string) error {
 		if exists, err = checkExists(m.fs, path); err != nil {
 			return err
 		} else if !exists {
-			return durable.Rename(m.fs, directory, path)
+			return m.renameDirectory(directory, path)
 		}
 	}
 }
@@ -48,7 +49,22 @@ func (m *directoryManager) DestroyRetired(directory string) error {
 			err = errors.Join(err, m.discardDirectory(store.path))
 		}
 	}
-	return err
+	return errors.Join(err, m.syncParent(directory))
+}
+
+// evictRetired deletes one retired store beside directory, at once and without
+// needing space itself, and reports whether there was one.
+func (m *directoryManager) evictRetired(directory string) bool {
+	stores, err := m.findRetired(m.fs.PathDir(directory))
+	m.reclaimer.logFailure(err)
+	for _, store := range stores {
+		m.logger.Warn("the disk is full; deleting a retired store to free its space", "retired_store", store.path, "writing_directory", directory)
+		if err = m.fs.RemoveAll(store.path); err == nil {
+			return true
+		}
+		m.reclaimer.logFailure(err)
+	}
+	return false
 }
 
 func (m *directoryManager) findRetired(parent string) (stores []retiredStore, err error) {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -64,14 +62,14 @@ func openRun(directory *segmentDirectory, record runRecord) (*run, error) {
 	var partitionEnds []int
 	for _, segmentRecord := range record.segments {
 		next := &segment{segmentRecord: segmentRecord, directory: directory}
-		var err error
-		if next.file, err = directory.engine.FS.Open(directory.getSegmentPath(next.number), vfs.RandomReadsOption); err == nil {
+		err := next.openFile()
+		if err == nil {
 			whole.segments = append(whole.segments, next)
 			whole.partitions, err = next.readPartitions(whole.partitions)
 		}
 		if err != nil {
 			whole.closeSegments()
-			return nil, markMissingAsCorrupt(err)
+			return nil, err
 		}
 		partitionEnds = append(partitionEnds, len(whole.partitions))
 	}

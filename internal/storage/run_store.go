@@ -14,7 +14,8 @@ var errStoreClosed = errors.New("store is closed")
 // runStore is one open store. Its caller and the merge workers change it.
 type runStore struct {
 	segmentDirectory
-	size atomic.Int64
+	owner Owner
+	size  atomic.Int64
 	// generation changes when running merges must be abandoned.
 	generation atomic.Uint64
 
@@ -22,9 +23,12 @@ type runStore struct {
 	mutex sync.Mutex
 	state []byte
 	view  *runView
-	// err refuses all further changes: the store is closed or corrupt, or it is
-	// unknown which manifest is durable.
-	err           error
+	// err refuses all further changes: the store is closed, corrupt or unreadable,
+	// or it is unknown which manifest is durable.
+	err error
+	// hasOwner is false while the manifest has format version 1. Such a store may be
+	// misplaced, so no merge gives it an owner before the caller has changed it.
+	hasOwner      bool
 	newFilter     func() Filter
 	filterVersion uint64
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
@@ -32,16 +36,20 @@ type runStore struct {
 	// mergeInputs holds the runs that each class is working on.
 	mergeInputs   [mergeClassCount][]*run
 	mergeFinished sync.Cond
+	// After a failed merge, none starts for mergeDelay checkpoints. mergeBackoff is
+	// the delay that the last of consecutive failures set.
+	mergeDelay, mergeBackoff int
+	hasDeferredMerge         bool
 }
 
-func openStore(engine *runEngine, path string) (Store, error) {
-	state, records, err := readManifest(engine.FS, path)
+func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
+	stored, err := readManifest(engine.FS, path, owner)
 	if err != nil {
 		return nil, err
 	}
-	store := &runStore{segmentDirectory: segmentDirectory{engine: engine, path: path}, mayHoldGarbage: true}
+	store := &runStore{segmentDirectory: segmentDirectory{engine: engine, path: path}, owner: owner, hasOwner: stored.owner != nil, mayHoldGarbage: true}
 	store.mergeFinished.L = &store.mutex
-	runs, err := store.openRuns(records)
+	runs, err := store.openRuns(stored.runs)
 	if err != nil {
 		for _, run := range runs {
 			run.closeSegments()
@@ -51,7 +59,7 @@ func openStore(engine *runEngine, path string) (Store, error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.view = newRunView(nil, engine.cache)
-	store.replaceView(state, runs)
+	store.replaceView(stored.state, runs)
 	store.scheduleMerges()
 	return store, nil
 }
@@ -76,14 +84,14 @@ func (s *runStore) openRuns(records []runRecord) (runs []*run, err error) {
 			s.engine.reclaimer.removeFile(s.engine.FS.PathJoin(s.path, name))
 		}
 	}
-	return runs, err
+	return runs, classifyReadError(s.path, err)
 }
 
 func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
 	if err := s.waitForMergeBacklog(); err != nil {
 		return nil, err
 	}
-	written, err := writeRun(&s.segmentDirectory, checkpointBytes.Add, func(add func(Cell) error) error {
+	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true}, func(add func(Cell) error) error {
 		return addCells(checkpoint.Cells, add)
 	})
 	if err != nil {
@@ -98,6 +106,7 @@ func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
 		s.mayHoldGarbage = s.mayHoldGarbage || s.newFilter == nil || checkpoint.FilterVersion > s.filterVersion
 		s.newFilter, s.filterVersion = checkpoint.NewFilter, checkpoint.FilterVersion
 	}
+	s.mergeDelay = max(s.mergeDelay-1, 0)
 	return s.finishChange(), nil
 }
 
@@ -123,13 +132,14 @@ func (s *runStore) finishChange() View {
 // new segments in runs.
 func (s *runStore) installRuns(state []byte, runs []*run) error {
 	if s.err == nil {
-		s.err = writeManifest(s.engine.FS, s.path, state, getRunRecords(runs))
+		s.err = s.engine.writeManifest(s.path, manifest{&s.owner, state, getRunRecords(runs)})
 	}
 	if s.err != nil {
 		// Either manifest may survive a crash, so no file is deleted.
 		newRunView(runs, s.engine.cache).Release()
 		return s.err
 	}
+	s.hasOwner = true
 	isLive := map[*segment]bool{}
 	for segment := range iterateSegments(runs) {
 		isLive[segment] = true
@@ -163,7 +173,7 @@ func (s *runStore) Load() ([]byte, View, error) {
 	return append([]byte(nil), s.state...), s.view, nil
 }
 
-func (s *runStore) Clone(directory string, _ Owner, keys keyspace.Range, state []byte) error {
+func (s *runStore) Clone(directory string, owner Owner, keys keyspace.Range, state []byte) error {
 	// The mutex keeps a merge from unlinking the segments meanwhile.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -173,11 +183,12 @@ func (s *runStore) Clone(directory string, _ Owner, keys keyspace.Range, state [
 	fileSystem, runs := s.engine.FS, restrictRuns(s.view.runs, keys)
 	return s.engine.buildDirectory(directory, func(temporary string) error {
 		for segment := range iterateSegments(runs) {
-			if err := fileSystem.Link(s.getSegmentPath(segment.number), fileSystem.PathJoin(temporary, getSegmentName(segment.number))); err != nil {
-				return err
+			source, target := s.getSegmentPath(segment.number), fileSystem.PathJoin(temporary, getSegmentName(segment.number))
+			if err := s.engine.retryWhileFull(temporary, func() error { return fileSystem.Link(source, target) }); err != nil {
+				return classifyLinkError(source, err)
 			}
 		}
-		return writeManifest(fileSystem, temporary, state, getRunRecords(runs))
+		return s.engine.writeManifest(temporary, manifest{&owner, state, getRunRecords(runs)})
 	})
 }
 

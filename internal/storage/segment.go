@@ -42,11 +42,17 @@ func (d *segmentDirectory) getSegmentPath(number uint64) string {
 type segmentRecord struct {
 	number             uint64
 	footerOffset, size int64
+	// salt is random, and is stored only in the manifest. No block of another file,
+	// even one with the same name and layout, passes a checksum that starts from it.
+	salt uint32
+	// footerChecksum identifies a file of format version 1, whose salt is a function
+	// of its number. It is zero until the footer has been read.
+	footerChecksum uint32
 }
 
 // getChecksumSeed ties a checksum to its file and offset, which detects misdirected I/O.
 func (r *segmentRecord) getChecksumSeed(offset int64) uint32 {
-	return uint32(r.number*0x9e3779b1) + uint32(offset)
+	return r.salt + uint32(offset)
 }
 
 // appendChecksum appends the checksum of buffer[start:].
@@ -118,12 +124,24 @@ func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partiti
 	return partitions, nil
 }
 
+func (s *segment) openFile() (err error) {
+	path := s.directory.getSegmentPath(s.number)
+	s.file, err = s.directory.engine.FS.Open(path, vfs.RandomReadsOption)
+	return classifyReadError(path, err)
+}
+
 // readPartitions appends the partitions that the segment's footer lists.
 func (s *segment) readPartitions(partitions []partition) ([]partition, error) {
-	footer, err := s.readVerified(make([]byte, s.size-s.footerOffset), s.footerOffset)
+	buffer := make([]byte, s.size-s.footerOffset)
+	footer, err := s.readVerified(buffer, s.footerOffset)
 	if err != nil {
 		return nil, err
 	}
+	checksum := binary.LittleEndian.Uint32(buffer[len(footer):])
+	if s.footerChecksum != 0 && checksum != s.footerChecksum {
+		return nil, s.newCorruptionError("footer of another file", s.footerOffset)
+	}
+	s.footerChecksum = checksum
 	return s.decodeFooter(partitions, footer)
 }
 
@@ -139,7 +157,7 @@ func (s *segment) readBytes(buffer []byte, offset int64) error {
 	if errors.Is(err, io.EOF) {
 		return s.newCorruptionError("file ends within the data", offset)
 	}
-	return err
+	return classifyReadError(s.directory.getSegmentPath(s.number), fmt.Errorf("read %d bytes at offset %d: %w", len(buffer), offset, err))
 }
 
 func (s *segment) verifyChecksum(data []byte, offset int64) ([]byte, error) {

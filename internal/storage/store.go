@@ -43,6 +43,8 @@ type Checkpoint struct {
 // belong in background work; the caller runs one at a time, except Size.
 type Store interface {
 	// Commit makes checkpoint durable atomically and returns a view that holds it.
+	// After a background merge has met ErrCorrupt or ErrUnreadable, it returns that
+	// error until the store is reopened.
 	Commit(checkpoint Checkpoint) (View, error)
 	// Load returns the last committed state record, nil if none, and its view.
 	Load() (state []byte, view View, err error)
@@ -63,7 +65,8 @@ type Store interface {
 }
 
 // View is an immutable, reference-counted set of cells. Its methods are safe
-// for concurrent use. Corruption is an error, never a missing or wrong cell.
+// for concurrent use. Damage is ErrCorrupt or ErrUnreadable, never a missing or
+// wrong cell.
 type View interface {
 	// Lookup visits the cells of each key, newest first, until visit returns
 	// false for that key. It may visit the keys in any order. The cell's slices
@@ -91,7 +94,8 @@ type Importer interface {
 // disk and are safe for concurrent use on different directories.
 type Engine interface {
 	// Open opens owner's store in directory, creating an empty one if there is
-	// none. A store with another owner is ErrCorrupt.
+	// none. A store with another owner is ErrCorrupt. One of format version 1 has
+	// no owner until its first Commit or Restrict.
 	Open(directory string, owner Owner) (Store, error)
 	// Import starts receiving an exported store that will replace directory and
 	// belong to owner.
@@ -100,7 +104,7 @@ type Engine interface {
 	Destroy(directory string) error
 	// Retire atomically and durably moves the closed store in directory aside,
 	// if there is one, without reading it. Its files remain until DestroyRetired,
-	// or until a write of another store needs their space.
+	// or until a checkpoint, clone or import beside it finds the disk full.
 	Retire(directory string) error
 	// ListRetired returns the directories in parent that have a retired store,
 	// as they were passed to Retire.

@@ -12,12 +12,19 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
+// writeOptions distinguishes checkpoints, imports and merges.
+type writeOptions struct {
+	// afterWrite is called with the size of each write.
+	afterWrite func(byteCount float64)
+	// mayEvictRetired lets a full disk cost a retired store. A merge can wait instead.
+	mayEvictRetired bool
+}
+
 // runWriter writes sorted cells as the segments of one run, in bounded memory.
 type runWriter struct {
 	directory *segmentDirectory
 	tuning    tuning
-	// afterWrite is called with the size of each write.
-	afterWrite func(byteCount float64)
+	writeOptions
 
 	// segments ends with the record of file, unless that is nil.
 	segments []segmentRecord
@@ -35,14 +42,14 @@ type runWriter struct {
 	keyCount       int
 }
 
-func newRunWriter(directory *segmentDirectory, afterWrite func(byteCount float64)) *runWriter {
-	return &runWriter{directory: directory, tuning: directory.engine.tuning, afterWrite: afterWrite}
+func newRunWriter(directory *segmentDirectory, options writeOptions) *runWriter {
+	return &runWriter{directory: directory, tuning: directory.engine.tuning, writeOptions: options}
 }
 
 // writeRun durably writes and opens a run of the cells that produce passes to
 // add. It returns nil if there are none. After an error no file remains.
-func writeRun(directory *segmentDirectory, afterWrite func(float64), produce func(add func(Cell) error) error) (written *run, err error) {
-	writer := newRunWriter(directory, afterWrite)
+func writeRun(directory *segmentDirectory, options writeOptions, produce func(add func(Cell) error) error) (written *run, err error) {
+	writer := newRunWriter(directory, options)
 	defer func() {
 		if err != nil {
 			writer.abortRun()
@@ -128,25 +135,49 @@ func (w *runWriter) finishPartition() {
 	w.partitionStart = len(w.buffer)
 }
 
-func (w *runWriter) createSegment() error {
-	number := w.directory.lastNumber.Add(1)
-	file, err := w.directory.engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// runWrite runs an idempotent operation that needs disk space.
+func (w *runWriter) runWrite(write func() error) error {
+	if !w.mayEvictRetired {
+		return write()
 	}
-	w.file, w.segments = file, append(w.segments, segmentRecord{number: number})
-	return nil
+	return w.directory.engine.retryWhileFull(w.directory.path, write)
+}
+
+// runSync runs a sync once, because a second one may succeed without the data.
+// If the disk is full, it frees space for the caller's next attempt.
+func (w *runWriter) runSync(syncFile func() error) error {
+	engine := w.directory.engine
+	freeCount, err := engine.freeCount.Load(), syncFile()
+	if w.mayEvictRetired && isDiskFull(err) {
+		engine.freeSpace(w.directory.path, freeCount)
+	}
+	return err
+}
+
+func (w *runWriter) createSegment() error {
+	engine, number := w.directory.engine, w.directory.lastNumber.Add(1)
+	return w.runWrite(func() error {
+		file, err := engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			w.file, w.segments = file, append(w.segments, segmentRecord{number: number, salt: uint32(engine.GenerateSalt())})
+		}
+		return err
+	})
 }
 
 // flushBuffer writes the buffer through to the disk, so that no sync has much to do.
 func (w *runWriter) flushBuffer() error {
 	segment, byteCount := w.getSegment(), len(w.buffer)
-	if _, err := w.file.Write(w.buffer); err != nil {
+	err := w.runWrite(func() error {
+		_, err := w.file.WriteAt(w.buffer, segment.size)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	segment.size += int64(byteCount)
 	w.buffer, w.partitionStart = w.buffer[:0], 0
-	if err := w.writeBack(segment.size); err != nil {
+	if err := w.runSync(func() error { return w.writeBack(segment.size) }); err != nil {
 		return err
 	}
 	w.afterWrite(float64(byteCount))
@@ -175,7 +206,7 @@ func (w *runWriter) finishSegment() error {
 	}
 	file := w.file
 	w.file = nil
-	return errors.Join(file.SyncData(), file.Close())
+	return errors.Join(w.runSync(file.SyncData), file.Close())
 }
 
 // finishRun makes the segments and their directory entries durable.

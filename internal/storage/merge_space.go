@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"errors"
+	"math"
+)
+
+// maxMergeHeadroom bounds the space that a merge leaves for checkpoints and the
+// Raft log. A smaller merge leaves as much as it writes.
+const maxMergeHeadroom = 1 << 30
+
+var errNoMergeSpace = errors.New("merge output does not fit on the disk")
+
+// getMergeLimit returns the size of the largest output that a merge in directory may start to write.
+func (e *runEngine) getMergeLimit(directory string) int64 {
+	usage, err := e.FS.GetDiskUsage(directory)
+	if err != nil {
+		// A file system that reports no usage still fails the write if it is full.
+		return math.MaxInt64
+	}
+	available := int64(min(usage.AvailBytes, math.MaxInt64)) - e.reservedBytes.Load()
+	return available - min(available/2, maxMergeHeadroom)
+}
+
+// spaceReservation is the part of a running merge's output that it has yet to write.
+type spaceReservation struct {
+	engine    *runEngine
+	byteCount int64
+}
+
+func (e *runEngine) reserveSpace(byteCount int64) *spaceReservation {
+	e.reservedBytes.Add(byteCount)
+	return &spaceReservation{e, byteCount}
+}
+
+// releaseBytes gives up at most byteCount bytes.
+func (r *spaceReservation) releaseBytes(byteCount int64) {
+	byteCount = min(byteCount, r.byteCount)
+	r.byteCount -= byteCount
+	r.engine.reservedBytes.Add(-byteCount)
+}
+
+// warnOfDeferredMerge logs once until a merge succeeds. The caller holds s.mutex.
+func (s *runStore) warnOfDeferredMerge() {
+	if !s.hasDeferredMerge {
+		s.hasDeferredMerge = true
+		s.engine.Logger.Warn("a merge waits for free disk space; lookups slow down and garbage remains until there is more",
+			"directory", s.path, "store_bytes", s.size.Load())
+	}
+}
