@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"shard"},
 	{"mvcc"},
 	{"replica"},
+	{"recovery"},
 	{"raftlog", "storage", "transport"},
 	{"kv"},
 	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport"},

@@ -1,5 +1,7 @@
 package keyspace
 
+import "slices"
+
 // Address identifies a process on the cluster network. For a server it is the
 // advertised HOST:PORT.
 type Address string
@@ -41,4 +43,62 @@ type Descriptor struct {
 type Route struct {
 	Descriptor
 	Leader Address
+}
+
+func (d Descriptor) findMember(matches func(Replica) bool) (Replica, bool) {
+	if index := slices.IndexFunc(d.Replicas, matches); index >= 0 {
+		return d.Replicas[index], true
+	}
+	return Replica{}, false
+}
+
+// FindMember returns the member with the given ID.
+func (d Descriptor) FindMember(id ReplicaID) (Replica, bool) {
+	return d.findMember(func(member Replica) bool { return member.ID == id })
+}
+
+// FindMemberOnNode returns the member on the given node.
+func (d Descriptor) FindMemberOnNode(node NodeID) (Replica, bool) {
+	return d.findMember(func(member Replica) bool { return member.NodeID == node })
+}
+
+// HasVoter reports whether replica id is a voter.
+func (d Descriptor) HasVoter(id ReplicaID) bool {
+	member, isMember := d.FindMember(id)
+	return isMember && !member.IsLearner
+}
+
+// HasRemoved reports whether the descriptor is newer than the removal of replica id.
+func (d Descriptor) HasRemoved(id ReplicaID) bool {
+	_, isMember := d.FindMember(id)
+	return !isMember && id < d.NextReplicaID
+}
+
+// ListVoters returns the members that are not learners.
+func (d Descriptor) ListVoters() []Replica {
+	return slices.DeleteFunc(slices.Clone(d.Replicas), func(member Replica) bool { return member.IsLearner })
+}
+
+// HasQuorum reports whether a majority of the voters satisfy isCounted.
+func (d Descriptor) HasQuorum(isCounted func(Replica) bool) bool {
+	margin := 0
+	for _, member := range d.Replicas {
+		switch {
+		case member.IsLearner:
+		case isCounted(member):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// ListAddresses returns the address of each member.
+func ListAddresses(members []Replica) []Address {
+	addresses := make([]Address, len(members))
+	for i, member := range members {
+		addresses[i] = member.Address
+	}
+	return addresses
 }

@@ -97,7 +97,7 @@ func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChan
 	r.updateFollowerList()
 	changedID := keyspace.ReplicaID(confChange.GetNodeId())
 	for _, descriptor := range []keyspace.Descriptor{next.Descriptor, former} {
-		if member, isFound := findMemberByID(descriptor, changedID); isFound && changedID != r.id {
+		if member, isFound := descriptor.FindMember(changedID); isFound && changedID != r.id {
 			r.sendMembership(member)
 			break
 		}

@@ -100,7 +100,7 @@ func (r *replica) executeChange(c *pendingChange) error {
 	default:
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalidChange, c.Kind)
 	}
-	member, isMember := findMemberByNode(r.appliedMembership.Descriptor, c.NodeID)
+	member, isMember := r.appliedMembership.FindMemberOnNode(c.NodeID)
 	f := r.findFollower(member.ID)
 	switch {
 	case !isMember:
@@ -130,13 +130,13 @@ func (r *replica) transferForChange(c *pendingChange, target *follower) error {
 func (r *replica) copyMembership() membership {
 	next := r.appliedMembership
 	next.Epoch++
-	next.Replicas, next.entry = slices.Clone(next.Replicas), entryID{}
+	next.Replicas, next.Entry = slices.Clone(next.Replicas), entryID{}
 	return next
 }
 
 func (r *replica) proposeLearner(c *pendingChange) error {
 	next := r.copyMembership()
-	_, isTaken := findMember(next.Descriptor, func(member keyspace.Replica) bool {
+	isTaken := slices.ContainsFunc(next.Replicas, func(member keyspace.Replica) bool {
 		return member.NodeID == c.NodeID || member.Address == c.Address
 	})
 	if isTaken || c.Address == "" {
@@ -151,7 +151,7 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 		r.host.contactPeer(c.Address)
 		return nil
 	}
-	next.Replicas, next.NextReplicaID, next.learnerIncarnation = append(next.Replicas, learner), learner.ID+1, status.incarnation
+	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.incarnation
 	c.stage = stageProposed
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
 }

@@ -258,7 +258,7 @@ func (c *cluster) hasConverged() bool {
 		}
 		descriptor := leaders[0].group.Descriptor()
 		for _, n := range c.nodes {
-			if _, isMember := findMemberByNode(descriptor, n.id); !isMember || !n.isRunning() {
+			if _, isMember := descriptor.FindMemberOnNode(n.id); !isMember || !n.isRunning() {
 				continue
 			}
 			m := n.machines[descriptor.ID]

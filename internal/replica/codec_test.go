@@ -61,13 +61,13 @@ func toEncoder[T any](appendValue func([]byte, T) []byte) func(T) []byte {
 func FuzzDecoders(f *testing.F) {
 	descriptor := keyspace.Descriptor{ID: 2, Range: keyspace.Range{Start: 1, End: 9}, Epoch: 3, NextReplicaID: 5,
 		Replicas: []keyspace.Replica{{ID: 4, NodeID: 77, Address: "node:1", IsLearner: true}}}
-	m := membership{descriptor, entryID{Index: 10, Term: 2}, 99}
+	m := membership{Descriptor: descriptor, Entry: entryID{Index: 10, Term: 2}, NamedProcess: 99}
 	f.Add(encodeRaftMessage(route{}, newAppendMessage())[sessionHeaderSize+4:])
 	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}}))
-	f.Add(appendAnswer(nil, answer{question{1}, 2, m.entry, entryID{Index: 3}, m, []keyspace.Descriptor{descriptor}}))
+	f.Add(appendAnswer(nil, answer{question{1}, 2, m.Entry, entryID{Index: 3}, m, []keyspace.Descriptor{descriptor}}))
 	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
-	f.Add(stateRecord{m.entry, m, []byte("state")}.encode())
+	f.Add(stateRecord{m.Entry, m, []byte("state")}.encode())
 	f.Add(registration{true, m}.encode())
 	f.Add(command{commandSplit, m, descriptor}.encode())
 	f.Add(encodeAddresses([]keyspace.Address{"node:1"}))

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -37,44 +35,4 @@ func readMember(reader *wire.Reader) keyspace.Replica {
 		Address:   keyspace.Address(reader.Bytes()),
 		IsLearner: reader.Byte() != 0,
 	}
-}
-
-func findMember(descriptor keyspace.Descriptor, matches func(keyspace.Replica) bool) (keyspace.Replica, bool) {
-	if index := slices.IndexFunc(descriptor.Replicas, matches); index >= 0 {
-		return descriptor.Replicas[index], true
-	}
-	return keyspace.Replica{}, false
-}
-
-func findMemberByID(descriptor keyspace.Descriptor, id keyspace.ReplicaID) (keyspace.Replica, bool) {
-	return findMember(descriptor, func(member keyspace.Replica) bool { return member.ID == id })
-}
-
-func findMemberByNode(descriptor keyspace.Descriptor, node keyspace.NodeID) (keyspace.Replica, bool) {
-	return findMember(descriptor, func(member keyspace.Replica) bool { return member.NodeID == node })
-}
-
-// hasRemoved reports whether descriptor is newer than the removal of replica id.
-func hasRemoved(descriptor keyspace.Descriptor, id keyspace.ReplicaID) bool {
-	_, isMember := findMemberByID(descriptor, id)
-	return !isMember && id < descriptor.NextReplicaID
-}
-
-func listVoters(descriptor keyspace.Descriptor) []keyspace.Replica {
-	return slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member keyspace.Replica) bool { return member.IsLearner })
-}
-
-// hasQuorum reports whether a majority of the descriptor's voters satisfy isCounted.
-func hasQuorum(descriptor keyspace.Descriptor, isCounted func(keyspace.Replica) bool) bool {
-	margin := 0
-	for _, member := range descriptor.Replicas {
-		switch {
-		case member.IsLearner:
-		case isCounted(member):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin > 0
 }

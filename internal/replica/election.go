@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // lastResortAttempt is the attempt from which a node that should not lead
@@ -34,7 +35,7 @@ func (r *replica) getElectionStagger() time.Duration { return r.config.Heartbeat
 // formerLeader take turns in an order that they all compute alike, which avoids
 // split votes, and which rotates with the shard, which spreads the leaders.
 func (r *replica) startElectionTimer(formerLeader keyspace.ReplicaID) {
-	voters := slices.DeleteFunc(listVoters(r.appliedMembership.Descriptor), func(voter keyspace.Replica) bool {
+	voters := slices.DeleteFunc(r.appliedMembership.ListVoters(), func(voter keyspace.Replica) bool {
 		return voter.ID == formerLeader && voter.ID != r.id
 	})
 	position := slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == r.id })
@@ -106,13 +107,13 @@ func (r *replica) isReplaying() bool {
 
 // canCampaign applies S15 rule 2 to the vote requests that this replica would send.
 func (r *replica) canCampaign() bool {
-	member, isMember := findMemberByID(r.appliedMembership.Descriptor, r.id)
+	member, isMember := r.appliedMembership.FindMember(r.id)
 	return isMember && !member.IsLearner && r.handshake.hasReachedFloor
 }
 
 func (r *replica) receiveVoteRequest(message *raftpb.Message) {
 	candidateLog := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
-	if !r.handshake.hasReachedFloor && compareEntries(candidateLog, r.handshake.floor) < 0 {
+	if !r.handshake.hasReachedFloor && recovery.CompareEntries(candidateLog, r.handshake.floor) < 0 {
 		pathVoteBelowFloor.Record()
 		return
 	}

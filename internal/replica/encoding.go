@@ -1,18 +1,11 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 type entryID = raftlog.EntryID
-
-// compareEntries orders last entries as Raft orders logs.
-func compareEntries(a, b entryID) int {
-	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
-}
 
 func appendEntryID(buffer []byte, id entryID) []byte {
 	return appendUvarints(buffer, id.Index, id.Term)

@@ -165,10 +165,11 @@ func (r *replica) countUnansweredHeartbeat() {
 // hasFollowerQuorum reports whether the leader and the followers that satisfy
 // isCounted are a majority of the descriptor's voters.
 func (r *replica) hasFollowerQuorum(descriptor keyspace.Descriptor, isCounted func(*follower) bool) bool {
-	return hasQuorum(descriptor, func(member keyspace.Replica) bool {
+	return descriptor.HasQuorum(func(member keyspace.Replica) bool {
 		f := r.findFollower(member.ID)
 		return member.ID == r.id || f != nil && isCounted(f)
 	})
+
 }
 
 // fetchMissedEntries reads one message's worth of uncached entries for a follower that lags.

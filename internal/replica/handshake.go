@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -44,16 +45,8 @@ func (r *replica) repeatQuestions() {
 	r.askMembers(h.voters)
 	if h.retryCount++; h.retryCount == int(5*r.config.FailureTimeout/r.config.getRetryInterval()) && !h.isComplete {
 		r.logger.Warn("waiting for every other voter before rejoining; if one is gone for good, run `jorvik node declare-lost`",
-			"awaited", listAddresses(h.awaited))
+			"awaited", keyspace.ListAddresses(h.awaited))
 	}
-}
-
-func listAddresses(members []keyspace.Replica) []keyspace.Address {
-	addresses := make([]keyspace.Address, len(members))
-	for i, member := range members {
-		addresses[i] = member.Address
-	}
-	return addresses
 }
 
 func (r *replica) askMembers(members []keyspace.Replica) {
@@ -101,7 +94,7 @@ func (r *replica) readPendingDescriptors() (pending []keyspace.Descriptor, isRea
 	}
 	commitIndex := max(r.commitIndex, r.log.HardState().GetCommit())
 	for _, m := range memberships {
-		if m.entry.Index <= commitIndex {
+		if m.Entry.Index <= commitIndex {
 			r.observeMembership(m)
 		} else {
 			pending = append(pending, m.Descriptor)
@@ -127,7 +120,7 @@ func (r *replica) receiveAnswer(from keyspace.ReplicaID, a answer) {
 func (r *replica) listRequiredVoters(pending []keyspace.Descriptor) []keyspace.Replica {
 	var voters []keyspace.Replica
 	addVoters := func(descriptor keyspace.Descriptor) {
-		for _, voter := range listVoters(descriptor) {
+		for _, voter := range descriptor.ListVoters() {
 			if voter.ID != r.id && !slices.Contains(voters, voter) {
 				voters = append(voters, voter)
 			}
@@ -177,7 +170,7 @@ func (r *replica) evaluateAnswers() {
 		}
 		h.floor, h.awaited = floor, voters
 		r.completeHandshake(voters)
-	case compareEntries(floor, h.floor) < 0:
+	case recovery.CompareEntries(floor, h.floor) < 0:
 		// Each floor is valid by itself, so a busy leader's later entries need not raise it.
 		pathFloorLowered.Record()
 		h.floor = floor
@@ -201,7 +194,7 @@ func (r *replica) classifyVoters(required []keyspace.Replica) (voters, unanswere
 		}
 	}
 	// Without a majority of its voters, nobody may be left to say that this membership is obsolete.
-	if !r.handshake.isComplete && !hasQuorum(r.membership.Descriptor, func(voter keyspace.Replica) bool { return !slices.Contains(replaced, voter) }) {
+	if !r.handshake.isComplete && !r.membership.HasQuorum(func(voter keyspace.Replica) bool { return !slices.Contains(replaced, voter) }) {
 		unanswered = append(unanswered, replaced...)
 	}
 	return voters, unanswered
@@ -211,10 +204,10 @@ func (r *replica) classifyVoters(required []keyspace.Replica) (voters, unanswere
 // known to be committed: that one cannot campaign, so an entry that only it has
 // would block every election. No quorum has relied on it (see isWithheld).
 func (r *replica) computeFloor(voters []keyspace.Replica) entryID {
-	floor := r.membership.entry
+	floor := r.membership.Entry
 	for _, voter := range voters {
 		lastEntry := r.handshake.answers[voter.ID].lastEntry
-		if !voter.IsLearner && slices.Contains(r.membership.Replicas, voter) && compareEntries(lastEntry, floor) > 0 {
+		if !voter.IsLearner && slices.Contains(r.membership.Replicas, voter) && recovery.CompareEntries(lastEntry, floor) > 0 {
 			floor = lastEntry
 		}
 	}
@@ -233,7 +226,7 @@ func (r *replica) completeHandshake(voters []keyspace.Replica) {
 			pathMatchEntryMissing.Record()
 			r.logger.Warn("the disk lacks an entry that it acknowledged; catching up before voting", "index", match.Index)
 			term = max(term, a.term+1)
-		} else if believed := (entryID{Index: match.Index, Term: a.term}); match.Index > 0 && compareEntries(believed, r.acknowledged) > 0 {
+		} else if believed := (entryID{Index: match.Index, Term: a.term}); match.Index > 0 && recovery.CompareEntries(believed, r.acknowledged) > 0 {
 			r.acknowledged = believed
 		}
 	}
@@ -243,14 +236,14 @@ func (r *replica) completeHandshake(voters []keyspace.Replica) {
 	}
 	r.log.Append(raftlog.Write{HardState: state}, nil)
 	r.handshake.isComplete = true
-	if compareEntries(r.log.getLastEntry(), r.handshake.floor) < 0 {
+	if recovery.CompareEntries(r.log.getLastEntry(), r.handshake.floor) < 0 {
 		pathRejoinBelowFloor.Record()
 	}
 	r.startRaft()
 }
 
 func (r *replica) checkFloor() {
-	if h := &r.handshake; h.isComplete && !h.hasReachedFloor && compareEntries(r.log.getLastEntry(), h.floor) >= 0 {
+	if h := &r.handshake; h.isComplete && !h.hasReachedFloor && recovery.CompareEntries(r.log.getLastEntry(), h.floor) >= 0 {
 		h.hasReachedFloor, h.answers, h.voters, h.awaited = true, nil, nil, nil
 		h.replayIndex = r.commitIndex
 	}

@@ -50,7 +50,7 @@ func TestOldDiskDoesNotElectStalePeer(t *testing.T) {
 	c.nodes[1].start()
 	require.False(t, c.tryWrite(0, 10*time.Second))
 	require.ErrorContains(t, c.nodes[1].host.CheckReadiness(), "node-0")
-	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
+	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
 
 	c.nodes[0].start()
 	c.write(0)
@@ -112,7 +112,7 @@ func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
 	})
 	c.write(0)
 	c.RunFor(5 * time.Second)
-	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
+	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
 	c.Intercept(nil)
 	c.Heal()
 	c.waitForConvergence()
@@ -229,7 +229,7 @@ func TestOldDiskWithoutReplicaAsksBeforeVoting(t *testing.T) {
 	c.nodes[3].start()
 	c.Heal()
 	require.False(t, c.tryWrite(0, 10*time.Second))
-	require.Equal(t, []keyspace.Address{"node-0"}, listAddresses(c.nodes[3].getStatus(firstShard).AwaitedVoters))
+	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[3].getStatus(firstShard).AwaitedVoters))
 	c.nodes[0].start()
 	c.waitForConvergence()
 }

@@ -84,7 +84,7 @@ func Open(config Config) (*Host, error) {
 // preferred leader. It does nothing if the node has or had that shard, and
 // fails if no member has this NodeID.
 func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
-	member, isMember := findMemberByNode(descriptor, h.config.NodeID)
+	member, isMember := descriptor.FindMemberOnNode(h.config.NodeID)
 	if !isMember || descriptor.ID == 0 || descriptor.Epoch == 0 || member.ID == 0 || member.ID >= descriptor.NextReplicaID {
 		h.runCallback(func() {
 			done(fmt.Errorf("%w: cannot bootstrap node %d with descriptor %+v", ErrInvalidChange, h.config.NodeID, descriptor))
@@ -93,7 +93,7 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 	}
 	// The log starts after index 1, so a member without a store needs a snapshot.
 	first := entryID{Index: 1, Term: 1}
-	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, entry: first}}
+	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, Entry: first}}
 	h.initializeReplica(initialization{
 		membership: record.membership, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
 		createStore: func(directory string) error {
@@ -115,7 +115,7 @@ func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error))
 // that it has removed deletes itself, even if none of its former peers remain.
 func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
 	h.postToReplica(descriptor.ID, func(r *replica) {
-		if hasRemoved(descriptor, r.id) {
+		if descriptor.HasRemoved(r.id) {
 			r.observeMembership(membership{Descriptor: descriptor})
 		}
 	})

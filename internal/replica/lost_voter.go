@@ -36,7 +36,7 @@ func (r *replica) findAwaitedPartner() (partner keyspace.Replica) {
 }
 
 func (r *replica) findOtherVoter(descriptor keyspace.Descriptor) (other keyspace.Replica, isFound bool) {
-	voters := listVoters(descriptor)
+	voters := descriptor.ListVoters()
 	index := slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == r.id })
 	if len(voters) != 2 || index < 0 {
 		return keyspace.Replica{}, false
@@ -59,9 +59,9 @@ func (r *replica) replaceLostPartner() bool {
 		r.handleStoreFailure(err)
 	case len(pending) == 0:
 		r.appendReplacement(partner)
-	case slices.ContainsFunc(listVoters(pending[0].Descriptor), func(voter keyspace.Replica) bool { return voter.ID == r.id }):
+	case slices.ContainsFunc(pending[0].Descriptor.ListVoters(), func(voter keyspace.Replica) bool { return voter.ID == r.id }):
 		// The entries after a promotion belong to three voters, and may have been replaced.
-		r.commitKnownEntry(pending[0].entry)
+		r.commitKnownEntry(pending[0].Entry)
 	}
 	return true
 }

@@ -19,7 +19,7 @@ func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 		c.nodes[erased].eraseDisk()
 		c.nodes[erased].start()
 		c.write(0)
-		require.Len(t, listVoters(c.waitForLeader(0).group.Descriptor()), 3)
+		require.Len(t, c.waitForLeader(0).group.Descriptor().ListVoters(), 3)
 		c.rebuildLostMember(c.nodes[erased])
 	}
 }
@@ -30,7 +30,7 @@ func TestOneOfTwoVotersNamesTheSilentOther(t *testing.T) {
 	c.changeMember(Demote, c.nodes[2])
 	silent.LosePower()
 	require.False(t, c.tryWrite(0, 5*time.Second))
-	require.Equal(t, []keyspace.Address{silent.Address()}, listAddresses(survivor.getStatus(firstShard).AwaitedVoters))
+	require.Equal(t, []keyspace.Address{silent.Address()}, keyspace.ListAddresses(survivor.getStatus(firstShard).AwaitedVoters))
 	require.ErrorContains(t, survivor.host.CheckReadiness(), "declare-lost")
 	survivor.host.DeclareLost(silent.Address(), func(err error) { require.NoError(t, err) })
 	c.write(0)
@@ -77,7 +77,7 @@ func TestSurvivorCommitsPendingPromotion(t *testing.T) {
 	c.nodes[0].start()
 	c.Intercept(nil)
 	c.write(0)
-	require.Len(t, listVoters(c.waitForLeader(0).group.Descriptor()), 3)
+	require.Len(t, c.waitForLeader(0).group.Descriptor().ListVoters(), 3)
 }
 
 // The old disk lists two voters, and the other one's address has a new identity.

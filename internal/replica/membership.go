@@ -28,11 +28,11 @@ func (r *replica) observeMembership(m membership) {
 	if m.Epoch > r.membership.Epoch {
 		r.switchMembership(m)
 	}
-	if hasRemoved(m.Descriptor, r.id) {
+	if m.HasRemoved(r.id) {
 		r.remove()
 		return
 	}
-	r.commitKnownEntry(m.entry)
+	r.commitKnownEntry(m.Entry)
 }
 
 func (r *replica) switchMembership(m membership) {
@@ -41,9 +41,9 @@ func (r *replica) switchMembership(m membership) {
 	}
 	r.membership = m
 	maps.DeleteFunc(r.contacts, func(id keyspace.ReplicaID, _ keyspace.Replica) bool { return id < m.NextReplicaID })
-	maps.DeleteFunc(r.goneReplicas, func(id keyspace.ReplicaID, _ bool) bool { return hasRemoved(m.Descriptor, id) })
+	maps.DeleteFunc(r.goneReplicas, func(id keyspace.ReplicaID, _ bool) bool { return m.HasRemoved(id) })
 	// A leader commits its own removal if its predecessor proposed it.
-	if r.leaderID != 0 && hasRemoved(m.Descriptor, r.leaderID) {
+	if r.leaderID != 0 && m.HasRemoved(r.leaderID) {
 		r.loop.Post(r.checkLiveness)
 	}
 }

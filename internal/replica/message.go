@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/transport"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// incarnation is a random number that identifies one run of a node's process.
-type incarnation uint64
+type incarnation = recovery.ProcessID
 
 type messageKind uint8
 

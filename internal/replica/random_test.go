@@ -219,7 +219,7 @@ func (r *faultRun) isFullyReplicated() bool {
 	for _, n := range r.nodes {
 		for _, status := range n.host.GetReplicas() {
 			counts[status.Descriptor.ID]++
-			if status.Leader == "" || len(listVoters(status.Descriptor)) != r.voterCount || len(status.Descriptor.Replicas) != r.voterCount {
+			if status.Leader == "" || len(status.Descriptor.ListVoters()) != r.voterCount || len(status.Descriptor.Replicas) != r.voterCount {
 				return false
 			}
 		}
@@ -262,8 +262,8 @@ func (r *faultRun) planRepair(status Status) Change {
 			return Change{Kind: Remove, NodeID: f.NodeID}
 		}
 	}
-	if learner, exists := findMember(status.Descriptor, func(member keyspace.Replica) bool { return member.IsLearner }); exists {
-		return Change{Kind: Promote, NodeID: learner.NodeID}
+	if index := slices.IndexFunc(members, func(member keyspace.Replica) bool { return member.IsLearner }); index >= 0 {
+		return Change{Kind: Promote, NodeID: members[index].NodeID}
 	}
 	n := r.nodes[r.Random().IntN(len(r.nodes))]
 	switch {
@@ -285,7 +285,7 @@ func (r *faultRun) drawChange(descriptor keyspace.Descriptor) Change {
 	case 1, 2:
 		return Change{Kind: TransferLeadership, NodeID: n.id}
 	case 3:
-		if len(listVoters(descriptor)) >= 3 {
+		if len(descriptor.ListVoters()) >= 3 {
 			return Change{Kind: Demote, NodeID: n.id}
 		}
 	case 4, 5:

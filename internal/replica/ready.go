@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 const (
@@ -45,7 +46,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
 	r.node, r.term, r.commitIndex = node, state.GetTerm(), state.GetCommit()
-	r.commitKnownEntry(r.membership.entry)
+	r.commitKnownEntry(r.membership.Entry)
 	r.startElectionTimer(0)
 	r.scheduleFlush()
 }
@@ -67,7 +68,7 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	case r.phase == phaseLost:
 		r.host.replyGone(sender, kindRaft, route{r.shard, sender.ID, r.id}, r.membership)
 		return
-	case hasRemoved(r.membership.Descriptor, sender.ID):
+	case r.membership.HasRemoved(sender.ID):
 		r.sendMembership(sender)
 		return
 	case r.node == nil:
@@ -240,7 +241,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if sent := (entryID{Index: message.GetIndex(), Term: message.GetTerm()}); !message.GetReject() && compareEntries(sent, r.acknowledged) > 0 {
+		if sent := (entryID{Index: message.GetIndex(), Term: message.GetTerm()}); !message.GetReject() && recovery.CompareEntries(sent, r.acknowledged) > 0 {
 			r.acknowledged = sent
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -17,22 +18,14 @@ func readFormatVersion(reader *wire.Reader) {
 	}
 }
 
-// membership is a committed descriptor.
-type membership struct {
-	keyspace.Descriptor
-	// entry is the log entry that committed the descriptor, or zero if unknown.
-	entry entryID
-	// learnerIncarnation is the process that the add-learner entry of replica
-	// NextReplicaID-1 names (S15 rule 6), or zero.
-	learnerIncarnation incarnation
-}
+type membership = recovery.Membership
 
 func appendMembership(buffer []byte, m membership) []byte {
-	return wire.AppendUint64(appendEntryID(AppendDescriptor(buffer, m.Descriptor), m.entry), m.learnerIncarnation)
+	return wire.AppendUint64(appendEntryID(AppendDescriptor(buffer, m.Descriptor), m.Entry), m.NamedProcess)
 }
 
 func readMembership(reader *wire.Reader) membership {
-	return membership{ReadDescriptor(reader), readEntryID(reader), incarnation(reader.Uint64())}
+	return membership{Descriptor: ReadDescriptor(reader), Entry: readEntryID(reader), NamedProcess: incarnation(reader.Uint64())}
 }
 
 // stateRecord is a store's state record. It is the same on every member, so a
@@ -118,7 +111,7 @@ func decodeCommand(entry *raftpb.Entry) (command, *raftpb.ConfChange, error) {
 		return command{}, nil, err
 	}
 	decoded, err := decode(change.GetContext(), readCommand)
-	decoded.membership.entry = getEntryID(entry)
+	decoded.membership.Entry = getEntryID(entry)
 	return decoded, change, err
 }
 

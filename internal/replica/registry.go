@@ -138,7 +138,7 @@ func (h *Host) notifyReplicasLocked(task func(*replica)) {
 // createReplica creates this node's member of m without a store; its leader
 // then sends a snapshot.
 func (h *Host) createReplica(m membership) {
-	member, isMember := findMemberByNode(m.Descriptor, h.config.NodeID)
+	member, isMember := m.FindMemberOnNode(h.config.NodeID)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !isMember || h.isClosed || h.replicas[m.ID] != nil || member.ID <= h.tombstones[m.ID].id {
@@ -150,7 +150,7 @@ func (h *Host) createReplica(m membership) {
 			return
 		}
 	}
-	isNamed := member.ID == m.NextReplicaID-1 && m.learnerIncarnation == h.incarnation
+	isNamed := member.ID == m.NextReplicaID-1 && m.NamedProcess == h.incarnation
 	r := h.addReplicaLocked(member.ID, m)
 	r.loop.Post(func() {
 		if isNamed {

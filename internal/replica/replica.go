@@ -124,7 +124,7 @@ func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
 func (r *replica) isStopped() bool { return r.phase >= phaseLost }
 
 func (r *replica) findContact(id keyspace.ReplicaID) (keyspace.Replica, bool) {
-	if member, isFound := findMemberByID(r.membership.Descriptor, id); isFound {
+	if member, isFound := r.membership.FindMember(id); isFound {
 		return member, true
 	}
 	member, isFound := r.contacts[id]

@@ -93,7 +93,7 @@ func (r *replica) startSnapshot(f *follower) {
 	s := &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index, isReading: true}
 	f.snapshot = s
 	// The receiver must find itself in the checkpoint's descriptor.
-	if _, isListed := findMemberByID(r.checkpoint.descriptor, f.ID); !isListed {
+	if _, isListed := r.checkpoint.descriptor.FindMember(f.ID); !isListed {
 		r.requestCheckpoint(func() {})
 	}
 	r.runSnapshotStep(f, s, func() func() error {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // proposeSplit first has every replica checkpoint, so that the split's own
@@ -43,7 +44,7 @@ func (r *replica) beginSplit(split command) {
 		continueWith := func(next func()) func(error) {
 			return func(err error) {
 				if err != nil && r.node == node {
-					r.handleStoreFailure(fmt.Errorf("split at index %d: %w", split.membership.entry.Index, err))
+					r.handleStoreFailure(fmt.Errorf("split at index %d: %w", split.membership.Entry.Index, err))
 				}
 				if r.node != node {
 					finish()
@@ -77,10 +78,10 @@ func (r *replica) beginSplit(split command) {
 // createChild clones the store on the child's loop, where it cannot race with a
 // snapshot of the child. The parent's operation waits meanwhile.
 func (r *replica) createChild(split command, machineState []byte, done func(error)) {
-	entry := split.membership.entry
-	record := stateRecord{applied: entry, membership: membership{Descriptor: split.child, entry: entry}, machineState: machineState}
+	entry := split.membership.Entry
+	record := stateRecord{applied: entry, membership: membership{Descriptor: split.child, Entry: entry}, machineState: machineState}
 	// If no voter had the entry when this process started, no earlier process had the child.
-	skipsHandshake := compareEntries(entry, r.handshake.floor) > 0
+	skipsHandshake := recovery.CompareEntries(entry, r.handshake.floor) > 0
 	if !skipsHandshake {
 		pathSplitChildAsks.Record()
 	}
@@ -94,7 +95,7 @@ func (r *replica) createChild(split command, machineState []byte, done func(erro
 
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
 	node := r.node
-	loaded := loadedStore{record: stateRecord{applied: split.membership.entry, membership: split.membership, machineState: machineState}}
+	loaded := loadedStore{record: stateRecord{applied: split.membership.Entry, membership: split.membership, machineState: machineState}}
 	r.runInBackground(func() (err error) {
 		loaded.view, err = r.store.Restrict(split.membership.Range, loaded.record.encode())
 		loaded.size = r.store.Size()

@@ -181,7 +181,7 @@ func (h *Host) CheckReadiness() error {
 			return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
 		case state.hasRejoined && len(awaited) == 0 || state.phase >= phaseRemoved:
 		case len(awaited) > 0:
-			return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, listAddresses(awaited))
+			return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, keyspace.ListAddresses(awaited))
 		default:
 			return fmt.Errorf("shard %d is loading or catching up", r.shard)
 		}

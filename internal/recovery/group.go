@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// Authority is who runs a recovery. The zero value is a server, acting by itself.
+type Authority struct {
+	IsOperator bool
+	// Named holds the identities that the operator has declared lost (R3).
+	Named []keyspace.NodeID
+	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4).
+	AcceptsLoss bool
+}
+
+// Member is a replica that has answered a survey from its log.
+type Member struct {
+	keyspace.Replica
+	Process ProcessID
+	Report  ReplicaReport
+}
+
+func (m Member) getLastEntry() EntryID { return m.Report.Log.GetLast() }
+
+func (m Member) isDamaged() bool { return m.Report.Condition == ConditionDamaged }
+
+// group is a survey's view of one shard (S27 step 1).
+type group struct {
+	survey    *Survey
+	authority Authority
+	known     Membership
+	// members take part in the recovery. overruled have answered too, but the operator has named them.
+	members, overruled []Member
+	required           []keyspace.Replica
+	// missing and silent divide the required voters that are not in members.
+	missing, silent []keyspace.Replica
+}
+
+func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isStoppedOnly bool) *group {
+	g := &group{survey: survey, authority: authority, known: survey.FindMembership(shard)}
+	var pending []keyspace.Descriptor
+	for _, replica := range g.known.Replicas {
+		server, report := g.findReport(replica)
+		if report == nil || report.Condition != ConditionIntact && report.Condition != ConditionDamaged {
+			continue
+		}
+		if member := (Member{replica, server.Process, *report}); g.isNamed(replica) {
+			g.overruled = append(g.overruled, member)
+		} else if report.Token != 0 || !isStoppedOnly {
+			g.members, pending = append(g.members, member), append(pending, report.Pending...)
+		}
+	}
+	g.required = listRequiredVoters(g.known.Descriptor, pending, func(keyspace.ReplicaID) []keyspace.Descriptor { return nil })
+	for _, voter := range g.required {
+		switch {
+		case slices.ContainsFunc(g.members, func(m Member) bool { return m.ID == voter.ID }):
+		case g.isNamed(voter) || g.isLost(voter):
+			g.missing = append(g.missing, voter)
+		default:
+			g.silent = append(g.silent, voter)
+		}
+	}
+	// The voters of a descriptor that no member has heard of may be running the group.
+	for _, voter := range survey.findNewestDescriptor(shard).ListVoters() {
+		if !g.isRequired(voter.ID) && !g.isNamed(voter) && survey.findServer(voter.Address) == nil {
+			g.silent = append(g.silent, voter)
+		}
+	}
+	return g
+}
+
+// findReport returns the server at the replica's address, and the replica if it is there.
+func (g *group) findReport(replica keyspace.Replica) (*ServerReport, *ReplicaReport) {
+	server := g.survey.findServer(replica.Address)
+	if server == nil || server.NodeID != replica.NodeID {
+		return server, nil
+	}
+	if report := server.findReplica(g.known.ID); report != nil && report.ID == replica.ID {
+		return server, report
+	}
+	return server, nil
+}
+
+func (g *group) isNamed(replica keyspace.Replica) bool {
+	return slices.Contains(g.authority.Named, replica.NodeID)
+}
+
+// isLost reports whether the replica's server has said that it has no log of it, and never will.
+func (g *group) isLost(replica keyspace.Replica) bool {
+	switch server, report := g.findReport(replica); {
+	case server == nil:
+		return false
+	case report != nil:
+		return report.Condition == ConditionLost
+	default:
+		return server.NodeID != replica.NodeID || ClassifyAbsence(g.known, replica.ID, server.Process, server.HeldRanges) == AbsenceLost
+	}
+}
+
+func (g *group) isRequired(id keyspace.ReplicaID) bool {
+	return slices.ContainsFunc(g.required, func(voter keyspace.Replica) bool { return voter.ID == id })
+}
+
+// isRecoveryNeeded reports whether a required voter will never answer S15.
+func (g *group) isRecoveryNeeded() bool {
+	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) })
+}
+
+// mayBeObsolete reports whether a newer membership could exist that no member
+// reports. An empty disk that has not joined is the one faulty disk that R1 allows,
+// so the other members are current. Once it has joined, one of them may be an old
+// copy. And an earlier recovery may have dropped a damaged member without telling it.
+func (g *group) mayBeObsolete() bool {
+	return slices.ContainsFunc(g.members, Member.isDamaged) || !g.authority.IsOperator &&
+		slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return g.survey.findServer(voter.Address).HasJoined })
+}
+
+// listUnsurveyedServers returns the directory's servers that have not answered,
+// except those that the operator has named.
+func (g *group) listUnsurveyedServers() (addresses []keyspace.Address) {
+	for _, server := range g.survey.Directory.Servers {
+		if g.survey.findServer(server.Address) == nil && !slices.Contains(g.authority.Named, server.NodeID) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
+// getLoggedDescriptor returns the newest descriptor of a member's log, or the known one if that is newer.
+func (g *group) getLoggedDescriptor(m Member) keyspace.Descriptor {
+	if pending := m.Report.Pending; len(pending) > 0 && pending[len(pending)-1].Epoch > g.known.Epoch {
+		return pending[len(pending)-1]
+	}
+	return g.known.Descriptor
+}
+
+// isLeavingIn reports whether the log of source has a pending descriptor in which id is no voter.
+func (g *group) isLeavingIn(source Member, id keyspace.ReplicaID) bool {
+	logged := g.getLoggedDescriptor(source)
+	return logged.Epoch > g.known.Epoch && !logged.HasVoter(id)
+}
+
+// listCandidates returns the members whose logs are compared. With at most one
+// missing voter, the staying voters have every commit. Any replica that resumes
+// must ask them, so none can return to Raft while one of them holds a plan.
+func (g *group) listCandidates() []Member {
+	if len(g.missing) > 1 {
+		return g.members
+	}
+	return slices.DeleteFunc(slices.Clone(g.members), func(m Member) bool { return m.IsLearner || g.isLeavingIn(m, m.ID) })
+}

@@ -1,0 +1,240 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// unseenTermCount is added to the forced term if voters that the survey lacks may
+// have held elections. Routes and the directory ignore a leader with an older term.
+const unseenTermCount = 1 << 20
+
+// The errors of NewPlan. Each may be wrapped.
+var (
+	// ErrHasLeader reports a group that commits.
+	ErrHasLeader = errors.New("the shard has a leader")
+	// ErrNotNeeded reports a group whose voters can all take part in an election.
+	ErrNotNeeded = errors.New("every voter answers, but none leads yet")
+	// ErrSilentServers reports servers that must answer first, or be declared lost.
+	ErrSilentServers = errors.New("servers do not answer")
+	// ErrNeedsDirectory reports a survey that must cover the directory's servers.
+	ErrNeedsDirectory = errors.New("the metadata group must confirm the shard's members")
+	// ErrNeedsOperator reports more lost voters than a server may replace by itself.
+	ErrNeedsOperator = errors.New("more than one voter is lost")
+	// ErrCommitsMissing reports a recovery that only Authority.AcceptsLoss allows.
+	ErrCommitsMissing = errors.New("no intact replica has or can copy every commit")
+	// ErrNoSurvivor reports a group without an intact replica.
+	ErrNoSurvivor = errors.New("no replica has an intact store")
+	// ErrNoSpareServer reports that the survivor would be the only voter.
+	ErrNoSpareServer = errors.New("no second server can take a replica")
+)
+
+// Plan is the recovery of one group (S27 step 3).
+type Plan struct {
+	// Members must be stopped.
+	Members []Member
+	// Missing holds the voters that are lost or named.
+	Missing  []keyspace.Replica
+	Survivor Member
+	// Force is sent to Survivor.
+	Force ForceRequest
+	// NewerLogs holds the members that were not compared, and whose logs are newer than the chosen one.
+	NewerLogs []Member
+	// LosesCommits reports that the plan needs Authority.AcceptsLoss.
+	LosesCommits bool
+}
+
+// NewPlan plans the recovery of shard from a first survey.
+func NewPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (Plan, error) {
+	return newGroup(shard, survey, authority, false).plan(shard)
+}
+
+// ConfirmPlan plans it again from the second survey, on which KeepStopped has
+// been called. Only this plan may be forced.
+func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (Plan, error) {
+	return newGroup(shard, survey, authority, true).plan(shard)
+}
+
+func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
+	if err := g.checkSurvey(shard); err != nil {
+		return Plan{}, err
+	}
+	candidates := g.listCandidates()
+	survivor, source, isFound := g.chooseSurvivor(candidates)
+	if !isFound {
+		return Plan{}, g.explainNoSurvivor()
+	}
+	plan := Plan{Members: g.members, Missing: g.missing, Survivor: survivor, LosesCommits: !g.isComplete(source, candidates)}
+	for _, m := range g.members {
+		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
+			plan.NewerLogs = append(plan.NewerLogs, m)
+		}
+	}
+	switch {
+	case plan.LosesCommits && !g.authority.AcceptsLoss:
+		return plan, ErrCommitsMissing
+	case !plan.LosesCommits && !g.isRecoveryNeeded():
+		return Plan{}, ErrNotNeeded
+	}
+	plan.Force = ForceRequest{Stop: Stop{shard, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, plan.LosesCommits)}
+	if source.ID != survivor.ID {
+		plan.Force.Source = source.Replica
+		plan.Force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
+	}
+	if len(plan.Force.Membership.Replicas) < minVoterCount {
+		return plan, g.addSpare(&plan.Force.Membership, survivor)
+	}
+	return plan, nil
+}
+
+// checkSurvey returns nil if the survey shows every log that may hold a commit.
+func (g *group) checkSurvey(shard keyspace.ShardID) error {
+	switch {
+	case g.survey.HasLeader(shard):
+		return ErrHasLeader
+	case g.known.Epoch == 0:
+		return fmt.Errorf("%w: no server that answers has held the shard", ErrNoSurvivor)
+	case len(g.silent) > 0:
+		return g.newSilenceError(keyspace.ListAddresses(g.silent))
+	case !g.authority.IsOperator && len(g.missing) > 1:
+		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
+	case !g.mayBeObsolete() || shard == keyspace.MetaShardID:
+		// The metadata group cannot ask the directory. Its voters' servers stand in
+		// for it: addSpare keeps a forced membership on them, and one that has an
+		// empty disk reports the epoch at which it joined.
+		return nil
+	case g.survey.Directory == nil:
+		return ErrNeedsDirectory
+	}
+	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
+		return g.newSilenceError(addresses)
+	}
+	return nil
+}
+
+// SilenceError is an ErrSilentServers that names the servers.
+type SilenceError struct {
+	Addresses []keyspace.Address
+	// Cause is why the survey of one of them failed, or nil if its replica is not ready.
+	Cause error
+}
+
+func (g *group) newSilenceError(addresses []keyspace.Address) error {
+	err := &SilenceError{Addresses: addresses}
+	for _, address := range addresses {
+		err.Cause = cmp.Or(err.Cause, g.survey.Failures[address])
+	}
+	return err
+}
+
+func (e *SilenceError) Error() string {
+	if e.Cause == nil {
+		return fmt.Sprintf("the replicas at %v are not ready", e.Addresses)
+	}
+	return fmt.Sprintf("the servers at %v do not answer (%v)", e.Addresses, e.Cause)
+}
+
+func (e *SilenceError) Unwrap() error { return ErrSilentServers }
+
+// chooseSurvivor returns the intact candidate that has or can copy the newest log, and the owner of that log.
+func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, isFound bool) {
+	for _, candidate := range candidates {
+		// A replica with an empty log has no store yet.
+		if candidate.isDamaged() || candidate.getLastEntry().Index == 0 {
+			continue
+		}
+		best := candidate
+		for _, damaged := range candidates {
+			if damaged.isDamaged() && CompareEntries(damaged.getLastEntry(), best.getLastEntry()) > 0 && g.canCopy(candidate, damaged) {
+				best = damaged
+			}
+		}
+		order := CompareEntries(best.getLastEntry(), source.getLastEntry())
+		if order > 0 || order == 0 && CompareEntries(candidate.getLastEntry(), survivor.getLastEntry()) > 0 {
+			survivor, source, isFound = candidate, best, true
+		}
+	}
+	return survivor, source, isFound
+}
+
+// canCopy reports whether survivor can take the log of source without a gap, keep
+// what it has committed, and remain a voter.
+func (g *group) canCopy(survivor, source Member) bool {
+	commonIndex, isFound := survivor.Report.Log.FindCommonIndex(source.Report.Log)
+	return isFound && commonIndex >= survivor.Report.Commit.Index && !g.isLeavingIn(source, survivor.ID)
+}
+
+func (g *group) explainNoSurvivor() error {
+	for _, m := range g.members {
+		if !m.isDamaged() && m.getLastEntry().Index > 0 {
+			return fmt.Errorf("%w among the voters; to continue from the one at %s, declare every voter lost", ErrNoSurvivor, m.Address)
+		}
+	}
+	return ErrNoSurvivor
+}
+
+// isComplete reports whether the log of source has every commit that is known to
+// exist (R4), and is as new as every log that may hold an unreported one (R6).
+func (g *group) isComplete(source Member, candidates []Member) bool {
+	log := source.Report.Log
+	lacksCommit := func(m Member) bool { return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) }
+	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
+	return log.Contains(g.known.Entry) && g.getLoggedDescriptor(source).Epoch >= g.survey.findNewestDescriptor(g.known.ID).Epoch &&
+		!slices.ContainsFunc(slices.Concat(g.members, g.overruled), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.overruled), isNewer)
+}
+
+// buildMembership returns the entry that follows the log of source, without a spare (S27 step 4).
+func (g *group) buildMembership(survivor, source Member, losesCommits bool) Membership {
+	logged, newest := g.getLoggedDescriptor(source), g.survey.findNewestDescriptor(g.known.ID)
+	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID, Range: logged.Range}, Entry: source.getLastEntry()}
+	// A split that the log has lost has still given its keys to the child.
+	next.Range.End = min(next.Range.End, newest.Range.End)
+	reported := []keyspace.Descriptor{newest}
+	for _, m := range slices.Concat(g.members, g.overruled) {
+		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)
+	}
+	for _, descriptor := range reported {
+		next.Epoch, next.NextReplicaID = max(next.Epoch, descriptor.Epoch+1), max(next.NextReplicaID, descriptor.NextReplicaID)
+	}
+	next.Entry.Index++
+	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
+		next.Entry.Term += unseenTermCount
+	}
+	for _, m := range g.members {
+		// A removal in the log may have committed, and its replica may yet hear of that.
+		_, isRetained := logged.FindMember(m.ID)
+		if m.ID == survivor.ID || isRetained && !m.isDamaged() && !losesCommits {
+			m.IsLearner = false
+			next.Replicas = append(next.Replicas, m.Replica)
+		}
+	}
+	return next
+}
+
+// addSpare adds a second voter (R2). It prefers the server of a voter that is being
+// replaced, which then cannot report the obsolete membership to a later recovery.
+func (g *group) addSpare(next *Membership, survivor Member) error {
+	getPenalty := func(server ServerReport) (penalty int) {
+		if !slices.Contains(keyspace.ListAddresses(g.required), server.Address) {
+			penalty++
+		}
+		if server.HasDiskFault && g.known.ID != keyspace.MetaShardID {
+			penalty += 2
+		}
+		return penalty
+	}
+	servers := slices.DeleteFunc(slices.Clone(g.survey.Servers), func(server ServerReport) bool {
+		return server.Address == survivor.Address || slices.Contains(g.authority.Named, server.NodeID)
+	})
+	if len(servers) == 0 {
+		return ErrNoSpareServer
+	}
+	spare := slices.MinFunc(servers, func(a, b ServerReport) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+	next.Replicas = append(next.Replicas, keyspace.Replica{ID: next.NextReplicaID, NodeID: spare.NodeID, Address: spare.Address})
+	next.NextReplicaID, next.NamedProcess = next.NextReplicaID+1, spare.Process
+	return nil
+}

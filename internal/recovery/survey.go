@@ -1,0 +1,206 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// Request is a step of S27 for one server. Exactly one field is set.
+type Request struct {
+	Survey *SurveyRequest `json:",omitzero"`
+	Stop   *StopRequest   `json:",omitzero"`
+	Resume *Stop          `json:",omitzero"`
+	Force  *ForceRequest  `json:",omitzero"`
+}
+
+// Response answers a Request.
+type Response struct {
+	Server ServerReport `json:",omitzero"`
+	// Token answers a StopRequest. It is zero if the replica has changed since the survey.
+	Token uint64 `json:",omitzero"`
+	// IsForced answers a ForceRequest.
+	IsForced bool `json:",omitzero"`
+}
+
+// SurveyRequest asks for a server's report on Shards, or on all shards if that is empty.
+type SurveyRequest struct {
+	Shards []keyspace.ShardID `json:",omitzero"`
+}
+
+// StopRequest takes a replica out of Raft, if it is as the first survey found it.
+type StopRequest struct {
+	Shard     keyspace.ShardID
+	Replica   keyspace.ReplicaID
+	Process   ProcessID
+	LastEntry EntryID
+	// RunID lets a repeated request keep the token that the first one drew.
+	RunID uint64
+}
+
+// Stop identifies one period in which a replica is stopped.
+type Stop struct {
+	Shard keyspace.ShardID
+	Token uint64
+}
+
+// ForceRequest makes the survivor append and commit Membership, if Stop still lasts.
+type ForceRequest struct {
+	Stop
+	// Membership's Entry is the entry to append.
+	Membership Membership
+	// Source, unless zero, is the damaged replica whose entries after
+	// CommonIndex replace the survivor's first.
+	Source      keyspace.Replica `json:",omitzero"`
+	CommonIndex uint64           `json:",omitzero"`
+}
+
+// Condition is what a replica can contribute to a recovery.
+type Condition uint8
+
+const (
+	// ConditionUnavailable is temporary: the replica's store is being opened.
+	ConditionUnavailable Condition = iota
+	// ConditionIntact has a usable store and log.
+	ConditionIntact
+	// ConditionDamaged has a corrupt store and a readable log.
+	ConditionDamaged
+	// ConditionLost has an unreadable log, or has been removed. Only its Membership is valid.
+	ConditionLost
+)
+
+// ReplicaReport is a server's replica of one shard, or its tombstone.
+type ReplicaReport struct {
+	ID        keyspace.ReplicaID
+	Condition Condition
+	State
+	MissingCommit EntryID `json:",omitzero"`
+	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
+	IsLeading bool `json:",omitzero"`
+	// Token is nonzero while a recovery has the replica stopped.
+	Token uint64 `json:",omitzero"`
+}
+
+// ServerReport is one server's answer to a survey.
+type ServerReport struct {
+	Address keyspace.Address
+	NodeID  keyspace.NodeID
+	Process ProcessID
+	// HasJoined is false for an empty disk that cannot be in the directory yet.
+	HasJoined bool
+	// MetadataEpoch is the newest epoch of the metadata group that the server has
+	// heard of. It is at least that at which its disk joined.
+	MetadataEpoch uint64
+	HasDiskFault  bool
+	// HeldRanges is the argument of ClassifyAbsence.
+	HeldRanges []keyspace.Range
+	Replicas   []ReplicaReport
+}
+
+func (s *ServerReport) findReplica(shard keyspace.ShardID) *ReplicaReport {
+	if index := slices.IndexFunc(s.Replicas, func(r ReplicaReport) bool { return r.Membership.ID == shard }); index >= 0 {
+		return &s.Replicas[index]
+	}
+	return nil
+}
+
+// Directory is the metadata leader's list of the servers and the shards.
+type Directory struct {
+	Servers []Identity
+	Shards  []keyspace.Descriptor
+}
+
+// Identity is the data directory that is registered at an address.
+type Identity struct {
+	Address keyspace.Address
+	NodeID  keyspace.NodeID
+}
+
+// Survey is what the servers have reported.
+type Survey struct {
+	// Servers have answered. They are sorted by address.
+	Servers []ServerReport
+	// Failures holds the reason for each server that was asked and has not answered.
+	Failures map[keyspace.Address]error
+	// Directory is nil if it was not asked or has not answered.
+	Directory *Directory
+}
+
+func (s *Survey) findServer(address keyspace.Address) *ServerReport {
+	if index := slices.IndexFunc(s.Servers, func(server ServerReport) bool { return server.Address == address }); index >= 0 {
+		return &s.Servers[index]
+	}
+	return nil
+}
+
+// ListShards returns the sorted shards that a server or the directory has reported.
+func (s *Survey) ListShards() (shards []keyspace.ShardID) {
+	for _, server := range s.Servers {
+		for _, report := range server.Replicas {
+			shards = append(shards, report.Membership.ID)
+		}
+	}
+	if s.Directory != nil {
+		for _, descriptor := range s.Directory.Shards {
+			shards = append(shards, descriptor.ID)
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+// FindMembership returns the newest membership of shard that a server has reported with its entry, or zero.
+func (s *Survey) FindMembership(shard keyspace.ShardID) (newest Membership) {
+	for i := range s.Servers {
+		if report := s.Servers[i].findReplica(shard); report != nil && report.Membership.Entry.Index > 0 && report.Membership.Epoch > newest.Epoch {
+			newest = report.Membership
+		}
+	}
+	return newest
+}
+
+// HasLeader reports whether a quorum has confirmed a leader of shard.
+func (s *Survey) HasLeader(shard keyspace.ShardID) bool {
+	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		report := server.findReplica(shard)
+		return report != nil && report.IsLeading
+	})
+}
+
+// findNewestDescriptor returns the newest descriptor of shard from any source. The
+// directory, and a tombstone that it caused, do not know the entry. The metadata
+// group's descriptor may have a newer Epoch than its other fields.
+func (s *Survey) findNewestDescriptor(shard keyspace.ShardID) (newest keyspace.Descriptor) {
+	if s.Directory != nil {
+		if index := slices.IndexFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return d.ID == shard }); index >= 0 {
+			newest = s.Directory.Shards[index]
+		}
+	}
+	for _, server := range s.Servers {
+		if report := server.findReplica(shard); report != nil && report.Membership.Epoch > newest.Epoch {
+			newest = report.Membership.Descriptor
+		}
+		if shard == keyspace.MetaShardID {
+			newest.Epoch = max(newest.Epoch, server.MetadataEpoch)
+		}
+	}
+	return newest
+}
+
+// KeepStopped turns s into the second survey of S27. It drops the servers whose
+// process is not that of first, and the token of each replica that has not been
+// stopped throughout with one of stops.
+func (s *Survey) KeepStopped(first *Survey, stops []Stop) {
+	s.Servers = slices.DeleteFunc(s.Servers, func(server ServerReport) bool {
+		former := first.findServer(server.Address)
+		return former == nil || former.Process != server.Process
+	})
+	for i := range s.Servers {
+		for j := range s.Servers[i].Replicas {
+			report := &s.Servers[i].Replicas[j]
+			if !slices.Contains(stops, Stop{report.Membership.ID, report.Token}) {
+				report.Token = 0
+			}
+		}
+	}
+}
