@@ -68,7 +68,7 @@ func Write(destination io.Writer, snapshotTS uint64, rows iter.Seq2[[]byte, erro
 
 // Read calls visit for each row, which visit may retain. The digest is checked only at the end, so a
 // caller that acts on rows first reads the whole file once without doing so.
-func Read(source io.Reader, visit func(row []byte) error) (Summary, error) {
+func Read(source io.Reader, visit func(snapshotTS uint64, row []byte) error) (Summary, error) {
 	buffered := bufio.NewReaderSize(source, bufferBytes)
 	digest := sha256.New()
 	reader := io.TeeReader(buffered, digest)
@@ -85,8 +85,8 @@ func Read(source io.Reader, visit func(row []byte) error) (Summary, error) {
 		if len(row) == 0 {
 			break
 		}
-		if err := visit(row); err != nil {
-			return Summary{}, err
+		if err := visit(snapshotTS, row); err != nil {
+			return Summary{}, fmt.Errorf("row %d: %w", summary.RowCount, err)
 		}
 		summary.RowCount++
 	}

@@ -26,7 +26,7 @@ func encodeBackup(t testing.TB, snapshotTS uint64, rows [][]byte) []byte {
 }
 
 func decodeBackup(file []byte) (summary Summary, rows [][]byte, err error) {
-	summary, err = Read(bytes.NewReader(file), func(row []byte) error {
+	summary, err = Read(bytes.NewReader(file), func(_ uint64, row []byte) error {
 		rows = append(rows, row)
 		return nil
 	})

@@ -44,6 +44,7 @@ addresses and the command that restarts it, and DIR/NAME.log has its log.`,
 	flags.IntVar(&config.GatewayCount, "gateways", 1, "`count` of gateways")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "gRPC `port` of the first gateway; each process takes two; 0 selects free ports")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "`directory` from 'jorvik cert create'; enables TLS on every process")
+	flags.BoolVar(&config.IsForRestore, "for-restore", false, "refuse all reads and writes until a backup has been restored")
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "timeout for every process to become ready")
 	flags.StringArrayVar(&config.GatewayFlags, "gateway-flag", nil, "`flag` to pass to each gateway; repeatable")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "`flag` to pass to each server; repeatable")

@@ -17,24 +17,32 @@ import (
 func newInitCommand() *cobra.Command {
 	var nodeCount int
 	var timeout time.Duration
+	var isForRestore bool
 	command := newMetaCommand(&cobra.Command{
 		Use:   "init --join ADDRESS[,...]",
 		Short: "Create a cluster from started servers",
 		Long: `Create a cluster from the servers in --join and every server that has contacted them.
 
 It returns once each shard has a leader. Repeating it is safe: it completes an interrupted
-run, and changes nothing in an existing cluster.`,
-		Example: "  jorvik init --join db1:7402,db2:7402,db3:7402 --nodes 90 --cert-dir /etc/jorvik/certs",
-		Args:    cobra.NoArgs,
+run, and changes nothing in an existing cluster.
+
+With --for-restore, the cluster refuses every call but status until 'jorvik restore' has succeeded.
+Without it, the first write, such as a retried checkout, rules out a restore.`,
+		Example: `  jorvik init --join db1:7402,db2:7402,db3:7402 --nodes 90 --cert-dir /etc/jorvik/certs
+  jorvik init --join db1:7402,db2:7402,db3:7402 --for-restore`,
+		Args: cobra.NoArgs,
 	}, func(cmd *cobra.Command, metadata *meta.Client, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
 		if err := waitForServers(ctx, metadata, nodeCount); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		result, err := initializeCluster(ctx, metadata)
+		result, err := initializeCluster(ctx, metadata, isForRestore)
 		if err != nil {
 			return fmt.Errorf("the initialization did not finish, and repeating it is safe: %w", err)
+		}
+		if isForRestore && !result.IsForRestore {
+			return fmt.Errorf("cluster %s accepts writes: it was created without --for-restore, or by servers that do not support it", result.ClusterID)
 		}
 		verb := "initialized"
 		if result.AlreadyInitialized {
@@ -48,6 +56,7 @@ run, and changes nothing in an existing cluster.`,
 	})
 	command.Flags().IntVar(&nodeCount, "nodes", 0, "wait until at least this `count` of servers is running")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "timeout of the whole command")
+	command.Flags().BoolVar(&isForRestore, "for-restore", false, "refuse all reads and writes until a backup has been restored")
 	return command
 }
 
@@ -64,9 +73,13 @@ func waitForServers(ctx context.Context, metadata *meta.Client, expectedCount in
 	})
 }
 
-func initializeCluster(ctx context.Context, metadata *meta.Client) (result meta.InitResult, err error) {
+func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore bool) (result meta.InitResult, err error) {
+	initialize := metadata.Initialize
+	if isForRestore {
+		initialize = metadata.InitializeForRestore
+	}
 	err = pollUntil(ctx, func() (bool, error) {
-		result, err = awaitResult(ctx, func(done func(meta.InitResult, error)) { metadata.Initialize(getTableSpecs(), done) })
+		result, err = awaitResult(ctx, func(done func(meta.InitResult, error)) { initialize(getTableSpecs(), done) })
 		return ctx.Err() == nil && !errors.Is(err, meta.ErrUnavailable), err
 	})
 	if err != nil || result.AlreadyInitialized {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/backup"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 const maxRestoreBatchBytes = 1 << 20
@@ -21,8 +24,9 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into an empty cluster",
-		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. The cluster refuses
-other calls until the command has succeeded. An interrupted restore is resumed by repeating it.`,
+		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. Create that cluster with
+'jorvik init --for-restore', so that no write can arrive first. The cluster refuses other calls
+until the command has succeeded. An interrupted restore is resumed by repeating it.`,
 		Example: `  jorvik restore sale.backup --dry-run
   jorvik restore sale.backup --address 127.0.0.1:7500`,
 		Args: cobra.ExactArgs(1),
@@ -35,9 +39,7 @@ other calls until the command has succeeded. An interrupted restore is resumed b
 			return err
 		}
 		defer file.Close()
-		reader, bar := newProgressReader(cmd, "verifying", file)
-		summary, err := backup.Read(reader, func([]byte) error { return cmd.Context().Err() })
-		_ = bar.Finish()
+		summary, err := verifyBackup(cmd, file)
 		if err != nil {
 			return fmt.Errorf("%s: nothing was restored: %w", args[0], err)
 		}
@@ -64,6 +66,19 @@ other calls until the command has succeeded. An interrupted restore is resumed b
 	return cmd
 }
 
+// verifyBackup applies the gateway's own validation, so that a restore does not fail halfway.
+func verifyBackup(cmd *cobra.Command, file *os.File) (backup.Summary, error) {
+	reader, bar := newProgressReader(cmd, "verifying", file)
+	defer bar.Finish()
+	summary, err := backup.Read(reader, func(snapshotTS uint64, row []byte) error {
+		return cmp.Or(cmd.Context().Err(), order.ValidateBackupRow(keyspace.Timestamp(snapshotTS), row))
+	})
+	if err != nil {
+		return summary, err
+	}
+	return summary, order.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
+}
+
 func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summary backup.Summary) error {
 	bar := newProgressBar(cmd, "restoring", summary.RowCount, progressbar.OptionShowIts())
 	defer bar.Finish()
@@ -79,7 +94,7 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 			return store.Restore(ctx, summary.SnapshotTS, rows)
 		})
 	}
-	_, readError := backup.Read(file, func(row []byte) error {
+	_, readError := backup.Read(file, func(_ uint64, row []byte) error {
 		batch = append(batch, row)
 		if batchBytes += len(row); len(batch) == bulkBatchSize || batchBytes >= maxRestoreBatchBytes {
 			sendBatch()

@@ -92,7 +92,12 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 	requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS + 1})
 	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
 	requireRefusalsDuringRestore(other)
+	duringRestore, err := awaitResult(f.ctx, func(done func(keyspace.Timestamp, error)) { f.gateway.oracle.GetTimestamps(1, done) })
+	require.NoError(t, err)
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true})
+	afterRestore := callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{}).SnapshotTs
+	// A repeated call does not move the start of the history.
+	callOK(other, other.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true})
 	require.Empty(t, other.getCompleteStatus().Warnings)
 	requireCode(other, codes.NotFound, other.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 
@@ -100,6 +105,14 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 	// An older snapshot would have the orders, but not their effects on the counters.
 	requireCode(other, codes.OutOfRange, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: snapshotTS - 1})
 	callOK(other, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: snapshotTS})
+	callOK(other, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: afterRestore})
+	// The source may have had commits at these.
+	for _, missingTS := range []uint64{snapshotTS + 1, uint64(duringRestore)} {
+		requireCode(other, codes.OutOfRange, other.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: missingTS})
+		requireCode(other, codes.OutOfRange, other.GetOrder, &jorvikv1.GetOrderRequest{OrderId: "after the snapshot", SnapshotTs: missingTS})
+		requireCode(other, codes.OutOfRange, other.ListOrders, &jorvikv1.ListOrdersRequest{SnapshotTs: missingTS})
+		requireCode(other, codes.OutOfRange, other.Backup, &jorvikv1.BackupRequest{SnapshotTs: missingTS})
+	}
 	listed := callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{})
 	require.Greater(t, listed.SnapshotTs, snapshotTS)
 	listed.SnapshotTs = snapshotTS

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
@@ -18,7 +19,8 @@ const (
 	// message that is queued on a stream would wait for phaseTimeout in turn.
 	phaseRetryInterval = 250 * time.Millisecond
 
-	restoreNotice = "a restore is in progress or was interrupted; the cluster serves no calls until `jorvik restore` has succeeded"
+	restoreNotice = "a restore is in progress, was interrupted, or has not followed `jorvik init --for-restore` yet; " +
+		"the cluster serves no calls until `jorvik restore` has succeeded"
 )
 
 // A write gets RESOURCE_EXHAUSTED, the only code that means "nothing was changed,
@@ -32,15 +34,14 @@ var (
 // phaseGuard keeps calls away from a partly restored cluster. Once the cluster is
 // open, it costs a call one atomic load.
 type phaseGuard struct {
-	orders        *order.Service
-	isOpen        atomic.Bool
-	minSnapshotTS atomic.Uint64 // Set before isOpen.
-	retryAt       atomic.Pointer[time.Time]
+	orders    *order.Service
+	openState atomic.Pointer[order.ClusterState] // Nil until the cluster is open.
+	retryAt   atomic.Pointer[time.Time]
 }
 
 // admitWrite also excludes any later restore.
 func (p *phaseGuard) admitWrite(ctx context.Context) error {
-	if p.isOpen.Load() {
+	if p.openState.Load() != nil {
 		return nil
 	}
 	phase, err := p.queryPhase(ctx, p.orders.OpenCluster)
@@ -52,7 +53,7 @@ func (p *phaseGuard) admitWrite(ctx context.Context) error {
 
 // getPhase changes nothing.
 func (p *phaseGuard) getPhase(ctx context.Context) (order.Phase, error) {
-	if p.isOpen.Load() {
+	if p.openState.Load() != nil {
 		return order.PhaseOpen, nil
 	}
 	return p.queryPhase(ctx, p.orders.GetClusterState)
@@ -72,8 +73,7 @@ func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.
 		return order.PhaseEmpty, errPhaseUnknown
 	}
 	if state.Phase == order.PhaseOpen {
-		p.minSnapshotTS.Store(uint64(state.MinSnapshotTS))
-		p.isOpen.Store(true)
+		p.openState.Store(&state)
 	}
 	return state.Phase, nil
 }
@@ -81,8 +81,8 @@ func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.
 // checkSnapshot refuses a request or a response whose snapshot_ts precedes the cluster's history.
 func (p *phaseGuard) checkSnapshot(message any) error {
 	snapshot, hasSnapshot := message.(interface{ GetSnapshotTs() uint64 })
-	if minTS := p.minSnapshotTS.Load(); hasSnapshot && 0 < snapshot.GetSnapshotTs() && snapshot.GetSnapshotTs() < minTS {
-		return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshot.GetSnapshotTs(), minTS)
+	if state := p.openState.Load(); hasSnapshot && state != nil {
+		return state.CheckSnapshot(keyspace.Timestamp(snapshot.GetSnapshotTs()))
 	}
 	return nil
 }

@@ -172,7 +172,7 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 		client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
 		gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder(), limits: computeLimits(maxScaledMemory)}
 		gateway.config.Authenticator = new(security.Authenticator)
-		gateway.phase.isOpen.Store(true)
+		gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
 		stream := newOrderStream(gateway, client)
 		ended := make(chan error)
 		go func() { ended <- stream.serve() }()

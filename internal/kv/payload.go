@@ -1,11 +1,15 @@
 package kv
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
+
+// MaxRowValueSize is the largest Row.Value whose row fits the value of an OpRestore.
+const MaxRowValueSize = MaxValueSize - 1 - 3*binary.MaxVarintLen64
 
 // Append appends the row's encoding without its key.
 func (r *Row) Append(buffer []byte) []byte {

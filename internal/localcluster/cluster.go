@@ -41,6 +41,8 @@ type Config struct {
 	BasePort int
 	// CertDirectory, if set, is the --cert-dir of every process.
 	CertDirectory string
+	// IsForRestore creates the cluster with `init --for-restore`.
+	IsForRestore bool
 	// ServerFlags and GatewayFlags end each command, so they override its defaults.
 	ServerFlags, GatewayFlags []string
 	// Advertise, if set, returns the address under which peers reach a server,
@@ -155,6 +157,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	// Repeating init changes nothing, and completes a first start that was interrupted.
 	initialize := exec.CommandContext(ctx, c.config.Binary, "init", "--join", formatSeeds(servers), "--nodes", strconv.Itoa(len(servers)))
 	initialize.Args = append(initialize.Args, c.config.getTLSFlags()...)
+	if c.config.IsForRestore {
+		initialize.Args = append(initialize.Args, "--for-restore")
+	}
 	if output, err := initialize.CombinedOutput(); err != nil {
 		return fmt.Errorf("jorvik init: %w: %s", cmp.Or(ctx.Err(), err), output)
 	}

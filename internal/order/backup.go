@@ -2,9 +2,6 @@ package order
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/crc32"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,15 +12,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/txn"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
-
-const (
-	backupFormatVersion = 1
-	// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
-	// without bound, which cannot be undone.
-	maxBackupClockSkew = 365 * 24 * time.Hour
-)
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Backup implements AdminService.Backup. Fences have no versions, so a backup
 // may hold some that were written after its snapshot; they are final all the same.
@@ -44,8 +32,8 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 // Restore implements AdminService.Restore.
 func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.RestoreResponse, error)) {
 	snapshotTS := keyspace.Timestamp(request.SnapshotTs)
-	if snapshotTS == 0 || snapshotTS.Time().After(s.Runtime.WallTime().Add(maxBackupClockSkew)) {
-		done(nil, newInvalidError("snapshot_ts %d is not the timestamp of a backup", snapshotTS))
+	if err := ValidateBackupSnapshot(snapshotTS, s.Runtime.WallTime()); err != nil {
+		done(nil, newInvalidError("%v", err))
 		return
 	}
 	rows, err := decodeBackupRows(snapshotTS, request.Rows)
@@ -74,7 +62,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			case err != nil:
 				respond(ConvertError(err))
 			case request.Finish:
-				s.writeOpenMarkers(snapshotTS, respond)
+				s.finishRestore(snapshotTS, respond)
 			default:
 				respond(nil)
 			}
@@ -93,8 +81,8 @@ func (s *Service) checkRestoring(done func(error)) {
 	})
 }
 
-// claimCluster succeeds if the cluster has the marker of this backup, or is in
-// PhaseEmpty and now gets it. The oracle passes snapshotTS before the marker exists.
+// claimCluster succeeds if the cluster has the marker of this backup, or has no
+// marker and now gets it. The oracle passes snapshotTS before the marker exists.
 func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) {
 	marker := wire.AppendUint64(nil, snapshotTS)
 	checkMarker := func(result txn.Result) {
@@ -126,68 +114,4 @@ func (s *Service) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) 
 		}
 		s.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
 	})
-}
-
-// appendBackupRow appends the format version, the row and a checksum.
-func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
-	start := len(buffer)
-	buffer = wire.AppendBytes(append(buffer, backupFormatVersion, byte(row.Kind)), row.Key)
-	switch row.Kind {
-	case kv.RowCounter:
-		buffer = wire.AppendVarint(buffer, row.Counter)
-	case kv.RowValue:
-		buffer = append(wire.AppendUint64(buffer, row.CommitTS), row.Value...)
-	default:
-		buffer = append(buffer, row.Value...)
-	}
-	return binary.LittleEndian.AppendUint32(buffer, computeRowChecksum(snapshotTS, buffer[start:]))
-}
-
-// computeRowChecksum is seeded with the snapshot, so rows of two backups cannot be mixed.
-func computeRowChecksum(snapshotTS keyspace.Timestamp, data []byte) uint32 {
-	return crc32.Update(uint32(snapshotTS)^uint32(snapshotTS>>32), checksumTable, data)
-}
-
-func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, error) {
-	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
-		return nil, err
-	}
-	rows := make([]kv.Row, len(encodedRows))
-	for index, encoded := range encodedRows {
-		size := len(encoded) - crc32.Size
-		if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != computeRowChecksum(snapshotTS, encoded[:size]) {
-			return nil, newInvalidError("rows[%d] is damaged, or is not from the backup of snapshot_ts %d", index, snapshotTS)
-		}
-		if encoded[0] != backupFormatVersion {
-			return nil, newInvalidError("rows[%d] has format version %d; this program reads version %d", index, encoded[0], backupFormatVersion)
-		}
-		var isValid bool
-		if rows[index], isValid = decodeBackupRow(snapshotTS, encoded[1:size]); !isValid {
-			return nil, newInvalidError("rows[%d] is malformed", index)
-		}
-	}
-	return rows, nil
-}
-
-func decodeBackupRow(snapshotTS keyspace.Timestamp, data []byte) (row kv.Row, isValid bool) {
-	reader := wire.NewReader(data)
-	row = kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
-	switch row.Kind {
-	case kv.RowCounter:
-		row.Counter = reader.Varint()
-	case kv.RowValue:
-		row.CommitTS, row.Value = keyspace.Timestamp(reader.Uint64()), reader.Rest()
-		if row.CommitTS == 0 || row.CommitTS > snapshotTS {
-			reader.Fail()
-		}
-	case kv.RowFence:
-		row.Value = reader.Rest()
-	default:
-		reader.Fail()
-	}
-	if reader.Err() != nil || reader.Len() > 0 || len(row.Key) <= keyspace.PrefixSize {
-		return kv.Row{}, false
-	}
-	table := keyspace.Table(row.Key[0])
-	return row, Tables[0].ID <= table && table <= Tables[len(Tables)-1].ID
 }

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -143,39 +142,12 @@ func TestValidationNamesTheField(t *testing.T) {
 	}
 }
 
-func TestBackupRowsDetectDamage(t *testing.T) {
-	key := appendKey(nil, TableOrder, "o")
-	for _, row := range []kv.Row{
-		{Key: key, Kind: kv.RowValue, CommitTS: 7, Value: []byte("record")},
-		{Key: key, Kind: kv.RowFence, Value: abortedFence},
-		{Key: key, Kind: kv.RowCounter, Counter: math.MinInt64},
-	} {
-		encoded := appendBackupRow(nil, 9, row)
-		decoded, err := decodeBackupRows(9, [][]byte{encoded})
-		require.NoError(t, err)
-		require.Equal(t, []kv.Row{row}, decoded)
-
-		_, err = decodeBackupRows(10, [][]byte{encoded})
-		require.ErrorContains(t, err, "not from the backup of snapshot_ts 10")
-		for index := range encoded {
-			flipped := slices.Clone(encoded)
-			flipped[index] ^= 1
-			for _, damaged := range [][]byte{flipped, encoded[:index]} {
-				_, err = decodeBackupRows(9, [][]byte{damaged})
-				require.Equal(t, codes.InvalidArgument, status.Code(err))
-			}
-		}
-	}
-}
-
 // FuzzStoredValues checks that whatever a decoder accepts survives re-encoding.
 func FuzzStoredValues(f *testing.F) {
 	request := &jorvikv1.PlaceOrderRequest{ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
-	backupRow := appendBackupRow(nil, 9, kv.Row{Key: appendKey(nil, TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1})
 	f.Add(appendHeldRecord(nil, request))
 	f.Add(appendHold(nil, stateCaptured, 300))
 	f.Add(encodeRejectionFence(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT, request, "i"))
-	f.Add(backupRow[1 : len(backupRow)-4])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if order, err := decodeOrder("o", data, 1); err == nil {
 			request := &jorvikv1.PlaceOrderRequest{ShopperId: order.ShopperId, CouponCode: order.CouponCode, SaleId: order.SaleId, Amount: order.Amount, Lines: order.Lines}
@@ -191,11 +163,6 @@ func FuzzStoredValues(f *testing.F) {
 		}
 		if initial, err := decodeInitial("i", data); err == nil {
 			require.GreaterOrEqual(t, initial, int64(0))
-		}
-		if row, isValid := decodeBackupRow(9, data); isValid {
-			again, err := decodeBackupRows(9, [][]byte{appendBackupRow(nil, 9, row)})
-			require.NoError(t, err)
-			require.Equal(t, []kv.Row{row}, again)
 		}
 	})
 }

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -20,16 +23,38 @@ type Phase int
 // The phases.
 const (
 	PhaseEmpty     Phase = iota // Neither a write nor a restore has begun.
-	PhaseRestoring              // A restore has begun, and has not finished.
+	PhaseRestoring              // A restore has begun, or the cluster was created for one, and it has not finished.
 	PhaseOpen                   // A write came first, or the restore has finished.
 )
 
 // ClusterState is a phase and, in PhaseOpen, the start of the cluster's history.
 type ClusterState struct {
 	Phase Phase
-	// MinSnapshotTS is the oldest snapshot that may be read. After a restore, an older one would
-	// hold orders without their effects on the counters.
+	// MinSnapshotTS is the start of the unbroken history. After a restore it is the restore's end:
+	// an earlier snapshot had another state in the backup's source, or in this cluster while it was empty.
 	MinSnapshotTS keyspace.Timestamp
+	// BackupTS is the snapshot of the restored backup, if any. The cluster has that one earlier state.
+	BackupTS keyspace.Timestamp
+}
+
+// CheckSnapshot returns an OUT_OF_RANGE error if the cluster never had the state at snapshotTS.
+// It accepts 0, which selects a fresh snapshot.
+func (c ClusterState) CheckSnapshot(snapshotTS keyspace.Timestamp) error {
+	if snapshotTS == 0 || snapshotTS == c.BackupTS || snapshotTS >= c.MinSnapshotTS {
+		return nil
+	}
+	return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshotTS, c.MinSnapshotTS)
+}
+
+// encodeOpenState returns the fence of a marker.
+func encodeOpenState(state ClusterState) []byte {
+	return wire.AppendUint64(wire.AppendUint64(nil, state.MinSnapshotTS), state.BackupTS)
+}
+
+// decodeOpenState also reads the fences of format version 1, which end before BackupTS.
+func decodeOpenState(fence []byte) ClusterState {
+	reader := wire.NewReader(fence)
+	return ClusterState{Phase: PhaseOpen, MinSnapshotTS: keyspace.Timestamp(reader.Uint64()), BackupTS: keyspace.Timestamp(reader.Uint64())}
 }
 
 // emptySnapshotLifetime keeps the snapshots of PhaseEmpty valid for as long as any other.
@@ -41,7 +66,7 @@ var (
 	// snapshot_ts there, or the first write fences it.
 	restoreMarkerKey = appendKey(nil, TableAdjustment, "\x00restore")
 	// A fence at any of openMarkerKeys proves PhaseOpen. They are on different
-	// shards, so that a gateway can start while one has no leader. Each fence holds MinSnapshotTS.
+	// shards, so that a gateway can start while one has no leader. All fences hold the same ClusterState.
 	openMarkerKeys = [][]byte{
 		appendKey(nil, TableStock, "\x00open"),
 		appendKey(nil, TableCoupon, "\x00open"),
@@ -73,6 +98,7 @@ func (s *Service) GetClusterState(done func(ClusterState, error)) {
 			case kv.StatusExists:
 				state.Phase = PhaseRestoring
 			case kv.StatusNotFound:
+				state.Phase = max(state.Phase, s.getInitialPhase())
 			default:
 				err = convertFailure(result)
 			}
@@ -83,41 +109,72 @@ func (s *Service) GetClusterState(done func(ClusterState, error)) {
 	}
 }
 
-func decodeOpenState(fence []byte) ClusterState {
-	reader := wire.NewReader(fence)
-	return ClusterState{Phase: PhaseOpen, MinSnapshotTS: keyspace.Timestamp(reader.Uint64())}
+// getInitialPhase returns the phase of a cluster without markers. It is valid once a shard has answered.
+func (s *Service) getInitialPhase() Phase {
+	if s.Metadata.IsForRestore() {
+		return PhaseRestoring
+	}
+	return PhaseEmpty
 }
 
 // OpenCluster is GetClusterState, except that it advances PhaseEmpty to PhaseOpen.
 func (s *Service) OpenCluster(done func(ClusterState, error)) {
-	handleFence := func(result txn.Result) {
+	handleMarker := func(result txn.Result) {
 		switch result.Status {
 		case kv.StatusFenced:
-			state := decodeOpenState(result.Value)
-			s.writeOpenMarkers(state.MinSnapshotTS, func(error) {}) // They only repeat what the fence proves.
-			done(state, nil)
+			s.writeOpenMarkers(result.Value, func(error) {}) // They only repeat what the fence proves.
+			done(decodeOpenState(result.Value), nil)
 		case kv.StatusExists:
 			s.GetClusterState(done)
 		default:
 			done(ClusterState{}, convertFailure(result))
 		}
 	}
-	s.Coordinator.Read(0, nil, func(fresh txn.ReadResult) {
-		if fresh.Err != nil {
-			done(ClusterState{}, ConvertError(fresh.Err))
-			return
+	s.Coordinator.Inspect(restoreMarkerKey, func(result txn.Result) {
+		switch {
+		case result.Status != kv.StatusNotFound:
+			handleMarker(result)
+		case s.getInitialPhase() == PhaseRestoring:
+			done(ClusterState{Phase: PhaseRestoring}, nil)
+		default:
+			s.fenceMarker(restoreMarkerKey, func(freshTS keyspace.Timestamp) ClusterState {
+				return ClusterState{MinSnapshotTS: keyspace.NewTimestamp(freshTS.Time().Add(-emptySnapshotLifetime))}
+			}, handleMarker)
 		}
-		minSnapshotTS := keyspace.NewTimestamp(fresh.SnapshotTS.Time().Add(-emptySnapshotLifetime))
-		s.Coordinator.Fence(restoreMarkerKey, wire.AppendUint64(nil, minSnapshotTS), handleFence)
 	})
 }
 
-func (s *Service) writeOpenMarkers(minSnapshotTS keyspace.Timestamp, done func(error)) {
+// finishRestore advances PhaseRestoring to PhaseOpen. Repeated calls take different timestamps,
+// so the first marker decides the start of the history, and the others copy it.
+func (s *Service) finishRestore(backupTS keyspace.Timestamp, done func(error)) {
+	s.fenceMarker(openMarkerKeys[0], func(freshTS keyspace.Timestamp) ClusterState {
+		return ClusterState{MinSnapshotTS: freshTS, BackupTS: backupTS}
+	}, func(result txn.Result) {
+		if result.Status != kv.StatusFenced {
+			done(convertFailure(result))
+			return
+		}
+		s.writeOpenMarkers(result.Value, done)
+	})
+}
+
+// fenceMarker proposes the state that buildState derives from a fresh timestamp, and returns what key has then.
+func (s *Service) fenceMarker(key []byte, buildState func(freshTS keyspace.Timestamp) ClusterState, done func(txn.Result)) {
+	s.Coordinator.Read(0, nil, func(fresh txn.ReadResult) {
+		if fresh.Err != nil {
+			done(txn.Result{Err: fresh.Err})
+			return
+		}
+		s.Coordinator.Fence(key, encodeOpenState(buildState(fresh.SnapshotTS)), done)
+	})
+}
+
+func (s *Service) writeOpenMarkers(fence []byte, done func(error)) {
 	var mutex sync.Mutex
 	var err error
 	remainingCount := len(openMarkerKeys)
 	for _, key := range openMarkerKeys {
-		s.Coordinator.Fence(key, wire.AppendUint64(nil, minSnapshotTS), func(result txn.Result) {
+		s.Coordinator.Fence(key, fence, func(result txn.Result) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if result.Status != kv.StatusFenced {

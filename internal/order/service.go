@@ -28,6 +28,8 @@ type Coordinator interface {
 type Metadata interface {
 	HoldSnapshot(snapshotTS keyspace.Timestamp, done func(error))
 	AdvanceTimestamps(above keyspace.Timestamp, done func(error))
+	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
+	IsForRestore() bool
 }
 
 // Config holds a Service's dependencies.

@@ -1,0 +1,141 @@
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	backupFormatVersion = 1
+	// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
+	// without bound, which cannot be undone.
+	maxBackupClockSkew = 365 * 24 * time.Hour
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ValidateBackupSnapshot returns the reason for which Restore refuses snapshotTS at the time now, if any.
+func ValidateBackupSnapshot(snapshotTS keyspace.Timestamp, now time.Time) error {
+	if snapshotTS == 0 {
+		return errors.New("snapshot_ts 0 is not the timestamp of a backup")
+	}
+	if snapshotTS.Time().After(now.Add(maxBackupClockSkew)) {
+		return fmt.Errorf("snapshot_ts %d is %s, more than a year ahead of this machine's clock", snapshotTS, snapshotTS.Time().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// ValidateBackupRow returns the reason for which Restore refuses a row of the backup at snapshotTS, if any.
+func ValidateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
+	_, err := decodeBackupRow(snapshotTS, encoded)
+	return err
+}
+
+// appendBackupRow appends the format version, the row and a checksum.
+func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
+	start := len(buffer)
+	buffer = wire.AppendBytes(append(buffer, backupFormatVersion, byte(row.Kind)), row.Key)
+	switch row.Kind {
+	case kv.RowCounter:
+		buffer = wire.AppendVarint(buffer, row.Counter)
+	case kv.RowValue:
+		buffer = append(wire.AppendUint64(buffer, row.CommitTS), row.Value...)
+	default:
+		buffer = append(buffer, row.Value...)
+	}
+	return binary.LittleEndian.AppendUint32(buffer, computeRowChecksum(snapshotTS, buffer[start:]))
+}
+
+// computeRowChecksum is seeded with the snapshot, so rows of two backups cannot be mixed.
+func computeRowChecksum(snapshotTS keyspace.Timestamp, data []byte) uint32 {
+	return crc32.Update(uint32(snapshotTS)^uint32(snapshotTS>>32), checksumTable, data)
+}
+
+func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, error) {
+	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
+		return nil, err
+	}
+	rows := make([]kv.Row, len(encodedRows))
+	for index, encoded := range encodedRows {
+		var err error
+		if rows[index], err = decodeBackupRow(snapshotTS, encoded); err != nil {
+			return nil, newInvalidError("rows[%d]: %v", index, err)
+		}
+	}
+	return rows, nil
+}
+
+func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+	size := len(encoded) - crc32.Size
+	if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != computeRowChecksum(snapshotTS, encoded[:size]) {
+		return kv.Row{}, fmt.Errorf("the row is corrupt, or is not from the backup of snapshot_ts %d", snapshotTS)
+	}
+	if encoded[0] != backupFormatVersion {
+		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads version %d", encoded[0], backupFormatVersion)
+	}
+	reader := wire.NewReader(encoded[1:size])
+	row := kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
+	switch row.Kind {
+	case kv.RowCounter:
+		row.Counter = reader.Varint()
+	case kv.RowValue:
+		row.CommitTS, row.Value = keyspace.Timestamp(reader.Uint64()), reader.Rest()
+	case kv.RowFence:
+		row.Value = reader.Rest()
+	default:
+		reader.Fail()
+	}
+	switch {
+	case reader.Err() != nil || reader.Len() > 0:
+		return kv.Row{}, errors.New("the row is malformed")
+	case !kv.IsValidKey(row.Key):
+		return kv.Row{}, fmt.Errorf("the row's key has %d bytes; expected %d to %d", len(row.Key), keyspace.PrefixSize, kv.MaxKeySize)
+	case len(row.Value) > kv.MaxRowValueSize:
+		return kv.Row{}, fmt.Errorf("the row's value has %d bytes; the maximum is %d", len(row.Value), kv.MaxRowValueSize)
+	case row.Kind == kv.RowValue && (row.CommitTS == 0 || row.CommitTS > snapshotTS):
+		return kv.Row{}, fmt.Errorf("the row's commit_ts is %d; expected 1 to snapshot_ts %d", row.CommitTS, snapshotTS)
+	case !isStorableRow(row):
+		return kv.Row{}, fmt.Errorf("the row with the key %q is not one that a cluster stores", row.Key)
+	}
+	return row, nil
+}
+
+// isStorableRow reports whether row's key is one that calls can reach, and whether they can
+// decode what it holds. That excludes the markers, which would open a partly restored cluster.
+func isStorableRow(row kv.Row) bool {
+	table := keyspace.Table(row.Key[0])
+	stored, tag, _ := splitKey(row.Key)
+	identifier := string(stored)
+	if table == TableOrder {
+		identifier = decodeOrderID(stored)
+	}
+	untaggedKey := appendKey(nil, table, identifier)
+	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) || tag == tagNone && len(row.Key) != len(untaggedKey) {
+		return false
+	}
+	var err error
+	isLedger := table == TableStock || table == TableShopper
+	switch {
+	case table == TableOrder && row.Kind == kv.RowFence:
+		_, _, err = decodeFence(identifier, row.Value)
+	case table == TableOrder && row.Kind == kv.RowValue:
+		_, err = decodeOrderRow(row)
+	case isLedger && tag == tagInitial && row.Kind == kv.RowValue:
+		_, err = decodeInitial(identifier, row.Value)
+	case table == TableShopper && tag == tagHold && row.Kind == kv.RowValue:
+		_, err = decodeHoldRow(row)
+	case isLedger && row.Kind == kv.RowCounter:
+		return tag == tagAdjusted || row.Counter >= 0 && (tag == tagNone || tag == tagPurchased && table == TableShopper)
+	default:
+		return tag == tagNone && (table == TableCoupon && row.Kind == kv.RowValue || table == TableAdjustment && row.Kind != kv.RowCounter)
+	}
+	return err == nil
+}
