@@ -36,7 +36,7 @@ func runTests(m *testing.M) error {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		if *binaryPath, err = localcluster.BuildBinary(directory); err != nil {
+		if *binaryPath, err = localcluster.BuildBinary(directory, buildFlags...); err != nil {
 			return err
 		}
 	}
