@@ -150,9 +150,13 @@ func (c *Client) send(open *call) {
 		hint := c.locator.getHint()
 		destination, open.request.ClusterID = hint.Leader, hint.ClusterID
 	}
-	if destination == "" {
+	switch {
+	case destination == "":
 		c.locator.Search()
-	} else {
+	case open.request.Locate != nil || open.request.Probe:
+		// These change nothing, and their answers do not depend on the name that was dialed.
+		c.config.Network.SendToSeed(destination, transport.ChannelMetaRequest, encode(open.request))
+	default:
 		c.config.Network.Send(destination, transport.ChannelMetaRequest, encode(open.request))
 	}
 	delay := min(open.resendDelay, max(open.deadline-c.config.Runtime.Now(), 0))

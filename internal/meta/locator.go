@@ -64,7 +64,7 @@ func (l *Locator) Search() {
 	message := encode(request{ClusterID: l.hint.ClusterID, Locate: &locateRequest{IsServer: l.isServer}})
 	l.mutex.Unlock()
 	for _, target := range targets {
-		l.network.Send(target, transport.ChannelMetaRequest, message)
+		l.network.SendToSeed(target, transport.ChannelMetaRequest, message)
 	}
 }
 

@@ -63,22 +63,23 @@ func Run(ctx context.Context, config Config) error {
 	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness), config.Logger)
 	defer httpServer.Close()
 
+	// A fatal error ends the wait below without ending ctx.
+	serving, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	memory := node.PlanMemory(int64(config.MemoryBudget))
 	network := transport.NewTCP(transport.Config{
 		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
-		Logger: config.Logger, QueueSize: memory.PeerQueueBytes,
+		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, OnAddressInUse: fail,
 	})
 	defer network.Close()
 	engine := storage.NewEngine(storage.Config{FS: vfs.Default, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
 
-	// A fatal error ends the wait below without ending ctx.
-	serving, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
 	runtime := loop.NewSystem()
 	running, err := node.Open(node.Config{
 		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
-		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta, OnFatal: fail,
+		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
+		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },
 	})
 	if err != nil {
 		return errors.Join(err, engine.Close())
@@ -89,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 
 	<-serving.Done()
 	if ctx.Err() == nil {
-		err = fmt.Errorf("data directory %s: %w", config.DataDirectory, context.Cause(serving))
+		err = context.Cause(serving)
 	} else {
 		config.Logger.Info("handing over leaderships")
 		if !waitForCallback(running.Drain, drainTimeout) {

@@ -114,6 +114,11 @@ func (p *Process) OnDisconnect(callback func(peer keyspace.Address)) {
 	p.disconnectCallbacks = append(p.disconnectCallbacks, callback)
 }
 
+// SendToSeed implements transport.Network. A simulated host has only one name.
+func (p *Process) SendToSeed(seed keyspace.Address, channel transport.Channel, data []byte) {
+	p.Send(seed, channel, data)
+}
+
 // Send implements transport.Network.
 func (p *Process) Send(to keyspace.Address, channel transport.Channel, data []byte) {
 	if !p.IsAlive() {

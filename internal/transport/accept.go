@@ -26,12 +26,18 @@ func (t *TCP) acceptConnections() {
 }
 
 func (t *TCP) serveConnection(socket net.Conn) {
-	c, hello, err := t.openConnection(socket, false, false)
+	c := t.newConnection(socket)
+	dialer, isBulk, err := c.greetDialer()
+	if err == nil && hasListener(dialer.address) {
+		err = t.verifyDialer(c, dialer)
+	}
 	if err != nil {
+		// The dialer has no right to its address, so this is not a disconnect of that peer.
+		c.close(err)
 		t.logFailure(keyspace.Address(socket.RemoteAddr().String()), err)
 		return
 	}
-	r := route{peer: hello.Address, isBulk: hello.IsBulk}
+	r := route{peer: dialer.address, isBulk: isBulk}
 	t.addAccepted(r, c)
 	c.receiveFrames(r.peer)
 	t.removeAccepted(r, c)

@@ -3,10 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -16,10 +13,9 @@ import (
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
-	// acknowledgmentTimeout ends a connection whose data the peer's kernel does not
-	// acknowledge. Redialing finds a healed network sooner than TCP's backoff does.
-	acknowledgmentTimeout = 3 * time.Second
+	// foreignConnectionLifetime is how long the metadata channels have to tell a process
+	// of another cluster so. Then it must dial, and so resolve the name, again.
+	foreignConnectionLifetime = time.Second
 	// A connection starts with the small read buffer, since most carry only heartbeats.
 	// Metadata messages never enlarge it: their leader has a connection from every node.
 	smallReadBufferSize  = 2 << 10
@@ -32,17 +28,18 @@ var (
 	errIdle       = errors.New("connection closed because it was idle")
 	errSuperseded = errors.New("the peer opened another connection")
 
-	keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 3}
 	// A process may write to hundreds of connections at once, mostly a few bytes.
 	smallWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, smallWriteBufferSize) }}
 	largeWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, largeWriteBufferSize) }}
 )
 
-// connection is a socket after the handshake. Cancelling its context closes the
-// socket, and the first cause says why.
+// connection is a socket to a peer. Cancelling its context closes the socket, and
+// the first cause says why.
 type connection struct {
 	network *TCP
 	stream  net.Conn
+	// reader buffers stream. The handshake sets it.
+	reader  *bufio.Reader
 	context context.Context
 	close   context.CancelCauseFunc
 	// wasActive is set by traffic and cleared by the idle check.
@@ -50,9 +47,8 @@ type connection struct {
 	isClosingIdle atomic.Bool
 }
 
-// openConnection runs the handshake on socket and returns the peer's hello. It
-// closes socket if that fails.
-func (t *TCP) openConnection(socket net.Conn, isDialer, isBulk bool) (*connection, Hello, error) {
+// newConnection takes over socket.
+func (t *TCP) newConnection(socket net.Conn) *connection {
 	c := &connection{network: t, stream: socket}
 	c.context, c.close = context.WithCancelCause(t.context)
 	openConnections.Inc()
@@ -62,68 +58,17 @@ func (t *TCP) openConnection(socket net.Conn, isDialer, isBulk bool) (*connectio
 		_ = socket.Close()
 		openConnections.Dec()
 	})
-	hello, err := c.runHandshake(isDialer, isBulk)
-	// This is how crypto/tls reports the alert of a peer that rejects our certificate.
-	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
-		err = fmt.Errorf("%w: %w", errProtocol, err)
-	}
-	if err != nil {
-		c.close(err)
-		return nil, Hello{}, err
-	}
-	return c, hello, nil
-}
-
-func (c *connection) runHandshake(isDialer, isBulk bool) (Hello, error) {
-	t := c.network
-	if socket, isTCP := c.stream.(*net.TCPConn); isTCP {
-		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), SetUserTimeout(socket, acknowledgmentTimeout)); err != nil {
-			return Hello{}, err
-		}
-	}
-	if err := c.stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return Hello{}, err
-	}
-	if t.config.TLS != nil {
-		if err := c.startTLS(isDialer); err != nil {
-			return Hello{}, err
-		}
-	}
-	if _, err := c.stream.Write(Hello{Address: t.address, IsBulk: isBulk}.encode()); err != nil {
-		return Hello{}, err
-	}
-	hello, err := ReadHello(c.stream)
-	if err != nil {
-		return Hello{}, err
-	}
-	return hello, c.stream.SetDeadline(time.Time{})
-}
-
-func (c *connection) startTLS(isDialer bool) error {
-	wrap := tls.Server
-	if isDialer {
-		wrap = tls.Client
-	}
-	stream := wrap(c.stream, c.network.config.TLS)
-	c.stream = stream
-	err := stream.Handshake()
-	if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {
-		// Any reply that is not a hello makes the peer log that --cert-dir may differ.
-		_, _ = io.WriteString(plaintext.Conn, "this address requires TLS\n")
-	}
-	if _, isNetworkError := errors.AsType[net.Error](err); err == nil || isNetworkError || errors.Is(err, io.EOF) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", errProtocol, err)
+	return c
 }
 
 // receiveFrames delivers messages until the connection ends.
 func (c *connection) receiveFrames(peer keyspace.Address) {
-	reader := bufio.NewReaderSize(c.stream, smallReadBufferSize)
+	reader := c.reader
+	var foreignSince time.Time
 	for {
 		f, clusterID, err := readFrame(reader)
-		if err == nil && f.channel == channelIdleClose {
-			err = errIdle
+		if err == nil && f.channel >= ChannelCount {
+			err = c.handleControlFrame(peer, f.channel, clusterID)
 		}
 		if err != nil {
 			c.close(err)
@@ -134,12 +79,33 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 			reader = bufio.NewReaderSize(reader, largeReadBufferSize)
 		}
 		c.wasActive.Store(true)
-		if err := c.network.checkClusterID(clusterID, f.channel); err != nil {
-			c.network.logFailure(peer, err)
-		} else {
+		if err = c.network.checkClusterID(clusterID, f.channel); err == nil {
 			c.network.deliver(peer, f)
+			continue
+		}
+		c.network.logFailure(peer, err)
+		if foreignSince.IsZero() {
+			foreignSince = time.Now()
+		} else if time.Since(foreignSince) > foreignConnectionLifetime {
+			c.close(err)
+			return
 		}
 	}
+}
+
+// handleControlFrame returns an error if the frame ends the connection.
+func (c *connection) handleControlFrame(peer keyspace.Address, channel Channel, clusterID uint64) error {
+	if channel == channelIdleClose {
+		return errIdle
+	}
+	if channel != channelAddressInUse {
+		return nil
+	}
+	// In another cluster the same address may well name another process.
+	if err := c.network.checkClusterID(clusterID, channel); err != nil {
+		return err
+	}
+	return c.network.reportAddressInUse(string(peer))
 }
 
 // sendFrames writes whatever is queued, in as few writes as possible, until the

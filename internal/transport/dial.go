@@ -1,8 +1,13 @@
 package transport
 
 import (
-	"net"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 const (
@@ -12,6 +17,8 @@ const (
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 100 * time.Millisecond
 )
+
+var errNotConnected = errors.New("cannot connect")
 
 // runDialer connects whenever queue has frames, and returns once it has none
 // and no connection.
@@ -29,7 +36,7 @@ func (t *TCP) runDialer(r route, queue *sendQueue) {
 			delay = minRedialDelay
 		}
 		if err != nil {
-			droppedUnreachable.Add(float64(len(queue.takeAll(nil))))
+			t.dropFrames(r.peer, queue.takeAll(nil), err)
 			t.reportDisconnect(r.peer, err)
 			// Messages sent during the delay wait for the next dial.
 			if !t.sleep(delay) {
@@ -43,15 +50,23 @@ func (t *TCP) runDialer(r route, queue *sendQueue) {
 	}
 }
 
-// dialAndSend runs one connection, and returns nil if it closed because it was idle.
+// dialAndSend runs one connection. It returns nil if that closed because it was idle,
+// or if it showed that the peer's address is a seed's name for another server.
 func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(t.context, "tcp", string(r.peer))
+	if err := t.waitUntilSafeToDial(r.peer); err != nil {
+		return err
+	}
+	c, acceptor, err := t.dial(r.peer, Hello{Address: t.address, IsBulk: r.isBulk})
 	if err != nil {
 		return err
 	}
-	c, _, err := t.openConnection(socket, true, r.isBulk)
-	if err != nil {
+	if acceptor.address != r.peer {
+		c.close(nil)
+		return t.forwardSeedFrames(r.peer, acceptor.address, queue)
+	}
+	t.recordOwner(acceptor)
+	if err := c.writeFrames([]frame{t.incarnation.newFrame()}); err != nil {
+		c.close(err)
 		return err
 	}
 	// Even if the peer sends nothing here, reading detects its exit at once.
@@ -60,6 +75,27 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	defer idleChecks.Stop()
 	c.sendFrames(queue, idleChecks.C)
 	return c.getFailure()
+}
+
+// dial resolves address anew, and returns a connection to whichever server answers.
+func (t *TCP) dial(address keyspace.Address, own Hello) (*connection, endpoint, error) {
+	ctx, cancel := context.WithTimeout(t.context, dialTimeout)
+	defer cancel()
+	socket, err := t.config.Dial(ctx, "tcp", string(address))
+	if err != nil {
+		return nil, endpoint{}, fmt.Errorf("%w: %w", errNotConnected, err)
+	}
+	c := t.newConnection(socket)
+	acceptor, err := c.greetAcceptor(own)
+	return c, acceptor, err
+}
+
+func (t *TCP) dropFrames(peer keyspace.Address, frames []frame, err error) {
+	droppedUnreachable.Add(float64(len(frames)))
+	// The sender knows only the seed's name, so it cannot report this address.
+	if slices.ContainsFunc(frames, func(f frame) bool { return f.addressing == forwardedFromSeed }) && t.context.Err() == nil {
+		t.logWarning(peer, fmt.Errorf("a server in --join advertises this address: %w", err))
+	}
 }
 
 func (t *TCP) removeQueueIfEmpty(r route, queue *sendQueue) bool {

@@ -24,7 +24,7 @@ var (
 	})
 	refusals = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_transport_refusals_total",
-		Help: "Connections and messages refused for their certificate, cluster ID, protocol version or malformed data.",
+		Help: "Connections and messages refused for their certificate, address, cluster ID, protocol version or malformed data.",
 	})
 	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_transport_connections",

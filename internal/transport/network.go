@@ -35,8 +35,11 @@ type Network interface {
 	LocalAddress() keyspace.Address
 	// Send queues message, which must not be modified afterwards. It never blocks,
 	// connects on demand, and drops the message if the peer's bounded queue is
-	// full. A process may send to itself.
+	// full. Only a process whose LocalAddress is to receives it, which may be this one.
 	Send(to keyspace.Address, channel Channel, message []byte)
+	// SendToSeed is Send to whichever server seed leads to. seed may be another
+	// spelling of a server's address, or one name for several servers.
+	SendToSeed(seed keyspace.Address, channel Channel, message []byte)
 	// Handle sets the handler of channel. Messages without one are dropped.
 	Handle(channel Channel, handler Handler)
 	// OnDisconnect adds a callback for a connection that broke or could not be

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,10 @@ import (
 //
 // The checksum covers the rest of the frame. Every frame has the cluster ID
 // because a process may learn it while its connections are open.
+//
+// The first frame of each end is its incarnation. The dialer sends that only once the
+// acceptor's hello has named the expected address. A legacy peer (commit 71cff9e) sends
+// none, and ignores frames on channels that it does not know.
 const (
 	helloMagic      = "JORVIK"
 	protocolVersion = 1
@@ -31,7 +36,17 @@ const (
 
 	// channelIdleClose is the last frame of a connection that closes because it is idle.
 	channelIdleClose Channel = 0xff
+	// channelIncarnation carries the sender's incarnation (8).
+	channelIncarnation Channel = 0xfe
+	// channelAddressInUse tells a dialer that the address in its hello leads to another process.
+	channelAddressInUse Channel = 0xfd
 )
+
+// incarnation is a random number that identifies one process.
+type incarnation uint64
+
+// legacyIncarnation stands for every process that sends no incarnation.
+const legacyIncarnation incarnation = 0
 
 var (
 	// errProtocol marks failures that an operator must fix, unlike a lost connection.
@@ -43,7 +58,19 @@ var (
 // Hello is the first message of each end of a connection.
 type Hello struct {
 	Address keyspace.Address
-	IsBulk  bool
+	// IsBulk marks a dialer's second connection. In an acceptor's hello, where legacy
+	// peers neither set nor read it, it means that an incarnation follows.
+	IsBulk bool
+}
+
+func (h Hello) announcesIncarnation() bool { return h.IsBulk }
+
+func encodeAcceptorGreeting(address keyspace.Address, own incarnation) []byte {
+	greeting := bytes.NewBuffer(Hello{Address: address, IsBulk: true}.encode())
+	writer := bufio.NewWriterSize(greeting, 2*frameHeaderSize)
+	writeFrame(writer, 0, own.newFrame())
+	_ = writer.Flush()
+	return greeting.Bytes()
 }
 
 func (h Hello) encode() []byte {
@@ -82,7 +109,29 @@ func ReadHello(reader io.Reader) (Hello, error) {
 
 type frame struct {
 	channel Channel
-	message []byte
+	// addressing is not sent.
+	addressing addressing
+	message    []byte
+}
+
+func (i incarnation) newFrame() frame {
+	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint64(nil, uint64(i))}
+}
+
+// readIncarnation waits for the first frame, and leaves it unread if it is not an incarnation.
+func readIncarnation(reader *bufio.Reader) (incarnation, error) {
+	header, err := reader.Peek(frameHeaderSize)
+	if err != nil || Channel(header[16]) != channelIncarnation {
+		return legacyIncarnation, err
+	}
+	f, _, err := readFrame(reader)
+	if err != nil {
+		return legacyIncarnation, err
+	}
+	if len(f.message) != 8 {
+		return legacyIncarnation, fmt.Errorf("%w: its incarnation has %d bytes, expected 8", errProtocol, len(f.message))
+	}
+	return incarnation(binary.LittleEndian.Uint64(f.message)), nil
 }
 
 // writeFrame leaves any error in writer, whose Flush reports it.

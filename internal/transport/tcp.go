@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -29,6 +30,11 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the address that peers dial. The default is the listener's.
 	Advertise keyspace.Address
+	// OnAddressInUse reports an ErrAddressInUse, after which the process should exit.
+	// It may be called repeatedly and must not block. The default logs.
+	OnAddressInUse func(error)
+	// Dial opens a socket. The default is that of net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS serves both ends of a connection. Nil means plaintext.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -41,7 +47,8 @@ type Config struct {
 
 // TCP is the production Network. Each peer has its own queue and goroutines, so
 // a slow peer delays no other. A process sends on connections that it dials,
-// except to peers without a listener.
+// except to peers without a listener. A dialer verifies the address of the server
+// that it reached, and an acceptor that the dialer's address leads to the dialer.
 type TCP struct {
 	config     Config
 	address    keyspace.Address
@@ -52,10 +59,16 @@ type TCP struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	incarnation       incarnation
+	ownAddressChecked chan struct{}
+
 	mutex               sync.RWMutex
 	queues              map[route]*sendQueue
 	accepted            map[route]*connection
 	disconnectCallbacks []func(keyspace.Address)
+	// owners has the process that the last dial of each server's address reached.
+	owners  map[keyspace.Address]incarnation
+	aliases map[keyspace.Address]alias
 }
 
 // route identifies one of the at most two connections to a peer in one direction.
@@ -69,18 +82,32 @@ func NewTCP(config Config) *TCP {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.QueueSize = cmp.Or(config.QueueSize, 32<<20)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	if config.OnAddressInUse == nil {
+		config.OnAddressInUse = func(err error) { config.Logger.Error("peers refuse this process", "error", err) }
+	}
 	t := &TCP{
 		config:   config,
-		address:  keyspace.Address(clientPrefix + rand.Text()),
+		address:  newClientAddress(),
 		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Second},
 		queues:   map[route]*sendQueue{},
 		accepted: map[route]*connection{},
+		owners:   map[keyspace.Address]incarnation{},
+		aliases:  map[keyspace.Address]alias{},
+
+		incarnation:       incarnation(mathrand.Uint64() | 1),
+		ownAddressChecked: make(chan struct{}),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
-	if config.Listener != nil {
-		t.address = cmp.Or(config.Advertise, keyspace.Address(config.Listener.Addr().String()))
-		t.goroutines.Go(t.acceptConnections)
+	if config.Listener == nil {
+		close(t.ownAddressChecked)
+		return t
 	}
+	t.address = cmp.Or(config.Advertise, keyspace.Address(config.Listener.Addr().String()))
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.checkOwnAddress)
 	return t
 }
 
@@ -128,19 +155,23 @@ func (t *TCP) OnDisconnect(callback func(peer keyspace.Address)) {
 
 // Send implements Network.
 func (t *TCP) Send(to keyspace.Address, channel Channel, message []byte) {
-	if len(message) > MaxMessageSize {
+	t.sendFrame(to, frame{channel: channel, message: message})
+}
+
+func (t *TCP) sendFrame(to keyspace.Address, f frame) {
+	if len(f.message) > MaxMessageSize {
 		droppedTooLarge.Inc()
-		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(message), channel, MaxMessageSize))
+		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(f.message), f.channel, MaxMessageSize))
 		return
 	}
-	r := route{peer: to, isBulk: channel == ChannelSnapshot && hasListener(to) && hasListener(t.address)}
+	r := route{peer: to, isBulk: f.channel == ChannelSnapshot && hasListener(to) && hasListener(t.address)}
 	for {
 		queue := t.getQueue(r)
 		if queue == nil {
 			droppedUnreachable.Inc()
 			return
 		}
-		if queue.push(frame{channel: channel, message: message}, t.config.QueueSize) {
+		if queue.push(f, t.config.QueueSize) {
 			return
 		}
 	}
@@ -225,6 +256,8 @@ func (t *TCP) logFailure(peer keyspace.Address, err error) {
 func (t *TCP) logWarning(peer keyspace.Address, err error) {
 	t.warnings.Do(func() { t.config.Logger.Warn("cluster network error", "peer", peer, "error", err) })
 }
+
+func newClientAddress() keyspace.Address { return keyspace.Address(clientPrefix + rand.Text()) }
 
 func hasListener(address keyspace.Address) bool {
 	return !strings.HasPrefix(string(address), clientPrefix)

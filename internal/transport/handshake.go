@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// acknowledgmentTimeout ends a connection whose data the peer's kernel does not
+	// acknowledge. Redialing finds a healed network sooner than TCP's backoff does.
+	acknowledgmentTimeout = 3 * time.Second
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 3}
+
+// endpoint is the process at the other end of a connection, by its own account.
+type endpoint struct {
+	address     keyspace.Address
+	incarnation incarnation
+}
+
+// greetAcceptor runs the dialer's handshake up to its incarnation. Until the caller
+// sends that, closing the connection has no effect on the acceptor.
+func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
+	hello, err := c.exchangeHellos(true, own.encode())
+	acceptor.address = hello.Address
+	if err == nil && hello.announcesIncarnation() {
+		acceptor.incarnation, err = readIncarnation(c.reader)
+	}
+	return acceptor, c.finishHandshake(err)
+}
+
+// greetDialer runs the acceptor's handshake.
+func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
+	hello, err := c.exchangeHellos(false, encodeAcceptorGreeting(c.network.address, c.network.incarnation))
+	dialer.address = hello.Address
+	if err == nil {
+		dialer.incarnation, err = readIncarnation(c.reader)
+	}
+	return dialer, hello.IsBulk, c.finishHandshake(err)
+}
+
+func (c *connection) exchangeHellos(isDialer bool, greeting []byte) (Hello, error) {
+	if socket, isTCP := c.stream.(*net.TCPConn); isTCP {
+		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), SetUserTimeout(socket, acknowledgmentTimeout)); err != nil {
+			return Hello{}, err
+		}
+	}
+	if err := c.stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return Hello{}, err
+	}
+	if c.network.config.TLS != nil {
+		if err := c.startTLS(isDialer); err != nil {
+			return Hello{}, err
+		}
+	}
+	if _, err := c.stream.Write(greeting); err != nil {
+		return Hello{}, err
+	}
+	c.reader = bufio.NewReaderSize(c.stream, smallReadBufferSize)
+	return ReadHello(c.reader)
+}
+
+// finishHandshake closes the connection if the handshake failed with err.
+func (c *connection) finishHandshake(err error) error {
+	if err == nil {
+		err = c.stream.SetDeadline(time.Time{})
+	}
+	// This is how crypto/tls reports the alert of a peer that rejects our certificate.
+	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
+		err = fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	if err != nil {
+		c.close(err)
+	}
+	return err
+}
+
+func (c *connection) startTLS(isDialer bool) error {
+	wrap := tls.Server
+	if isDialer {
+		wrap = tls.Client
+	}
+	stream := wrap(c.stream, c.network.config.TLS)
+	c.stream = stream
+	err := stream.Handshake()
+	if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {
+		// Any reply that is not a hello makes the peer log that --cert-dir may differ.
+		_, _ = io.WriteString(plaintext.Conn, "this address requires TLS\n")
+	}
+	if _, isNetworkError := errors.AsType[net.Error](err); err == nil || isNetworkError || errors.Is(err, io.EOF) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errProtocol, err)
+}
