@@ -36,7 +36,7 @@ func (c *Client) runSurvey(done func(survey)) {
 			probeAll(answer.Peers, false)
 		}
 		if openCount--; openCount == 0 {
-			slices.Sort(result.silent)
+			result.addUnansweredPeers()
 			slices.SortFunc(result.servers, func(a, b probeReply) int { return cmp.Compare(a.Node.Address, b.Node.Address) })
 			// Two spellings of an address may reach the same server.
 			result.servers = slices.CompactFunc(result.servers, func(a, b probeReply) bool { return a.Node == b.Node })
@@ -56,6 +56,24 @@ func (c *Client) runSurvey(done func(survey)) {
 	if probeAll(c.config.Seeds, true); openCount == 0 {
 		done(result)
 	}
+}
+
+// addUnansweredPeers completes s.silent with the advertised addresses for which only
+// another server has answered, as happens when a name is stale.
+func (s *survey) addUnansweredPeers() {
+	isAccountedFor := map[keyspace.Address]bool{}
+	for _, server := range s.servers {
+		isAccountedFor[server.Node.Address] = true
+	}
+	for _, server := range s.servers {
+		for _, peer := range server.Peers {
+			if !isAccountedFor[peer] {
+				isAccountedFor[peer], s.silent = true, append(s.silent, peer)
+			}
+		}
+	}
+	slices.Sort(s.silent)
+	s.silent = slices.Compact(s.silent)
 }
 
 // getMembership returns the cluster that the servers belong to, zero if none.

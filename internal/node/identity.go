@@ -28,7 +28,8 @@ const (
 type identity struct {
 	FormatVersion int             `json:"format_version"`
 	NodeID        keyspace.NodeID `json:"node_id"`
-	// Address is fixed once the node has joined, since descriptors hold it.
+	// Address is fixed once the node has joined, since descriptors hold it. Until then
+	// version 1 has none.
 	Address keyspace.Address `json:"address,omitzero"`
 	meta.Membership
 	// Checksum is the CRC-32 of the encoding in which Checksum is zero.
@@ -87,8 +88,7 @@ func loadIdentity(config *Config) (identity, error) {
 		if _, err := config.FS.Stat(config.FS.PathJoin(config.Directory, hostDirectory)); err == nil {
 			return identity{}, fmt.Errorf("it holds %s but no %s; empty the directory to rebuild the node from its peers", hostDirectory, identityFile)
 		}
-		created := identity{FormatVersion: formatVersion, NodeID: keyspace.NodeID(config.Runtime.Uint64() | 1)}
-		return created, saveIdentity(config.FS, config.Directory, created)
+		return createIdentity(config)
 	}
 	if err != nil {
 		return identity{}, err
@@ -97,7 +97,11 @@ func loadIdentity(config *Config) (identity, error) {
 	if err != nil {
 		return identity{}, err
 	}
-	if address := config.Network.LocalAddress(); loaded.Address != "" && loaded.Address != address {
+	if address := config.Network.LocalAddress(); loaded.Address != address {
+		if loaded.ClusterID == 0 {
+			// The directory may be a copy, as in a machine image, and no two nodes may share an ID.
+			return createIdentity(config)
+		}
 		return identity{}, fmt.Errorf("it belongs to the node at %s of cluster %s, but this process advertises %s; correct --data-dir or --advertise",
 			loaded.Address, loaded.ClusterID, address)
 	}
@@ -106,4 +110,9 @@ func loadIdentity(config *Config) (identity, error) {
 	}
 	loaded.FormatVersion = formatVersion
 	return loaded, saveIdentity(config.FS, config.Directory, loaded)
+}
+
+func createIdentity(config *Config) (identity, error) {
+	created := identity{FormatVersion: formatVersion, NodeID: keyspace.NodeID(config.Runtime.Uint64() | 1), Address: config.Network.LocalAddress()}
+	return created, saveIdentity(config.FS, config.Directory, created)
 }

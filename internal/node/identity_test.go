@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
@@ -78,6 +79,22 @@ func TestVersion1DirectoryIsDurablyMarkedBeforeTheStoreOpens(t *testing.T) {
 	require.Equal(t, testIdentity, actual)
 }
 
+func TestDirectoryThatHasNotJoinedKeepsItsNodeIDOnlyAtItsAddress(t *testing.T) {
+	fileSystem, simulator := vfs.NewMem(), simenv.New(1, simenv.Config{})
+	require.NoError(t, fileSystem.MkdirAll(testDirectory, 0o700))
+	loadNodeID := func(process *simenv.Process) keyspace.NodeID {
+		loaded, err := loadIdentity(&Config{Runtime: process, Network: process, FS: fileSystem, Directory: testDirectory})
+		require.NoError(t, err)
+		return loaded.NodeID
+	}
+	original, other := simulator.AddHost("original").Start(), simulator.AddHost("other").Start()
+	originalID := loadNodeID(original)
+	require.Equal(t, originalID, loadNodeID(original))
+	otherID := loadNodeID(other)
+	require.NotEqual(t, originalID, otherID)
+	require.Equal(t, otherID, loadNodeID(other))
+}
+
 func TestMemoryPlanFitsItsBudget(t *testing.T) {
 	for _, budget := range []int64{MinMemoryBudget, 1 << 30, 64 << 30} {
 		plan := PlanMemory(budget)
@@ -91,10 +108,16 @@ func TestMemoryPlanFitsItsBudget(t *testing.T) {
 func FuzzDecodeIdentity(f *testing.F) {
 	valid := testIdentity
 	valid.Checksum = valid.computeChecksum()
+	version1 := valid
+	version1.FormatVersion = 1
+	version1.Checksum = version1.computeChecksum()
 	f.Add(valid.encode())
+	f.Add(version1.encode())
+	f.Add(valid.encode()[:40])
+	f.Add([]byte(`{"format_version": 3, "node_id": "of another type"}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeIdentity(encoded); err == nil {
-			require.Equal(t, valid, decoded)
+			require.Contains(t, []identity{valid, version1}, decoded)
 		}
 	})
 }

@@ -47,6 +47,8 @@ type Config struct {
 	// Authenticator guards the profile endpoints. It may be nil.
 	Authenticator *security.Authenticator
 	Logger        *slog.Logger
+	// Dial replaces the system's resolver and dialer if it is not nil.
+	Dial transport.DialFunc
 }
 
 // Run serves until ctx ends, hands over the node's leaderships and stops. HTTP
@@ -69,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	memory := node.PlanMemory(int64(config.MemoryBudget))
 	network := transport.NewTCP(transport.Config{
 		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
-		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, OnAddressInUse: fail,
+		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, Dial: config.Dial, OnAddressInUse: fail,
 	})
 	defer network.Close()
 	engine := storage.NewEngine(storage.Config{FS: vfs.Default, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})

@@ -87,12 +87,16 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, addresses ...keyspace.Address) *testCluster {
-	c := &testCluster{network: transport.NewTCP(transport.Config{})}
-	t.Cleanup(func() { _ = c.network.Close() })
+	var configs []Config
 	for _, address := range addresses {
-		config := newConfig(t, t.TempDir(), string(address))
-		c.configs, c.seeds = append(c.configs, config), append(c.seeds, keyspace.Address(config.Listener.Addr().String()))
+		configs = append(configs, newConfig(t, t.TempDir(), string(address)))
 	}
+	return initializeCluster(t, configs, addresses)
+}
+
+func initializeCluster(t *testing.T, configs []Config, seeds []keyspace.Address) *testCluster {
+	c := &testCluster{configs: configs, seeds: seeds, network: transport.NewTCP(transport.Config{Dial: configs[0].Dial})}
+	t.Cleanup(func() { _ = c.network.Close() })
 	for _, config := range c.configs {
 		config.Seeds = c.seeds
 		c.stops = append(c.stops, startServer(t, config))
@@ -100,6 +104,11 @@ func startCluster(t *testing.T, addresses ...keyspace.Address) *testCluster {
 	}
 	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: c.network, Seeds: c.seeds})
 	t.Cleanup(c.metadata.Close)
+	require.Eventually(t, func() bool {
+		counts := make(chan int, 1)
+		c.metadata.CountServers(func(count int) { counts <- count })
+		return <-counts == len(configs)
+	}, waitTimeout, pollInterval)
 	initErrors := make(chan error, 1)
 	c.metadata.Initialize([]meta.TableSpec{{Table: testTable, ShardsPerNode: 1}}, func(_ meta.InitResult, err error) { initErrors <- err })
 	require.NoError(t, <-initErrors)

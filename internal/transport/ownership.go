@@ -76,6 +76,9 @@ func (t *TCP) checkOwnAddress() {
 			_ = t.reportAddressInUse("this process")
 			return
 		case errors.Is(err, errNotConnected) || !errors.Is(err, os.ErrDeadlineExceeded):
+			if owner.incarnation != t.incarnation && t.context.Err() == nil {
+				t.config.Logger.Info("this process cannot reach itself at --advertise; peers accept it only if they can", "address", t.address, "reached", owner.address, "error", err)
+			}
 			close(t.ownAddressChecked)
 			return
 		}

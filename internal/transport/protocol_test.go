@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,27 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if decoded, clusterID, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil {
 			require.True(t, bytes.HasPrefix(input, encodeFrame(t, clusterID, decoded)))
+		}
+	})
+}
+
+func FuzzReadIncarnation(f *testing.F) {
+	f.Add(encodeFrame(f, 0, incarnation(7).newFrame()))
+	f.Add(encodeFrame(f, 0, frame{channel: channelIncarnation, message: []byte("short")}))
+	f.Add(encodeFrame(f, 7, frame{channel: ChannelRaft, message: []byte("message")}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := bufio.NewReader(bytes.NewReader(input))
+		decoded, err := readIncarnation(reader)
+		if err != nil {
+			return
+		}
+		unread, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		if first, _, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil && first.channel == channelIncarnation {
+			require.Equal(t, first, decoded.newFrame())
+		} else {
+			require.Equal(t, legacyIncarnation, decoded)
+			require.Equal(t, input, unread)
 		}
 	})
 }

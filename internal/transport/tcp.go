@@ -23,6 +23,9 @@ import (
 // clientPrefix starts the name of a process that has no listener.
 const clientPrefix = "client/"
 
+// DialFunc resolves address and opens a socket to it.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Config configures a TCP network. Zero sizes and durations get defaults.
 type Config struct {
 	// Listener accepts peers, and is closed by TCP.Close. If it is nil, the process
@@ -33,8 +36,8 @@ type Config struct {
 	// OnAddressInUse reports an ErrAddressInUse, after which the process should exit.
 	// It may be called repeatedly and must not block. The default logs.
 	OnAddressInUse func(error)
-	// Dial opens a socket. The default is that of net.Dialer.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial defaults to net.Dialer.DialContext.
+	Dial DialFunc
 	// TLS serves both ends of a connection. Nil means plaintext.
 	TLS    *tls.Config
 	Logger *slog.Logger

@@ -33,8 +33,9 @@ type receivedMessage struct {
 
 type testPeer struct {
 	*TCP
-	messages    chan receivedMessage
-	disconnects chan keyspace.Address
+	messages      chan receivedMessage
+	disconnects   chan keyspace.Address
+	addressErrors chan error
 }
 
 func openListener(t testing.TB, address keyspace.Address) net.Listener {
@@ -51,7 +52,9 @@ func startServer(t testing.TB, config Config) *testPeer {
 
 func startPeer(t testing.TB, config Config) *testPeer {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	p := &testPeer{TCP: NewTCP(config), messages: make(chan receivedMessage, 1000), disconnects: make(chan keyspace.Address, 1000)}
+	p := &testPeer{messages: make(chan receivedMessage, 1000), disconnects: make(chan keyspace.Address, 1000), addressErrors: make(chan error, 1000)}
+	config.OnAddressInUse = func(err error) { p.addressErrors <- err }
+	p.TCP = NewTCP(config)
 	for channel := range ChannelCount {
 		p.Handle(channel, func(from keyspace.Address, data []byte) { p.messages <- receivedMessage{from, channel, data} })
 	}

@@ -1,10 +1,8 @@
 package fault
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"testing"
 
@@ -87,11 +85,11 @@ func (s *scenario) injectMixedVersionFaults(minority, majority string) {
 			apply := diskFaults[kind](s, name)
 			s.kill(name)
 			apply()
-			snapshotCount := s.countInstalledSnapshots(name)
+			snapshotCount := s.countInLog(name, "installed a snapshot")
 			s.restartAndWait(name)
 			s.waitUntilReplicated()
 			if kind == "empty" {
-				require.Greater(s.t, s.countInstalledSnapshots(name), snapshotCount)
+				require.Greater(s.t, s.countInLog(name, "installed a snapshot"), snapshotCount)
 			}
 		}
 	}
@@ -99,10 +97,4 @@ func (s *scenario) injectMixedVersionFaults(minority, majority string) {
 	s.kill(s.listServers()...)
 	s.restartAndWait(s.listServers()...)
 	s.waitUntilReplicated()
-}
-
-func (s *scenario) countInstalledSnapshots(name string) int {
-	log, err := os.ReadFile(s.LogPath(name))
-	require.NoError(s.t, err)
-	return bytes.Count(log, []byte("installed a snapshot"))
 }
