@@ -121,7 +121,7 @@ func (c *Client) handleResult(order *pendingOrder, result *jorvikv1.PlaceOrderRe
 		c.failOrder(order, status.Errorf(codes.Internal, "the gateway returned outcome status %v", result.GetOutcome().GetStatus()))
 		return
 	}
-	c.finishOrder(order, Result{Status: outcomeStatus, Outcome: result.GetOutcome(), SendCount: int(order.sendCount.Load())})
+	c.finishOrder(order, Result{Status: outcomeStatus, Outcome: result.GetOutcome(), State: result.GetState(), SendCount: int(order.sendCount.Load())})
 }
 
 // retryOrder schedules the next send of an order that failed with cause, or fails the order.

@@ -13,7 +13,8 @@ const (
 	// StatusUnknown means that the order may have committed, or may still commit. Place it again
 	// under the same ID, or call ResolveOrder. Never place it under a new ID.
 	StatusUnknown Status = iota
-	// StatusCommitted means that all effects of the order are durable and visible. It is final.
+	// StatusCommitted means that all effects of the order are durable and visible. It is final, even if
+	// the order was cancelled afterwards, which Result.State shows.
 	StatusCommitted
 	// StatusRejected means that a business rule failed and the order has no effect. It is final.
 	StatusRejected
@@ -47,6 +48,10 @@ type Result struct {
 	// Outcome is set if Status is committed, rejected or aborted. It holds the commit timestamp or the
 	// reason for the rejection.
 	Outcome *jorvikv1.Outcome
+	// State is that of a committed order at some moment during the call. Confirm an order only if it is
+	// held or captured. A gateway that predates the field leaves it unspecified; GetOutcomeWithState
+	// then returns it.
+	State jorvikv1.OrderState
 	// Err is set if Status is refused or unknown.
 	Err error
 	// SendCount is the number of times that the order was sent to a gateway.

@@ -62,30 +62,35 @@ func (s checkoutService) placeOrder(writer http.ResponseWriter, request *http.Re
 		Amount:     unitPrice * int64(checkout.Quantity),
 		SaleId:     saleID,
 	})
-	switch result.Status {
-	case client.StatusCommitted, client.StatusRejected, client.StatusAborted:
-		writeOutcome(writer, result.Outcome)
-	case client.StatusRefused, client.StatusUnknown:
+	switch {
+	case result.Err != nil:
 		writeFailure(writer, result.Err)
+	case result.Status == client.StatusCommitted && result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED:
+		s.resolveOrder(writer, request) // The gateway predates Result.State.
+	default:
+		writeOutcome(writer, result.Outcome, result.State)
 	}
 }
 
 // resolveOrder is for a shopper who stops waiting. The order has either committed or never will, so
-// after "declined" or "aborted" it is safe to check out again under a new ID.
+// after "declined", "aborted" or "cancelled" it is safe to check out again under a new ID.
 func (s checkoutService) resolveOrder(writer http.ResponseWriter, request *http.Request) {
-	outcome, err := s.store.ResolveOrder(request.Context(), request.PathValue("id"))
+	outcome, state, err := s.store.ResolveOrderWithState(request.Context(), request.PathValue("id"))
 	if err != nil {
 		writeFailure(writer, err)
 		return
 	}
-	writeOutcome(writer, outcome)
+	writeOutcome(writer, outcome, state)
 }
 
-func writeOutcome(writer http.ResponseWriter, outcome *jorvikv1.Outcome) {
-	switch client.GetOutcomeStatus(outcome) {
-	case client.StatusCommitted:
+// writeOutcome confirms by state: a cancelled order stays committed, but its stock may have been sold again.
+func writeOutcome(writer http.ResponseWriter, outcome *jorvikv1.Outcome, state jorvikv1.OrderState) {
+	switch outcomeStatus := client.GetOutcomeStatus(outcome); {
+	case state == jorvikv1.OrderState_ORDER_STATE_HELD, state == jorvikv1.OrderState_ORDER_STATE_CAPTURED:
 		writeResponse(writer, http.StatusOK, checkoutResponse{State: "confirmed"})
-	case client.StatusRejected:
+	case outcomeStatus == client.StatusCommitted:
+		writeResponse(writer, http.StatusGone, checkoutResponse{State: "cancelled"})
+	case outcomeStatus == client.StatusRejected:
 		writeResponse(writer, http.StatusConflict, checkoutResponse{State: "declined", Reason: outcome.RejectReason.String()})
 	default:
 		writeResponse(writer, http.StatusGone, checkoutResponse{State: "aborted"})

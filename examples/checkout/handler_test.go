@@ -30,9 +30,9 @@ func TestCheckout(t *testing.T) {
 		return store
 	}
 	store := newClient(time.Minute)
-	_, err = store.CreateItems(t.Context(), []*jorvikv1.Item{{ItemId: "lamp", Stock: 10}, {ItemId: "rug", Stock: 10}})
+	_, err = store.CreateItems(t.Context(), []*jorvikv1.Item{{ItemId: "lamp", Stock: 10}, {ItemId: "rug", Stock: 10}, {ItemId: "last rug", Stock: 1}})
 	require.NoError(t, err)
-	_, err = store.CreateAccounts(t.Context(), []*jorvikv1.Account{{ShopperId: "alice", Balance: 100_000}})
+	_, err = store.CreateAccounts(t.Context(), []*jorvikv1.Account{{ShopperId: "alice", Balance: 100_000}, {ShopperId: "bob", Balance: 100_000}})
 	require.NoError(t, err)
 
 	send := func(store *client.Client, method, path, body string) string {
@@ -57,6 +57,16 @@ func TestCheckout(t *testing.T) {
 	assert.Equal(t, "declined", checkOut(store, "cart-3", "lamp", 1), "over the limit")
 	assert.Equal(t, "aborted", resolve("cart-4"))
 	assert.Equal(t, "aborted", checkOut(store, "cart-4", "rug", 1), "a request that arrives after it was resolved")
+
+	assert.Equal(t, "confirmed", checkOut(store, "cart-6", "last rug", 1))
+	_, err = store.CancelOrder(t.Context(), "cart-6")
+	require.NoError(t, err)
+	assert.Equal(t, "confirmed", send(store, http.MethodPut, "/checkouts/cart-7", `{"shopper_id": "bob", "item_id": "last rug", "quantity": 1}`))
+	assert.Equal(t, "cancelled", checkOut(store, "cart-6", "last rug", 1), "a repeated request for a unit that was sold again")
+	assert.Equal(t, "cancelled", resolve("cart-6"))
+	_, err = store.CaptureOrder(t.Context(), "cart-7")
+	require.NoError(t, err)
+	assert.Equal(t, "confirmed", resolve("cart-7"))
 
 	// The gateway pauses with the order in its socket, and executes it after the caller's timeout.
 	shortTimeoutStore := newClient(2 * time.Second)

@@ -61,8 +61,9 @@ func TestBackupDuringSaleRestoresIntoLargerCluster(t *testing.T) {
 	const placeCaptured = "order place --order-id @captured --shopper-id @bob --item @lamp --amount 1 --coupon-code @WELCOME"
 	const restock = "item adjust --request-id @restock --item-id @rug --delta 5"
 	source.run(1, "order resolve --order-id @aborted")
-	rejected, aborted, captured := source.run(1, placeRejected), source.run(1, placeAborted), source.run(0, placeCaptured)
+	source.run(0, placeCaptured)
 	source.run(0, "order capture --order-id @captured")
+	rejected, aborted, captured := source.run(1, placeRejected), source.run(1, placeAborted), source.run(0, placeCaptured)
 	restocked := source.run(0, restock)
 
 	path := filepath.Join(t.TempDir(), "sale.backup")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,11 +44,11 @@ func newOrderIDCommand(name, summary string, run func(*cobra.Command, *client.Cl
 }
 
 func resolveOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
-	outcome, err := store.ResolveOrder(cmd.Context(), orderID)
+	outcome, state, err := store.ResolveOrderWithState(cmd.Context(), orderID)
 	if err != nil {
 		return err
 	}
-	return writeOutcome(cmd, flags, orderID, outcome)
+	return writeOutcome(cmd, flags, orderID, outcome, state)
 }
 
 func getOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
@@ -59,7 +60,7 @@ func getOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orde
 		return err
 	}
 	if client.GetOutcomeStatus(outcome) != client.StatusCommitted {
-		return writeOutcome(cmd, flags, orderID, outcome)
+		return writeOutcome(cmd, flags, orderID, outcome, jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED)
 	}
 	snapshot, err := store.ReadSnapshot(cmd.Context(), &jorvikv1.ReadSnapshotRequest{OrderIds: []string{orderID}})
 	if err != nil {
@@ -92,15 +93,16 @@ func cancelOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, o
 	return flags.writeResult(cmd, response, formatOrder(response.Order))
 }
 
-// writeOutcome writes outcome, and returns an error unless the order committed.
-func writeOutcome(cmd *cobra.Command, flags *clientFlags, orderID string, outcome *jorvikv1.Outcome) error {
-	if err := flags.writeResult(cmd, &jorvikv1.PlaceOrderResponse{Outcome: outcome}, formatOutcome(orderID, outcome)); err != nil {
-		return err
+// writeOutcome writes outcome and state, and returns an error unless the order is held or captured.
+func writeOutcome(cmd *cobra.Command, flags *clientFlags, orderID string, outcome *jorvikv1.Outcome, state jorvikv1.OrderState) error {
+	text, failure := formatOutcome(orderID, outcome), errNotCommitted
+	if client.GetOutcomeStatus(outcome) == client.StatusCommitted {
+		text, failure = text+"\nstate\t"+formatOrderState(state), nil
+		if state != jorvikv1.OrderState_ORDER_STATE_HELD && state != jorvikv1.OrderState_ORDER_STATE_CAPTURED {
+			failure = fmt.Errorf("the order committed, and is now %s", formatOrderState(state))
+		}
 	}
-	if client.GetOutcomeStatus(outcome) != client.StatusCommitted {
-		return errNotCommitted
-	}
-	return nil
+	return cmp.Or(flags.writeResult(cmd, &jorvikv1.PlaceOrderResponse{Outcome: outcome, State: state}, text), failure)
 }
 
 func formatOutcome(orderID string, outcome *jorvikv1.Outcome) string {

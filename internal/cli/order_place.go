@@ -19,8 +19,8 @@ func newOrderPlaceCommand() *cobra.Command {
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "place --order-id ID --shopper-id ID --item ID[=QUANTITY]... --amount N",
 		Short: "Place an order",
-		Long: `Place an order and print its outcome. Repeating the command with the same --order-id is safe.
-Exit status: 0 committed; 1 rejected, aborted or refused; 3 unknown.`,
+		Long: `Place an order and print its outcome and state. Repeating the command with the same --order-id is safe.
+Exit status: 0 held or captured; 1 rejected, aborted, cancelled or refused; 3 unknown.`,
 		Example: `  jorvik order place --order-id order-1 --shopper-id alice --item lamp --amount 1999
   jorvik order place --order-id order-2 --shopper-id bob --item lamp=2 --item rug --amount 8997 \
     --coupon-code WELCOME-1 --sale-id midnight --per-shopper-limit lamp=2`,
@@ -36,7 +36,10 @@ Exit status: 0 committed; 1 rejected, aborted or refused; 3 unknown.`,
 		case client.StatusUnknown:
 			return fmt.Errorf("order %q: %w\nIt may have committed. Repeat this command, or run `jorvik order resolve`", request.OrderId, result.Err)
 		default:
-			return writeOutcome(cmd, flags, request.OrderId, result.Outcome)
+			if result.Status == client.StatusCommitted && result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED {
+				return resolveOrder(cmd, store, flags, request.OrderId) // The gateway predates the state field.
+			}
+			return writeOutcome(cmd, flags, request.OrderId, result.Outcome, result.State)
 		}
 	})
 	flags := cmd.Flags()

@@ -146,3 +146,21 @@ func TestEmptyFiltersAndNumbersAreUsageErrors(t *testing.T) {
 		assert.Contains(t, s.run(2, command, "--"+flag, "").stderr, flag)
 	}
 }
+
+func TestRepeatedPlacementOfCancelledOrderFails(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	const place = "order place --order-id @1 --shopper-id @alice --item @rug --amount 1"
+	assert.Regexp(t, `state +held`, s.run(0, place).stdout)
+	s.run(0, "order cancel --order-id @1")
+	s.run(0, "order place --order-id @2 --shopper-id @bob --item @rug --amount 1")
+	for _, command := range []string{place, "order resolve --order-id @1"} {
+		result := s.run(1, command)
+		assert.Regexp(t, `(?s)outcome +committed.*state +cancelled`, result.stdout)
+		assert.Contains(t, result.stderr, "is now cancelled")
+		assert.Equal(t, "ORDER_STATE_CANCELLED", decodeJSON[struct{ State string }](t, s.run(1, command+" --json")).State)
+	}
+	s.run(0, "order get --order-id @1")
+	s.run(0, "order capture --order-id @2")
+	assert.Regexp(t, `state +captured`, s.run(0, "order resolve --order-id @2").stdout)
+}

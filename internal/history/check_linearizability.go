@@ -33,8 +33,11 @@ var orderModel = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) {
 		operation := input.(orderOperation)
 		next, expected := operation.apply(state.(orderState))
+		// A gateway that predates the state field omits it.
+		actualState := operation.call.getState()
+		isStateCurrent := actualState == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED || actualState == next.state
 		// An unknown call that had no effect is ordered last.
-		return operation.call.isUnknown() || operation.call.Code == expected, next
+		return operation.call.isUnknown() || operation.call.Code == expected && isStateCurrent, next
 	},
 }
 

@@ -131,6 +131,7 @@ func recordScenario(t *testing.T) *scenario {
 	send("capture a", &jorvikv1.CaptureOrderRequest{OrderId: "a"})
 	send("cancel captured", &jorvikv1.CancelOrderRequest{OrderId: "a"})
 	send("cancel d", &jorvikv1.CancelOrderRequest{OrderId: "d"})
+	send("repeat cancelled d", newOrderRequest("d", "lamp", "two", 0))
 	send("abort h", &jorvikv1.ResolveOrderRequest{OrderId: "h"})
 	send("place aborted", newOrderRequest("h", "desk", "", 0))
 	send("list", &jorvikv1.ListOrdersRequest{ShopperId: "alice", PageSize: 2})
@@ -202,6 +203,12 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"one_outcome", "reason", func(s *scenario) { s.named["sold out"].getOutcome().ItemId = "desk" }},
 		{"one_outcome", "adjustment", func(s *scenario) { s.setError("restock", codes.FailedPrecondition) }},
 		{"linearizable_orders", "outcome disappears", func(s *scenario) { s.setError("get a", codes.NotFound) }},
+		{"linearizable_orders", "cancelled order is reported as held", func(s *scenario) {
+			s.named["repeat cancelled d"].Response = s.named["place d"].Response
+		}},
+		{"linearizable_orders", "state from the future", func(s *scenario) {
+			s.named["get a"].Response.(*jorvikv1.GetOutcomeResponse).State = jorvikv1.OrderState_ORDER_STATE_CAPTURED
+		}},
 		{"linearizable_orders", "refused order commits", func(s *scenario) { s.setError("place d", codes.ResourceExhausted) }},
 		{"linearizable_orders", "other contents get the outcome", func(s *scenario) {
 			s.named["other contents"].Code, s.named["other contents"].Response = codes.OK, s.named["place a"].Response

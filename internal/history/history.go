@@ -86,6 +86,14 @@ func (c *Call) getOutcome() *jorvikv1.Outcome {
 	return nil
 }
 
+// getState returns the state beside the outcome in the reply, if any.
+func (c *Call) getState() jorvikv1.OrderState {
+	if response, ok := c.Response.(interface{ GetState() jorvikv1.OrderState }); ok {
+		return response.GetState()
+	}
+	return jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED
+}
+
 // getRecord returns the order in the reply to a capture or a cancellation, or nil.
 func (c *Call) getRecord() *jorvikv1.Order {
 	if response, ok := c.Response.(interface{ GetOrder() *jorvikv1.Order }); ok {

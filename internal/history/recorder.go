@@ -161,7 +161,7 @@ func (r *recorder) exchangeResults(ctx context.Context, gateway int, orders []*j
 				return status.Errorf(codeProtocolError, "the result {%v} matches no unanswered order", result)
 			}
 			delete(pending, result.Sequence)
-			r.finishCall(call, &jorvikv1.PlaceOrderResponse{Outcome: result.Outcome}, status.Error(codes.Code(result.ErrorCode), result.ErrorMessage))
+			r.finishCall(call, &jorvikv1.PlaceOrderResponse{Outcome: result.Outcome, State: result.State}, status.Error(codes.Code(result.ErrorCode), result.ErrorMessage))
 		}
 	}
 }

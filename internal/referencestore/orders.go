@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -24,7 +25,11 @@ func (s *Store) PlaceOrder(_ context.Context, request *jorvikv1.PlaceOrderReques
 	} else if decided.request != nil && !proto.Equal(sortLines(decided.request), sortLines(request)) {
 		return nil, status.Errorf(codes.AlreadyExists, "order %q has other contents", request.OrderId)
 	}
-	return &jorvikv1.PlaceOrderResponse{Outcome: decided.outcome}, nil
+	return &jorvikv1.PlaceOrderResponse{Outcome: decided.outcome, State: s.getState(request.OrderId)}, nil
+}
+
+func (s *Store) getState(orderID string) jorvikv1.OrderState {
+	return s.orders.get(orderID, math.MaxUint64).GetState()
 }
 
 // sortLines returns a copy of request for comparisons, in which the order of lines does not count.
@@ -49,7 +54,8 @@ func (s *Store) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) erro
 		for _, request := range batch.Orders {
 			response, err := s.PlaceOrder(stream.Context(), request)
 			results.Results = append(results.Results, &jorvikv1.PlaceOrderResult{
-				OrderId: request.OrderId, Sequence: sequence, Outcome: response.GetOutcome(), ErrorCode: int32(status.Code(err)),
+				OrderId: request.OrderId, Sequence: sequence, Outcome: response.GetOutcome(), State: response.GetState(),
+				ErrorCode: int32(status.Code(err)),
 			})
 			sequence++
 		}
@@ -120,7 +126,7 @@ func (s *Store) resolveOrder(orderID string) *jorvikv1.Outcome {
 // ResolveOrder implements OrderService.
 func (s *Store) ResolveOrder(_ context.Context, request *jorvikv1.ResolveOrderRequest) (*jorvikv1.ResolveOrderResponse, error) {
 	defer s.lock()()
-	return &jorvikv1.ResolveOrderResponse{Outcome: s.resolveOrder(request.OrderId)}, nil
+	return &jorvikv1.ResolveOrderResponse{Outcome: s.resolveOrder(request.OrderId), State: s.getState(request.OrderId)}, nil
 }
 
 // GetOutcome implements OrderService.
@@ -130,7 +136,7 @@ func (s *Store) GetOutcome(_ context.Context, request *jorvikv1.GetOutcomeReques
 	if !exists {
 		return nil, status.Errorf(codes.NotFound, "order %q has no outcome", request.OrderId)
 	}
-	return &jorvikv1.GetOutcomeResponse{Outcome: decided.outcome}, nil
+	return &jorvikv1.GetOutcomeResponse{Outcome: decided.outcome, State: s.getState(request.OrderId)}, nil
 }
 
 // CaptureOrder implements OrderService.

@@ -65,11 +65,12 @@ func (r *httpResponse) decodePlacement() (*jorvikv1.PlaceOrderResponse, error) {
 	}
 	placed := &jorvikv1.PlaceOrderResponse{}
 	digits, hasPrefix := bytes.CutPrefix(r.body, []byte(`{"outcome":{"status":"OUTCOME_STATUS_COMMITTED","commit_ts":"`))
-	digits, hasSuffix := bytes.CutSuffix(digits, []byte(`","reject_reason":"REJECT_REASON_UNSPECIFIED","item_id":""}}`))
-	if !hasPrefix || !hasSuffix {
+	digits, hasSuffix := bytes.CutSuffix(digits, []byte(`","reject_reason":"REJECT_REASON_UNSPECIFIED","item_id":""},"state":"ORDER_STATE_HELD"}`))
+	commitTS, err := strconv.ParseUint(string(digits), 10, 64)
+	if !hasPrefix || !hasSuffix || err != nil || digits[0] == '0' {
 		return placed, protojson.Unmarshal(r.body, placed)
 	}
-	commitTS, err := strconv.ParseUint(string(digits), 10, 64)
+	placed.State = jorvikv1.OrderState_ORDER_STATE_HELD
 	placed.Outcome = &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: commitTS}
-	return placed, err
+	return placed, nil
 }
