@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,11 @@ import (
 const (
 	chunkBits    = 18
 	minChunkSize = 4 << 10
+	// A locator addresses 64 GiB, which is twice the largest write buffer budget.
+	addressBits   = 36
+	maxChunkCount = 1 << (addressBits - chunkBits)
+	// sortKeyBits is the number of high bits of the identifier hash in a locator.
+	sortKeyBits = 64 - addressBits
 	// A record is its key size (2 bytes), value size (4), version (8), key and value.
 	recordHeaderSize = 14
 	// recordOverhead is a record's share of the locator list and the index.
@@ -25,9 +31,14 @@ const (
 // simulation must replay that.
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
-// locator is a record's identifier hash in the high half, so that locators sort
-// nearly like keys, and its chunk and offset in the low half.
+// locator is a record's sort key in the high bits, so that locators sort nearly
+// like keys, and its chunk and offset in the low addressBits.
 type locator uint64
+
+func (l locator) getSortKey() uint64 { return uint64(l >> addressBits) }
+
+// computeSortKey shortens a position. A locator drops the table, which all keys of a shard share.
+func computeSortKey(position keyspace.Position) uint64 { return uint64(position) >> (32 - sortKeyBits) }
 
 // records is an append-only list of cells in chunks without pointers. A copy of
 // it is an immutable view of the cells appended so far.
@@ -42,7 +53,7 @@ type records struct {
 type recordNumber uint32
 
 func (r *records) getRecord(location locator) []byte {
-	return r.chunks[uint32(location)>>chunkBits][location&(1<<chunkBits-1):]
+	return r.chunks[location>>chunkBits%maxChunkCount][location&(1<<chunkBits-1):]
 }
 
 func (r *records) getCell(location locator) storage.Cell {
@@ -86,6 +97,10 @@ func newWriteBuffer(expectedCount int) *writeBuffer {
 func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
 	size := recordHeaderSize + len(key) + len(value)
 	if len(b.chunks) == 0 || b.chunkUsed+size > len(b.chunks[len(b.chunks)-1]) {
+		if len(b.chunks) == maxChunkCount {
+			// A further chunk would lose cells. The log still holds them after a restart.
+			panic(fmt.Sprintf("write buffer of %d bytes has reached its limit of %d chunks", b.size, maxChunkCount))
+		}
 		b.chunks = append(b.chunks, make([]byte, min(max(b.size, size, minChunkSize), 1<<chunkBits)))
 		b.chunkUsed = 0
 	}
@@ -95,8 +110,8 @@ func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
 	binary.LittleEndian.PutUint64(record[6:], version)
 	copy(record[recordHeaderSize:], key)
 	copy(record[recordHeaderSize+len(key):size], value)
-	address := locator((len(b.chunks)-1)<<chunkBits | b.chunkUsed)
-	b.locators = append(b.locators, locator(keyspace.GetPosition(key))<<32|address)
+	address := locator(len(b.chunks)-1)<<chunkBits | locator(b.chunkUsed)
+	b.locators = append(b.locators, locator(computeSortKey(keyspace.GetPosition(key)))<<addressBits|address)
 	b.chunkUsed += size
 	b.size += size + recordOverhead
 }

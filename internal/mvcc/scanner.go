@@ -67,13 +67,13 @@ func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
 
 // sortBuffered returns the buffered cells in [start, end) by key, newest first.
 func (s *Scanner) sortBuffered(start, end []byte) []storage.Cell {
-	first := keyspace.GetPosition(start)
-	width := uint64(keyspace.GetPosition(end) - first)
+	first := computeSortKey(keyspace.GetPosition(start))
+	width := computeSortKey(keyspace.GetPosition(end)) - first
 	var cells []storage.Cell
 	for i := range s.buffers {
 		buffer := &s.buffers[i]
 		for _, location := range slices.Backward(buffer.locators) {
-			if uint64(uint32(location>>32)-uint32(first)) > width {
+			if (location.getSortKey()-first)%(1<<sortKeyBits) > width {
 				continue
 			}
 			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 {

@@ -24,7 +24,7 @@ func (r *records) sortCells(counterVersion uint64) storage.Cells {
 				prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
 			}
 			group = append(group, r.getCell(location))
-			if i+1 < len(sorted) && sorted[i+1]>>32 == location>>32 {
+			if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
 				continue
 			}
 			if !yieldGroup(group, counterVersion, &scratch, yield) {
@@ -35,7 +35,7 @@ func (r *records) sortCells(counterVersion uint64) storage.Cells {
 	}
 }
 
-// yieldGroup sorts and yields cells that share an identifier hash and are in
+// yieldGroup sorts and yields cells that share a sort key and are in
 // the order of their arrival.
 func yieldGroup(group []storage.Cell, counterVersion uint64, scratch *[]byte, yield func(storage.Cell) bool) bool {
 	if len(group) > 1 {
@@ -70,11 +70,11 @@ func compareCells(a, b storage.Cell) int {
 	return cmp.Compare(b.Version, a.Version)
 }
 
-// sortByHash returns a copy of locators, stably radix sorted by identifier hash.
+// sortByHash returns a copy of locators, stably radix sorted by sort key.
 func sortByHash(locators []locator) []locator {
-	const digitBits = 11
+	const digitBits = 10
 	source, target, spare := locators, make([]locator, len(locators)), make([]locator, len(locators))
-	for shift := 32; shift < 64; shift += digitBits {
+	for shift := addressBits; shift < 64; shift += digitBits {
 		var offsets [1 << digitBits]uint32
 		for _, location := range source {
 			offsets[location>>shift%(1<<digitBits)]++
