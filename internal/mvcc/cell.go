@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 
@@ -24,13 +23,29 @@ const (
 
 const fenceVersion = math.MaxUint64
 
+// getCellKind returns zero, which is no kind, for an empty value.
+func getCellKind(cell storage.Cell) byte {
+	if len(cell.Value) == 0 {
+		return 0
+	}
+	return cell.Value[0]
+}
+
+func newMalformedCellError(cell storage.Cell) error {
+	return fmt.Errorf("%w: cell of key %q at version %d has the malformed value %.32x", storage.ErrCorrupt, cell.Key, cell.Version, cell.Value)
+}
+
 func appendVersion(buffer []byte, startTS, commitTS keyspace.Timestamp, value []byte) []byte {
 	return append(wire.AppendUvarint(append(buffer, cellVersion), commitTS-startTS), value...)
 }
 
-func decodeVersion(cell storage.Cell) (startTS keyspace.Timestamp, value []byte) {
+func decodeVersion(cell storage.Cell) (startTS keyspace.Timestamp, value []byte, err error) {
 	reader := wire.NewReader(cell.Value[1:])
-	return keyspace.Timestamp(cell.Version - reader.Uvarint()), reader.Rest()
+	age := reader.Uvarint()
+	if reader.Err() != nil || age > cell.Version {
+		return 0, nil, newMalformedCellError(cell)
+	}
+	return keyspace.Timestamp(cell.Version - age), reader.Rest(), nil
 }
 
 // counterState is a counter after some delta.
@@ -71,7 +86,8 @@ func (c counterState) appendDelta(buffer []byte, d delta) []byte {
 	return wire.AppendVarint(wire.AppendUvarint(buffer, age), d.amount)
 }
 
-// decodeCounter returns a counter cell's header and a reader of its deltas.
+// decodeCounter returns a counter cell's header and a reader of its deltas, which
+// has failed if the header is malformed.
 func decodeCounter(value []byte) (counterState, wire.Reader) {
 	reader := wire.NewReader(value[1:])
 	state := counterState{value: reader.Varint(), maxCommitTS: keyspace.Timestamp(reader.Uint64())}
@@ -80,6 +96,9 @@ func decodeCounter(value []byte) (counterState, wire.Reader) {
 
 func (c counterState) readDelta(reader *wire.Reader) delta {
 	age := reader.Uvarint()
+	if age>>1 > uint64(c.maxCommitTS) {
+		reader.Fail()
+	}
 	return delta{commitTS: c.maxCommitTS - keyspace.Timestamp(age>>1), creates: age&1 != 0, amount: reader.Varint()}
 }
 
@@ -95,32 +114,4 @@ func appendMergedCounter(buffer []byte, cells []storage.Cell) []byte {
 		}
 	}
 	return buffer
-}
-
-// newGarbageFilter returns a filter that keeps what reads at or above safePoint
-// need (S13). It is correct on any subset of a key's cells, because it drops a
-// version or a counter cell only after it has kept a newer one.
-func newGarbageFilter(safePoint keyspace.Timestamp) storage.Filter {
-	var key []byte
-	var isCovered bool
-	return func(cell storage.Cell) bool {
-		if !bytes.Equal(key, cell.Key) {
-			key, isCovered = append(key[:0], cell.Key...), false
-		}
-		wasCovered := isCovered
-		switch cell.Value[0] {
-		case cellVersion:
-			isCovered = isCovered || keyspace.Timestamp(cell.Version) <= safePoint
-			return !wasCovered
-		case cellCounter:
-			isCovered = true
-			state, _ := decodeCounter(cell.Value)
-			return !wasCovered || state.maxCommitTS > safePoint
-		case cellRollback:
-			return keyspace.Timestamp(cell.Version) >= safePoint
-		case cellFence:
-			return true
-		}
-		panic(fmt.Sprintf("cell of key %q at version %d has unknown kind %d", cell.Key, cell.Version, cell.Value[0]))
-	}
 }

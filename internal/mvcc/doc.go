@@ -20,4 +20,5 @@
 //   - Every cell of a counter holds the sum of all deltas applied up to it, so
 //     the newest cell alone gives the latest value, and a snapshot is that value
 //     minus the deltas above the snapshot.
+//   - A malformed cell is storage.ErrCorrupt. The store's errors pass unchanged.
 package mvcc

@@ -32,7 +32,16 @@ type harness struct {
 }
 
 func newHarness(t require.TestingT) *harness {
-	store, err := storage.NewMemoryEngine(vfs.NewMem()).Open("/store", storage.Owner{})
+	return newHarnessOnEngine(t, storage.NewMemoryEngine(vfs.NewMem()))
+}
+
+// newRunEngine returns the production engine, which here merges inside Commit.
+func newRunEngine(fileSystem vfs.FS) storage.Engine {
+	return storage.NewEngine(storage.Config{FS: fileSystem, IsSynchronous: true})
+}
+
+func newHarnessOnEngine(t require.TestingT, engine storage.Engine) *harness {
+	store, err := engine.Open("/store", storage.Owner{})
 	require.NoError(t, err)
 	h := &harness{t: t, store: store}
 	h.open()

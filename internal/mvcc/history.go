@@ -26,21 +26,26 @@ type decision struct {
 }
 
 // addCell takes a key's next cell, and reports whether further cells can matter.
-func (h *History) addCell(cell storage.Cell) bool {
-	switch cell.Value[0] {
+func (h *History) addCell(cell storage.Cell) (needsMore bool, err error) {
+	switch getCellKind(cell) {
 	case cellCounter:
-		h.counter, _ = decodeCounter(cell.Value)
-		return false
+		if state, deltas := decodeCounter(cell.Value); deltas.Err() == nil {
+			h.counter = state
+			return false, nil
+		}
 	case cellFence:
 		h.isFenced, h.value = true, bytes.Clone(cell.Value[1:])
-		return false
+		return false, nil
 	case cellRollback:
 		h.earlier = append(h.earlier, decision{startTS: keyspace.Timestamp(cell.Version)})
+		return true, nil
 	case cellVersion:
-		startTS, value := decodeVersion(cell)
-		h.addVersion(decision{startTS, keyspace.Timestamp(cell.Version)}, bytes.Clone(value))
+		if startTS, value, err := decodeVersion(cell); err == nil {
+			h.addVersion(decision{startTS, keyspace.Timestamp(cell.Version)}, bytes.Clone(value))
+			return true, nil
+		}
 	}
-	return true
+	return false, newMalformedCellError(cell)
 }
 
 func (h *History) addVersion(version decision, value []byte) {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -191,10 +192,15 @@ func FuzzOpenState(f *testing.F) {
 	seed := newHarness(f)
 	seed.evaluate(insert(10, "a"))
 	seed.apply()
-	f.Add(seed.state.encodeRecord())
+	valid := seed.state.encodeRecord()
+	for _, record := range [][]byte{valid, valid[:10], valid[:len(valid)-1], {0}, {stateFormat + 1}} {
+		f.Add(record)
+	}
 	f.Fuzz(func(t *testing.T, record []byte) {
 		state := &State{keys: testTable.Range()}
-		if state.decodeRecord(record) != nil {
+		if err := state.decodeRecord(record); err != nil {
+			isNewer := len(record) > 0 && record[0] > stateFormat
+			require.Equal(t, !isNewer, errors.Is(err, storage.ErrCorrupt), "%v", err)
 			return
 		}
 		reopened := &State{keys: testTable.Range()}

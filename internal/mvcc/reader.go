@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -32,76 +33,92 @@ func (s *State) NewReader(keys [][]byte) *Reader {
 	return r
 }
 
-// visitCells visits each key's cells until visit returns false for it. A
+// visitCells visits each key's cells until visit needs no more of them. A
 // counter's cells come newest first; versions may come in any order.
-func (r *Reader) visitCells(visit func(keyIndex int, cell storage.Cell) bool) error {
+func (r *Reader) visitCells(visit func(keyIndex int, cell storage.Cell) (needsMore bool, err error)) error {
 	defer r.view.Release()
+	var cellErr error
+	visitCell := func(keyIndex int, cell storage.Cell) (needsMore bool) {
+		if cellErr == nil {
+			needsMore, cellErr = visit(keyIndex, cell)
+		}
+		return needsMore
+	}
 	storedKeys, keyIndexes := make([][]byte, 0, len(r.keys)), make([]int, 0, len(r.keys))
 	for i, key := range r.keys {
-		visitKey := func(cell storage.Cell) bool { return visit(i, cell) }
+		visitKey := func(cell storage.Cell) bool { return visitCell(i, cell) }
 		if r.buffers[0].visitChain(r.heads[0][i], visitKey) && r.buffers[1].visitChain(r.heads[1][i], visitKey) {
 			storedKeys, keyIndexes = append(storedKeys, key), append(keyIndexes, i)
 		}
 	}
 	if len(storedKeys) == 0 {
-		return nil
+		return cellErr
 	}
-	return r.view.Lookup(storedKeys, func(i int, cell storage.Cell) bool { return visit(keyIndexes[i], cell) })
+	lookupErr := r.view.Lookup(storedKeys, func(i int, cell storage.Cell) bool { return visitCell(keyIndexes[i], cell) })
+	return cmp.Or(cellErr, lookupErr)
 }
 
 // Load returns what the per-key rules need to know of each key.
 func (r *Reader) Load() ([]History, error) {
 	histories := make([]History, len(r.keys))
-	return histories, r.visitCells(func(i int, cell storage.Cell) bool { return histories[i].addCell(cell) })
+	return histories, r.visitCells(func(i int, cell storage.Cell) (bool, error) { return histories[i].addCell(cell) })
 }
 
 // Read returns each key's row at its snapshot. Fences are invisible.
 func (r *Reader) Read(snapshots []keyspace.Timestamp) ([]kv.Row, error) {
 	rows := make([]kv.Row, len(r.keys))
-	err := r.visitCells(func(i int, cell storage.Cell) bool {
-		return cell.Value[0] != cellFence && addCellAt(&rows[i], cell, snapshots[i])
+	err := r.visitCells(func(i int, cell storage.Cell) (bool, error) {
+		if getCellKind(cell) == cellFence {
+			return false, nil
+		}
+		return addCellAt(&rows[i], cell, snapshots[i])
 	})
 	return rows, err
 }
 
 // addCellAt folds a key's next cell into its row at snapshotTS, and reports
 // whether further cells can matter.
-func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) bool {
-	switch cell.Value[0] {
+func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
+	switch getCellKind(cell) {
 	case cellFence:
 		row.Kind, row.Value = kv.RowFence, bytes.Clone(cell.Value[1:])
-		return false
+		return false, nil
 	case cellVersion:
 		if commitTS := keyspace.Timestamp(cell.Version); commitTS <= snapshotTS && commitTS > row.CommitTS {
-			_, value := decodeVersion(cell)
+			_, value, err := decodeVersion(cell)
+			if err != nil {
+				return false, err
+			}
 			row.Kind, row.CommitTS, row.Value = kv.RowValue, commitTS, bytes.Clone(value)
 		}
+		return true, nil
 	case cellCounter:
 		return undoDeltas(row, cell, snapshotTS)
+	case cellRollback:
+		return true, nil
 	}
-	return true
+	return false, newMalformedCellError(cell)
 }
 
 // undoDeltas starts from a counter's latest value and subtracts the deltas
 // above snapshotTS, so a fresh read visits only the newest cells (S10).
-func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) bool {
+func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
 	state, deltas := decodeCounter(cell.Value)
 	if row.Kind == kv.RowAbsent {
 		row.Kind, row.Counter = kv.RowCounter, state.value
 	}
-	if state.maxCommitTS <= snapshotTS {
-		return false
-	}
-	for deltas.Len() > 0 {
-		change := state.readDelta(&deltas)
-		if change.commitTS <= snapshotTS {
-			continue
+	needsMore = state.maxCommitTS > snapshotTS
+	for needsMore && deltas.Len() > 0 {
+		switch change := state.readDelta(&deltas); {
+		case change.commitTS <= snapshotTS:
+		case change.creates:
+			row.Kind, row.Counter, needsMore = kv.RowAbsent, 0, false
+		default:
+			row.Counter -= change.amount
 		}
-		if change.creates {
-			row.Kind, row.Counter = kv.RowAbsent, 0
-			return false
-		}
-		row.Counter -= change.amount
 	}
-	return true
+	if deltas.Err() != nil {
+		return false, newMalformedCellError(cell)
+	}
+	return needsMore, nil
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -46,11 +47,14 @@ func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.T
 	for len(buffered) > 0 && builder.add(buffered[0]) {
 		buffered = buffered[1:]
 	}
+	if err := cmp.Or(err, builder.err); err != nil {
+		return kv.Page{}, err
+	}
 	if builder.page.Resume == nil {
 		builder.finishRow()
 		builder.page.Resume = end
 	}
-	return builder.page, err
+	return builder.page, nil
 }
 
 // chooseEnd narrows the scan to a window that holds a few pages' worth of the
@@ -94,11 +98,12 @@ type pageBuilder struct {
 	needsCells bool
 	size       int
 	keyCount   int
+	err        error
 }
 
-// add takes the next cell, and returns false once the page is full.
+// add takes the next cell, and returns false once the page is full or a cell is malformed.
 func (b *pageBuilder) add(cell storage.Cell) bool {
-	if b.page.Resume != nil {
+	if b.page.Resume != nil || b.err != nil {
 		return false
 	}
 	if !bytes.Equal(cell.Key, b.row.Key) {
@@ -109,8 +114,10 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 			return false
 		}
 	}
-	b.needsCells = b.needsCells && addCellAt(&b.row, cell, b.snapshotTS)
-	return true
+	if b.needsCells {
+		b.needsCells, b.err = addCellAt(&b.row, cell, b.snapshotTS)
+	}
+	return b.err == nil
 }
 
 func (b *pageBuilder) finishRow() {

@@ -36,7 +36,7 @@ type State struct {
 }
 
 // OpenState opens the part of a checkpoint that lies in keys, and owns view.
-// An empty record is a new shard.
+// An empty record is a new shard, and a malformed one is storage.ErrCorrupt.
 func OpenState(keys keyspace.Range, record []byte, view storage.View) (*State, error) {
 	s := &State{keys: keys, active: newWriteBuffer(0), frozen: newWriteBuffer(0), view: view}
 	if len(record) == 0 {
@@ -51,8 +51,10 @@ func OpenState(keys keyspace.Range, record []byte, view storage.View) (*State, e
 
 func (s *State) decodeRecord(record []byte) error {
 	reader := wire.NewReader(record)
-	if format := reader.Byte(); format != stateFormat {
+	if format := reader.Byte(); format > stateFormat {
 		return fmt.Errorf("format is %d, expected %d", format, stateFormat)
+	} else if format == 0 {
+		reader.Fail()
 	}
 	s.safePoint = keyspace.Timestamp(reader.Uint64())
 	s.collectPoint = keyspace.Timestamp(reader.Uint64())
@@ -61,13 +63,15 @@ func (s *State) decodeRecord(record []byte) error {
 	for reader.Len() > 0 {
 		slot, encoded := reader.Uvarint(), reader.Bytes()
 		if lock.Decode(encoded) != nil || slot < uint64(len(s.locks)) || slot > maxSlotIndex {
-			return wire.ErrMalformed
-		}
-		if s.keys.Contains(keyspace.GetPosition(lock.Key)) {
+			reader.Fail()
+		} else if s.keys.Contains(keyspace.GetPosition(lock.Key)) {
 			s.setLock(slotIndex(slot), encoded)
 		}
 	}
-	return reader.Err()
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	return nil
 }
 
 func (s *State) encodeRecord() []byte {

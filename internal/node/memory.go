@@ -9,6 +9,9 @@ const (
 	MinMemoryBudget     = 48 * mebibyte
 	defaultMemoryBudget = 256 * mebibyte
 
+	// maxWriteBufferBytes is half of what one shard's write buffer can address.
+	maxWriteBufferBytes = 32 << 30
+
 	// bytesPerCachedCounter allows for 64 bytes in each of four led shards.
 	bytesPerCachedCounter = 4 * 64
 )
@@ -34,7 +37,7 @@ func PlanMemory(budget int64) MemoryPlan {
 		return min(max(budget/divisor, minMiB*mebibyte), maxMiB*mebibyte)
 	}
 	return MemoryPlan{
-		WriteBufferBytes:    int(budget / 4),
+		WriteBufferBytes:    int(min(budget/4, maxWriteBufferBytes)),
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
 		CounterCacheSize:    int(budget / 16 / bytesPerCachedCounter),

@@ -86,7 +86,7 @@ func sortCells(cells []Cell) []Cell {
 	return slices.CompactFunc(cells, func(a, b Cell) bool { return compareCells(a, b) == 0 })
 }
 
-func selectCells(cells []Cell, keep Filter) (selected []Cell) {
+func selectCells(cells []Cell, keep func(Cell) bool) (selected []Cell) {
 	for _, cell := range cells {
 		if keep(cell) {
 			selected = append(selected, cell)

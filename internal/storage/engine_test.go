@@ -71,14 +71,14 @@ func countRuns(store Store) int {
 func newSafePointFilter(safePoint uint64) func() Filter {
 	return func() Filter {
 		var coveredKey []byte
-		return func(cell Cell) bool {
+		return func(cell Cell) ([]byte, bool) {
 			if bytes.Equal(cell.Key, coveredKey) {
-				return false
+				return nil, false
 			}
 			if cell.Version <= safePoint {
 				coveredKey = bytes.Clone(cell.Key)
 			}
-			return true
+			return cell.Value, true
 		}
 	}
 }
@@ -155,7 +155,7 @@ func TestIdleStoreReclaimsGarbage(t *testing.T) {
 				waitUntil(t, func() bool { return sumFileSizes(disk, "/store") <= liveSize*11/10 })
 				actual, err := loadContents(store)
 				require.NoError(t, err)
-				requireCells(t, selectCells(sortCells(slices.Concat(rows, newer)), newFilter()), actual.cells)
+				requireCells(t, memoryView(sortCells(slices.Concat(rows, newer))).filterCells(newFilter()), actual.cells)
 			})
 		})
 	}
@@ -297,10 +297,10 @@ type blockedMerge struct {
 }
 
 func (b *blockedMerge) newFilter() Filter {
-	return func(Cell) bool {
+	return func(cell Cell) ([]byte, bool) {
 		b.once.Do(func() { close(b.started) })
 		<-b.released
-		return true
+		return cell.Value, true
 	}
 }
 

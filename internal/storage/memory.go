@@ -165,17 +165,17 @@ func (v *memoryView) appendCell(cell Cell) error {
 	return nil
 }
 
-func (v memoryView) filterCells(keep Filter) (kept memoryView) {
+func (v memoryView) filterCells(filter Filter) (kept memoryView) {
 	for _, cell := range v {
-		if keep(cell) {
-			kept = append(kept, cell)
+		if value, isKept := filter(cell); isKept {
+			kept = append(kept, Cell{cell.Key, cell.Version, value})
 		}
 	}
 	return kept
 }
 
 func (v memoryView) restrictCells(keys keyspace.Range) memoryView {
-	return v.filterCells(func(cell Cell) bool { return keys.Contains(keyspace.GetPosition(cell.Key)) })
+	return v.filterCells(func(cell Cell) ([]byte, bool) { return cell.Value, keys.Contains(keyspace.GetPosition(cell.Key)) })
 }
 
 // seekKey returns the cells whose Key is at least key.

@@ -147,9 +147,9 @@ func (s *runStore) mergeRuns(job mergeJob) ([]*run, error) {
 	}
 	reservation := s.engine.reserveSpace(outputSize)
 	defer reservation.releaseBytes(outputSize)
-	keep := func(Cell) bool { return true }
+	filter := func(cell Cell) ([]byte, bool) { return cell.Value, true }
 	if job.newFilter != nil {
-		keep = job.newFilter()
+		filter = job.newFilter()
 	}
 	paceWrite := s.engine.scheduler.newPacer(job.class, job.getPriority())
 	afterWrite := func(byteCount float64) {
@@ -164,8 +164,8 @@ func (s *runStore) mergeRuns(job mergeJob) ([]*run, error) {
 		scanErr := scanRuns(job.inputs, nil, func(cell Cell) bool {
 			if s.generation.Load() != job.generation {
 				addErr = errMergeAbandoned
-			} else if keep(cell) {
-				addErr = add(cell)
+			} else if value, isKept := filter(cell); isKept {
+				addErr = add(Cell{cell.Key, cell.Version, value})
 			}
 			return addErr == nil
 		})

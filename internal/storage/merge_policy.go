@@ -103,8 +103,8 @@ func findPositionAtOffset(runs []*run, offset float64) keyspace.Position {
 	return first + keyspace.Position((scaled-float64(index))*float64(last-first))
 }
 
-// sampleGarbage returns the share of bytes that keep rejects among the cells of a few whole positions.
-func sampleGarbage(runs []*run, start keyspace.Position, keep Filter) (float64, error) {
+// sampleGarbage returns the share of bytes that filter rejects among the cells of a few whole positions.
+func sampleGarbage(runs []*run, start keyspace.Position, filter Filter) (float64, error) {
 	var cellCount, totalBytes, rejectedBytes int
 	var lastPosition keyspace.Position
 	err := scanRuns(runs, start.Key(), func(cell Cell) bool {
@@ -114,7 +114,9 @@ func sampleGarbage(runs []*run, start keyspace.Position, keep Filter) (float64, 
 		}
 		size := len(cell.Key) + len(cell.Value)
 		cellCount, totalBytes, lastPosition = cellCount+1, totalBytes+size, position
-		if !keep(cell) {
+		if value, isKept := filter(cell); isKept {
+			rejectedBytes += len(cell.Value) - len(value)
+		} else {
 			rejectedBytes += size
 		}
 		return true

@@ -9,7 +9,7 @@ import (
 
 // Cell is one version of a key. Cells sort by Key ascending, then by Version
 // descending. A key has at least keyspace.PrefixSize bytes. Cells are never
-// updated: writing a Key and Version again stores the same Value.
+// updated: writing a Key and Version again stores an equivalent Value.
 type Cell struct {
 	Key     []byte
 	Version uint64
@@ -19,9 +19,10 @@ type Cell struct {
 // Cells is a sorted sequence. Each cell's slices are valid until the next one.
 type Cells = iter.Seq[Cell]
 
-// Filter decides whether to keep a cell. It is called in sorted order, on any
-// subset of the store's cells, from one goroutine.
-type Filter func(Cell) bool
+// Filter decides whether to keep a cell, and returns the part of its Value to keep,
+// which must mean the same to every later reader. It is called in sorted order,
+// on any subset of the store's cells, from one goroutine.
+type Filter func(Cell) (value []byte, isKept bool)
 
 // Checkpoint is what a state machine makes durable at one applied index.
 type Checkpoint struct {
@@ -33,7 +34,7 @@ type Checkpoint struct {
 	CellCount int
 	// NewFilter, if not nil, returns a Filter for garbage collection. The store
 	// may call it at any later time, from any goroutine, and eventually drops
-	// the cells that it rejects, at the latest when they are a quarter of its
+	// the bytes that it rejects, at the latest when they are a quarter of its
 	// size. FilterVersion increases whenever it would reject more.
 	NewFilter     func() Filter
 	FilterVersion uint64

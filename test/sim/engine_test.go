@@ -11,7 +11,7 @@ func (s *simulation) newEngine(process *simenv.Process) storage.Engine {
 	if s.scenario.usesMemoryEngine {
 		return trackedEngine{storage.NewMemoryEngine(process.FS()), s}
 	}
-	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), Logger: process.Logger(), IsSynchronous: true}), s}
+	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), Logger: process.Logger(), IsSynchronous: true, GenerateSalt: process.Uint64}), s}
 }
 
 // trackedEngine records exports. One that a crashed process left open has a

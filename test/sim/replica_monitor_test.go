@@ -111,13 +111,13 @@ func (m *monitoredMachine) BeginCheckpoint(index uint64) storage.Checkpoint {
 	return checkpoint
 }
 
-func countGarbage(shouldKeep storage.Filter) storage.Filter {
-	return func(cell storage.Cell) bool {
-		isKept := shouldKeep(cell)
+func countGarbage(filter storage.Filter) storage.Filter {
+	return func(cell storage.Cell) ([]byte, bool) {
+		value, isKept := filter(cell)
 		if !isKept {
 			pathGarbageCell.Record()
 		}
-		return isKept
+		return value, isKept
 	}
 }
 
