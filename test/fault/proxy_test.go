@@ -24,6 +24,7 @@ type network struct {
 	changed   *sync.Cond
 	names     map[string]string // By the address of the proxy.
 	isBlocked func(from, to string) bool
+	isLossy   bool
 }
 
 func newNetwork(t *testing.T) *network {
@@ -34,10 +35,15 @@ func newNetwork(t *testing.T) *network {
 }
 
 // partition blocks the directions for which isBlocked returns true.
-func (n *network) partition(isBlocked func(from, to string) bool) {
+func (n *network) partition(isBlocked func(from, to string) bool) { n.block(isBlocked, false) }
+
+// disconnect is a partition that closes the blocked connections, so that none of their bytes arrives late.
+func (n *network) disconnect(isBlocked func(from, to string) bool) { n.block(isBlocked, true) }
+
+func (n *network) block(isBlocked func(from, to string) bool, isLossy bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isBlocked = isBlocked
+	n.isBlocked, n.isLossy = isBlocked, isLossy
 	n.changed.Broadcast()
 }
 
@@ -75,7 +81,9 @@ func (n *network) serveConnection(dialer net.Conn, name, target string) {
 	if !isServer {
 		dialerName = anyGateway
 	}
-	n.waitUntilOpen(dialerName, name)
+	if !n.waitUntilOpen(dialerName, name) {
+		return
+	}
 	server, err := net.Dial("tcp", target)
 	if err != nil {
 		return
@@ -90,17 +98,24 @@ func (n *network) forward(source io.Reader, destination net.Conn, from, to strin
 	buffer := make([]byte, 64<<10)
 	for {
 		count, readErr := source.Read(buffer)
-		n.waitUntilOpen(from, to)
+		if !n.waitUntilOpen(from, to) {
+			return
+		}
 		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
 			return
 		}
 	}
 }
 
-func (n *network) waitUntilOpen(from, to string) {
+// waitUntilOpen reports false if the connection must be closed instead.
+func (n *network) waitUntilOpen(from, to string) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for n.isBlocked != nil && n.isBlocked(from, to) {
+		if n.isLossy {
+			return false
+		}
 		n.changed.Wait()
 	}
+	return true
 }
