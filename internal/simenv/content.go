@@ -43,6 +43,15 @@ func (c *content) write(data []byte, offset int) {
 	}
 }
 
+// truncate zeroes the rest of the last page, which a later write may expose.
+func (c *content) truncate(size int) {
+	if size < c.size {
+		pageCount := (size + pageSize - 1) / pageSize
+		c.write(zeroPage[:pageCount*pageSize-size], size)
+		c.pages, c.size = c.pages[:pageCount], size
+	}
+}
+
 // copySectors copies the sectors for which survives returns true, from the
 // pages of newer that c does not share.
 func (c *content) copySectors(newer content, survives func() bool) {

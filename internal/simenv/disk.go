@@ -21,6 +21,7 @@ type inode struct {
 	entries, syncedEntries map[string]*inode
 
 	data, syncedData content
+	damage
 }
 
 // directoryOperation is atomic under power loss. A rename has two changes.
@@ -35,7 +36,7 @@ type entryChange struct {
 // NewDisk returns an empty disk.
 func NewDisk() *Disk { return &Disk{root: newDirectory()} }
 
-// FS returns access to the disk from outside any process, free of injected faults.
+// FS returns access to the disk from outside any process, free of the host's faults.
 func (d *Disk) FS() vfs.FS { return &fileSystem{disk: d} }
 
 // Clone returns an independent copy, in which the same content is unsynced.
@@ -70,6 +71,16 @@ func (d *Disk) CloneAfterPowerLoss(random *rand.Rand) *Disk {
 	clone.unsyncedOperations = nil
 	clone.root.discardUnsynced(survives)
 	return clone
+}
+
+func (d *Disk) findInode(components []string) *inode {
+	current := d.root
+	for _, component := range components {
+		if current = current.entries[component]; current == nil {
+			return nil
+		}
+	}
+	return current
 }
 
 func (d *Disk) changeEntries(operation ...entryChange) {
@@ -149,6 +160,7 @@ func (c inodeCopies) copyInode(original *inode) *inode {
 	}
 	clone := &inode{data: original.data.clone(), syncedData: original.syncedData.clone()}
 	c[original] = clone
+	clone.damage = c.copyDamage(original.damage)
 	clone.entries, clone.syncedEntries = c.copyEntries(original.entries), c.copyEntries(original.syncedEntries)
 	return clone
 }

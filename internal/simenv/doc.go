@@ -12,6 +12,9 @@
 //	host.LosePower()
 //	simulator.RunUntil(isRecovered, time.Minute)
 //
+// A Disk can also be damaged from outside, and remembers which files were: see
+// Overwrite and the methods beside it.
+//
 // Invariants:
 //   - A run is a function of the seed and of the calls made. Nothing here is
 //     safe for concurrent use; separate simulators share no state.

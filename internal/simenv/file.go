@@ -42,6 +42,10 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
 	}
 	count := f.inode.data.read(buffer, int(offset))
+	if count > 0 && !f.inode.isReadable(int(offset), int(offset)+count) || f.fileSystem.drawReadFailure() {
+		clear(buffer)
+		return 0, newPathError("read", f.name, syscall.EIO)
+	}
 	if count < len(buffer) {
 		return count, io.EOF
 	}
@@ -60,11 +64,14 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, newPathError("write", f.name, fs.ErrClosed)
 	case !f.isWritable:
 		return 0, newPathError("write", f.name, syscall.EBADF)
+	case f.inode.isUnwritable:
+		return 0, newPathError("write", f.name, syscall.EIO)
 	case f.fileSystem.isFull() && int(offset)+len(data) > f.inode.data.size:
 		return 0, newPathError("write", f.name, syscall.ENOSPC)
 	}
 	f.fileSystem.countOperation()
 	f.inode.data.write(data, int(offset))
+	f.inode.recordWrite(data, int(offset))
 	return len(data), nil
 }
 

@@ -29,6 +29,14 @@ func (f *fileSystem) countOperation() {
 
 func (f *fileSystem) isFull() bool { return f.process != nil && f.process.host.isDiskFull }
 
+func (f *fileSystem) drawReadFailure() bool {
+	if f.process == nil {
+		return false
+	}
+	host := f.process.host
+	return host.simulator.now < host.readFailureEndTime && host.simulator.DrawBool(host.readFailureRate)
+}
+
 func newPathError(operation, name string, err error) error {
 	return &fs.PathError{Op: operation, Path: name, Err: err}
 }
@@ -37,23 +45,13 @@ func splitPath(name string) []string {
 	return strings.FieldsFunc(path.Clean("/"+name), func(character rune) bool { return character == '/' })
 }
 
-func (f *fileSystem) findInode(components []string) *inode {
-	current := f.disk.root
-	for _, component := range components {
-		if current = current.entries[component]; current == nil {
-			return nil
-		}
-	}
-	return current
-}
-
 // findEntry returns the entry of name, whose directory must exist. Its target is nil if it is absent.
 func (f *fileSystem) findEntry(operation, name string) (entryChange, error) {
 	components := splitPath(name)
 	if len(components) == 0 {
 		return entryChange{}, newPathError(operation, name, syscall.EINVAL)
 	}
-	directory, base := f.findInode(components[:len(components)-1]), components[len(components)-1]
+	directory, base := f.disk.findInode(components[:len(components)-1]), components[len(components)-1]
 	if directory == nil || !directory.isDirectory() {
 		return entryChange{}, newPathError(operation, name, syscall.ENOENT)
 	}
@@ -74,7 +72,7 @@ func (f *fileSystem) changeEntries(changes ...entryChange) {
 }
 
 func (f *fileSystem) openFile(name string, isWritable bool) (vfs.File, error) {
-	target := f.findInode(splitPath(name))
+	target := f.disk.findInode(splitPath(name))
 	if target == nil {
 		return nil, newPathError("open", name, syscall.ENOENT)
 	}
@@ -101,7 +99,7 @@ func (f *fileSystem) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 func (f *fileSystem) OpenDir(name string) (vfs.File, error) { return f.openFile(name, false) }
 
 func (f *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	if f.findInode(splitPath(name)) == nil {
+	if f.disk.findInode(splitPath(name)) == nil {
 		return f.Create(name, category)
 	}
 	return f.openFile(name, true)
@@ -163,7 +161,7 @@ func (f *fileSystem) Remove(name string) error {
 
 // RemoveAll removes one entry at a time, so a crash can interrupt it.
 func (f *fileSystem) RemoveAll(name string) error {
-	target := f.findInode(splitPath(name))
+	target := f.disk.findInode(splitPath(name))
 	if target == nil {
 		return nil
 	}
@@ -194,7 +192,7 @@ func (f *fileSystem) Lock(name string) (io.Closer, error) {
 }
 
 func (f *fileSystem) List(name string) ([]string, error) {
-	directory := f.findInode(splitPath(name))
+	directory := f.disk.findInode(splitPath(name))
 	if directory == nil || !directory.isDirectory() {
 		return nil, newPathError("list", name, syscall.ENOENT)
 	}

@@ -27,8 +27,10 @@ type Host struct {
 	clockOffset time.Duration
 	links       []*link // Outgoing, by the index of the destination.
 
-	isDiskFull       bool
-	diskStallEndTime time.Duration
+	isDiskFull         bool
+	diskStallEndTime   time.Duration
+	readFailureRate    float64
+	readFailureEndTime time.Duration
 }
 
 // AddHost adds a host with an empty disk and no process.
@@ -121,6 +123,11 @@ func (h *Host) ReplaceDisk(disk *Disk) {
 
 // SetDiskFull selects whether creating or extending a file fails with ENOSPC.
 func (h *Host) SetDiskFull(isFull bool) { h.isDiskFull = isFull }
+
+// FailReads makes each read of a file fail with EIO with probability rate, for duration from now.
+func (h *Host) FailReads(rate float64, duration time.Duration) {
+	h.readFailureRate, h.readFailureEndTime = rate, h.simulator.now+duration
+}
 
 // StallDisk holds the host's background work, and its loops that write to the
 // disk, for duration from now.
