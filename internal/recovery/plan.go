@@ -82,7 +82,7 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	}
 	plan.Force = ForceRequest{Stop: Stop{shard, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, plan.LosesCommits)}
 	if source.ID != survivor.ID {
-		plan.Force.Source = source.Replica
+		plan.Force.Source, plan.Force.SourceToken = source.Replica, source.Report.Token
 		plan.Force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
 	}
 	if len(plan.Force.Membership.Replicas) < minVoterCount {
@@ -225,11 +225,12 @@ func (g *group) addSpare(next *Membership, survivor Member) error {
 		if server.HasDiskFault && g.known.ID != keyspace.MetaShardID {
 			penalty += 2
 		}
+		if slices.Contains(g.authority.Named, server.NodeID) {
+			penalty += 4
+		}
 		return penalty
 	}
-	servers := slices.DeleteFunc(slices.Clone(g.survey.Servers), func(server ServerReport) bool {
-		return server.Address == survivor.Address || slices.Contains(g.authority.Named, server.NodeID)
-	})
+	servers := slices.DeleteFunc(slices.Clone(g.survey.Servers), func(server ServerReport) bool { return server.Address == survivor.Address })
 	if len(servers) == 0 {
 		return ErrNoSpareServer
 	}

@@ -53,6 +53,8 @@ type ForceRequest struct {
 	// CommonIndex replace the survivor's first.
 	Source      keyspace.Replica `json:",omitzero"`
 	CommonIndex uint64           `json:",omitzero"`
+	// SourceToken ties the copy to the process whose log was surveyed.
+	SourceToken uint64 `json:",omitzero"`
 }
 
 // Condition is what a replica can contribute to a recovery.
