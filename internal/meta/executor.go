@@ -91,8 +91,8 @@ func (l *leader) executeSteps(steps []placement.Step) {
 	for i := range steps {
 		step := &steps[i]
 		if step.Kind == replica.Split {
-			step.ChildID = e.nextShardID
-			e.nextShardID++
+			_, term := l.group.Leader()
+			step.ChildID = l.allocateShardID(term)
 			l.propose(command{NextShardID: e.nextShardID})
 		}
 		if step.IsBalancing {
