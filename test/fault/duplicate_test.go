@@ -76,8 +76,8 @@ func (s *scenario) startDuplicate(name, directory string) (requireRefusal func()
 	}
 }
 
-func (s *scenario) countInLog(name, text string) int {
-	log, err := os.ReadFile(s.LogPath(name))
-	require.NoError(s.t, err)
+func (c *testCluster) countInLog(name, text string) int {
+	log, err := os.ReadFile(c.LogPath(name))
+	require.NoError(c.t, err)
 	return bytes.Count(log, []byte(text))
 }
