@@ -5,8 +5,10 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -111,4 +113,43 @@ func TestFullDiskFailsTheWriteAfterTheLastRetiredStore(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	requireRetired(t, engine)
 	require.Regexp(t, `level=WARN .*retired_store=/small\.retired-1`, log.String())
+}
+
+func TestFullDiskFreesObsoleteFilesBeforeRetiredStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := NewEngine(newSmallConfig(vfs.NewMem(), false)).(*runEngine)
+		retireRows(t, engine, "/retired", 10)
+		createTestStore(t, engine, 2, 20)
+		require.NoError(t, engine.Destroy("/store"))
+		synctest.Wait()
+		require.NotEmpty(t, engine.reclaimer.queue, "the reclaimer pauses after its first file")
+
+		require.NoError(t, engine.retryWhileFull("/store", func() error {
+			if len(engine.reclaimer.queue) > 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		requireRetired(t, engine, "/retired")
+		require.NoError(t, engine.Close())
+	})
+}
+
+// A file system that allocates late reports a full disk at the sync, which cannot be repeated.
+func TestFullDiskAtSyncFreesSpaceForTheNextCheckpoint(t *testing.T) {
+	disk, isFull := vfs.NewMem(), false
+	engine := newSynchronousEngine(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isFull = isFull && operation.Kind != errorfs.OpRemoveAll
+		if isFull && operation.Kind == errorfs.OpFileSyncData {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	store := openTestStore(t, engine, "/store")
+	retireRows(t, engine, "/retired", 10)
+	isFull = true
+	_, err := store.Commit(newCheckpoint(nil, generateRows(10, 1)))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	requireRetired(t, engine)
+	commitCells(t, store, nil, generateRows(10, 1))
 }
