@@ -12,7 +12,7 @@ import (
 // Process exit statuses.
 const (
 	exitSuccess = 0
-	exitFailure = 1 // A failure, a violation, or an order that did not commit.
+	exitFailure = 1 // A failure, a violation, or an order that did not commit or has been cancelled.
 	exitUsage   = 2
 	exitUnknown = 3 // A write may or may not have taken effect; repeating the command is safe.
 )

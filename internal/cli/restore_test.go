@@ -19,7 +19,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// writeCouponBackup writes a file with valid checksums and one coupon per value, as docs/format.md describes.
+// writeCouponBackup writes a file with valid checksums and one coupon per value.
 func writeCouponBackup(t *testing.T, snapshotTime time.Time, values ...[]byte) (path string) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "coupons.backup"))
 	require.NoError(t, err)

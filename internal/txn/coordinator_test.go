@@ -59,6 +59,17 @@ func TestContendedKeysAreSoldExactly(t *testing.T) {
 	}
 }
 
+func TestInvalidMutationFailsAloneAndRecordsNoFence(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 4)
+	oversized := kv.Mutation{Kind: kv.Put, Key: couponKey, Value: make([]byte, kv.MaxValueSize+1)}
+	invalid, valid := submitTransaction(c.coordinator, "a", takeUnit, oversized), submitTransaction(c.coordinator, "b", takeUnit, redeem)
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(valid))
+	c.waitUntil(func() bool { return invalid.finishCount > 0 })
+	require.ErrorIs(t, invalid.Err, kv.ErrInvalidCommand)
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(submitTransaction(c.coordinator, "a", takeUnit)))
+	require.EqualValues(t, 2, c.read(0, stockKey).Rows[0].Counter)
+}
+
 func TestOppositeLockOrdersDoNotDeadlock(t *testing.T) {
 	c := newStockedCluster(t, simenv.Config{}, 1)
 	var outcomes []*outcome
