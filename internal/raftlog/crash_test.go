@@ -15,7 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
-var seedCount = flag.Int("seeds", 100, "number of seeds of the crash test")
+var seedCount = flag.Int("seeds", 100, "number of seeds of the crash and damage tests")
 
 // groupModel is the expected state of a group.
 type groupModel struct {
@@ -158,6 +158,9 @@ func TestCrashKeepsAcknowledgedPrefix(t *testing.T) {
 				history.runUntilCrash()
 				require.NoError(t, node.open())
 				state = readModel(t, node.log)
+				for id := range state {
+					require.NoError(t, node.log.OpenGroup(id).CheckRecoverable(0), "a crash is not damage")
+				}
 				require.True(t, slices.ContainsFunc(history.states[history.durableCount:], state.equals),
 					"the recovered state is none of states %d to %d", history.durableCount, len(history.states)-1)
 				cache := node.log.replayCache

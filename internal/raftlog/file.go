@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// formatVersion changes with every incompatible change to the files.
-	formatVersion     = 1
-	formatFileName    = "FORMAT"
-	formatFileLayout  = "jorvik raft log %d %x\n"
 	segmentFileSuffix = ".segment"
 	// readSize is the size of sequential reads.
 	readSize      = 1 << 20
@@ -33,6 +29,9 @@ type segmentFile struct {
 	size int64
 	// readerCount, guarded by Log.mutex, delays reuse of the file.
 	readerCount int
+	// isFaulty, guarded by Log.mutex, means that a read or write has failed. The
+	// file is deleted instead of reused.
+	isFaulty bool
 }
 
 func (l *Log) getSegmentFilePath(number uint64) string {
@@ -68,6 +67,7 @@ func (l *Log) createSegmentFile(number uint64, targetSize int64) (*segmentFile, 
 		return nil, err
 	}
 	if targetSize <= maxZeroedSize {
+		file.size = max(file.size, targetSize)
 		err = file.writeAndSync(growAligned(nil, int(targetSize))[:targetSize], 0)
 	}
 	if err == nil {
@@ -85,13 +85,25 @@ func (l *Log) removeSegmentFile(file *segmentFile) error {
 
 func (f *segmentFile) writeAndSync(frame []byte, offset int64) error {
 	if _, err := f.handle.WriteAt(frame, offset); err != nil {
-		return err
+		return fmt.Errorf("write %s: %w", f.path, err)
 	}
 	if err := f.handle.SyncData(); err != nil {
 		return fmt.Errorf("sync %s: %w", f.path, err)
 	}
-	f.size = max(f.size, offset+int64(len(frame)))
 	return nil
+}
+
+// isMediaError reports whether err comes from a bad sector or a file system's own
+// checks, and not from permissions or a lack of resources.
+func isMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// recordFailure stops the reuse of file, unless err only says that the disk is full.
+func (l *Log) recordFailure(file *segmentFile, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.isFaulty = file.isFaulty || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 }
 
 // readBlocks reads the blocks that cover [start, end) into buffer, which must be
@@ -101,37 +113,7 @@ func (f *segmentFile) readBlocks(buffer []byte, start, end int64) ([]byte, error
 	buffer = growAligned(buffer[:0], size)[:size]
 	count, err := f.handle.ReadAt(buffer, alignDown(start))
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, fmt.Errorf("%w: read at offset %d of %s: %w", ErrUnreadable, alignDown(start), f.path, err)
 	}
 	return buffer[:count], nil
-}
-
-// loadFormatFile checks the format version and returns the log's ID. It creates
-// the file if isEmpty says that the directory has no segments.
-func (l *Log) loadFormatFile(isEmpty bool) (logID uint64, err error) {
-	path := l.config.FS.PathJoin(l.config.Directory, formatFileName)
-	content, err := durable.ReadFile(l.config.FS, path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && isEmpty:
-		logID = l.config.Runtime.Uint64()
-		return logID, durable.ReplaceFile(l.config.FS, path, []byte(encodeFormatFile(logID)))
-	case errors.Is(err, fs.ErrNotExist):
-		return 0, fmt.Errorf("%w: %s is missing", ErrCorrupt, path)
-	case err != nil:
-		return 0, err
-	}
-	var version int
-	if count, _ := fmt.Sscanf(string(content), formatFileLayout, &version, &logID); count > 0 && version != formatVersion {
-		return 0, fmt.Errorf("%w: found version %d, this build reads version %d", ErrFormat, version, formatVersion)
-	}
-	if string(content) != encodeFormatFile(logID) {
-		return 0, fmt.Errorf("%w: %s has invalid contents", ErrCorrupt, path)
-	}
-	return logID, nil
-}
-
-// encodeFormatFile repeats logID, because a damaged ID would make every frame
-// invalid and the log look empty.
-func encodeFormatFile(logID uint64) string {
-	return fmt.Sprintf(formatFileLayout+"%x\n", formatVersion, logID, ^logID)
 }

@@ -58,9 +58,8 @@ func encodeFrame(buffer []byte, header frameHeader) []byte {
 	return frame
 }
 
-// decodeFrameHeader reports whether block starts with a header that the log
-// logID wrote at offset.
-func decodeFrameHeader(block []byte, logID uint64, offset int64) (frameHeader, bool) {
+// decodeFrameHeader reports whether block starts with a header that some log wrote at offset.
+func decodeFrameHeader(block []byte, offset int64) (frameHeader, bool) {
 	if len(block) < frameHeaderSize {
 		return frameHeader{}, false
 	}
@@ -75,7 +74,7 @@ func decodeFrameHeader(block []byte, logID uint64, offset int64) (frameHeader, b
 	}
 	checksums := reader.Uint64()
 	header.checksum = uint32(checksums)
-	return header, header.logID == logID && header.offset == offset && header.payloadSize >= 0 &&
+	return header, header.offset == offset && header.payloadSize >= 0 &&
 		uint32(checksums>>32) == crc32.Checksum(block[:frameHeaderSize-4], castagnoli)
 }
 

@@ -18,7 +18,8 @@ type EntryID struct {
 // Write is an atomic change to one group. Its fields apply in the order of
 // their declaration, and zero values change nothing.
 type Write struct {
-	// Reset discards every entry and restarts the log after the given one.
+	// Reset discards every entry and restarts the log after the given one. It also
+	// ends the errors of CheckIntegrity and CheckRecoverable.
 	Reset *EntryID
 	// Entries are consecutive, and replace all entries from the first one's index
 	// on. They must not be modified afterwards.
@@ -69,6 +70,14 @@ type Group struct {
 	isDropped bool
 	// corruption is not nil if damage may have hidden a change to the group.
 	corruption error
+	// lostIndex is the last entry that damage has destroyed, or zero. The entries
+	// through it pin no segment.
+	lostIndex uint64
+	// digest hashes every entry and reset since the group was created. Recovery
+	// compares it with a summary's to prove that damage hid none of them.
+	digest uint64
+	// relocationFailureCount belongs to the log's loop.
+	relocationFailureCount int
 }
 
 // Append applies write without blocking; reads see it at once. Done may be nil.
@@ -125,7 +134,7 @@ func (g *Group) applyWrite(write Write, checksums []uint32) (needsSync bool) {
 }
 
 func (g *Group) appendEntry(entry *raftpb.Entry, checksum uint32) {
-	dataPosition := g.log.pending.appendEntry(g.id, entry)
+	dataPosition := g.log.pending.appendEntry(g.id, entry, g.getTerm(entry.GetIndex()-1))
 	size := uint32(len(entry.GetData()))
 	g.putEntry(entry.GetIndex(), indexEntry{
 		term: entry.GetTerm(), position: dataPosition, size: size,
@@ -161,20 +170,28 @@ func (g *Group) putEntry(index uint64, entry indexEntry) {
 	g.discard(g.entries[keptCount:])
 	g.entries = append(g.entries[:keptCount], entry)
 	g.size += int64(entry.size) + entryOverhead
+	g.lostIndex = min(g.lostIndex, index-1)
+	g.extendDigest(index, entry.term, uint64(entry.entryType)<<32|uint64(entry.checksum))
 }
 
 func (g *Group) truncate(through EntryID) {
 	g.truncated = through
-	if through.Index > g.entryOffset {
-		count := min(through.Index-g.entryOffset, uint64(len(g.entries)))
+	g.discardThrough(through.Index)
+}
+
+func (g *Group) discardThrough(index uint64) {
+	if index > g.entryOffset {
+		count := min(index-g.entryOffset, uint64(len(g.entries)))
 		g.discard(g.entries[:count])
-		g.entries, g.entryOffset = g.entries[count:], through.Index
+		g.entries, g.entryOffset = g.entries[count:], index
 	}
 }
 
 func (g *Group) reset(after EntryID) {
 	g.discard(g.entries)
 	g.entries, g.entryOffset, g.truncated = nil, after.Index, after
+	g.corruption, g.lostIndex = nil, 0
+	g.extendDigest(after.Index, after.Term)
 }
 
 func (g *Group) discard(entries []indexEntry) {
@@ -188,6 +205,14 @@ func (g *Group) discard(entries []indexEntry) {
 func (g *Group) getLastIndex() uint64 { return g.entryOffset + uint64(len(g.entries)) }
 
 func (g *Group) getEntry(index uint64) *indexEntry { return &g.entries[index-g.entryOffset-1] }
+
+// getTerm requires an index from entryOffset through the last index.
+func (g *Group) getTerm(index uint64) uint64 {
+	if index == g.entryOffset {
+		return g.truncated.Term
+	}
+	return g.getEntry(index).term
+}
 
 // FirstIndex implements raft.Storage.
 func (g *Group) FirstIndex() (uint64, error) {
@@ -210,12 +235,10 @@ func (g *Group) Term(index uint64) (uint64, error) {
 	switch {
 	case index < g.entryOffset:
 		return 0, raft.ErrCompacted
-	case index == g.entryOffset:
-		return g.truncated.Term, nil
 	case index > g.getLastIndex():
 		return 0, raft.ErrUnavailable
 	}
-	return g.getEntry(index).term, nil
+	return g.getTerm(index), nil
 }
 
 // HardState returns a copy of the last appended hard state, empty if there is none.

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ type testNode struct {
 	t         *testing.T
 	simulator *simenv.Simulator
 	host      *simenv.Host
-	faults    syncFaults
+	faults    diskFaults
+	owner     keyspace.NodeID
 	log       *Log
 	// replayCacheSize applies from the next open on.
 	replayCacheSize int64
@@ -38,7 +40,7 @@ func newTestNode(t *testing.T, seed uint64) *testNode {
 func (n *testNode) open() (err error) {
 	process := n.host.Start()
 	n.log, err = Open(Config{
-		Runtime: process, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory,
+		Runtime: process, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory, Owner: n.owner,
 		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: 8 << 10, ReplayCacheSize: n.replayCacheSize, RetryInterval: time.Millisecond,
 	})
 	return err
@@ -55,14 +57,55 @@ func (n *testNode) appendAndWait(id GroupID, write Write) {
 	require.True(n.t, n.simulator.RunUntil(func() bool { return isDone }, time.Minute))
 }
 
-func (n *testNode) getDiskUsage() (size int64) {
+// closeAndStop is a clean shutdown.
+func (n *testNode) closeAndStop() {
+	require.NoError(n.t, n.log.Close())
+	n.host.Kill()
+}
+
+// recycleSegments writes several times the size budget to a group of its own, which it then drops.
+func (n *testNode) recycleSegments() {
+	id := newGroupID(1000)
+	for index := uint64(1); index <= 80; index++ {
+		n.appendAndWait(id, Write{Entries: []*raftpb.Entry{{Index: new(index), Data: make([]byte, 12000)}}, Truncate: index})
+		n.simulator.RunFor(time.Millisecond)
+	}
+	n.log.OpenGroup(id).Drop(nil)
+	n.simulator.RunFor(time.Second)
+}
+
+// listFiles returns the whole range of every file, sorted by path.
+func (n *testNode) listFiles() (files []fileRange) {
 	fileSystem := n.host.Disk().FS()
 	names, err := fileSystem.List(testDirectory)
 	require.NoError(n.t, err)
+	slices.Sort(names)
 	for _, name := range names {
-		info, err := fileSystem.Stat(fileSystem.PathJoin(testDirectory, name))
+		path := fileSystem.PathJoin(testDirectory, name)
+		info, err := fileSystem.Stat(path)
 		require.NoError(n.t, err)
-		size += info.Size()
+		files = append(files, fileRange{path: path, end: info.Size()})
+	}
+	return files
+}
+
+// listFrames returns the frames of the retained segments, oldest first.
+func (n *testNode) listFrames() (frames []fileRange) {
+	for _, s := range n.log.segments {
+		for i, frame := range s.frames {
+			end := s.size
+			if i+1 < len(s.frames) {
+				end = s.frames[i+1].offset
+			}
+			frames = append(frames, fileRange{s.file.path, frame.offset, end})
+		}
+	}
+	return frames
+}
+
+func (n *testNode) getDiskUsage() (size int64) {
+	for _, file := range n.listFiles() {
+		size += file.end
 	}
 	return size
 }
@@ -105,14 +148,45 @@ func readAllEntries(t *testing.T, g *Group) []entryValue {
 	return copyEntries(entries)
 }
 
-// syncFaults counts the fsyncs and reads of segment files, and fails the next failureCount fsyncs.
-type syncFaults struct {
+// fileRange is the bytes [start, end) of a file.
+type fileRange struct {
+	path       string
+	start, end int64
+}
+
+func (r fileRange) overlaps(other fileRange) bool {
+	return r.path == other.path && r.start < other.end && other.start < r.end
+}
+
+// diskFaults counts the fsyncs and reads of segment files, and fails the next failureCount fsyncs.
+type diskFaults struct {
 	syncCount, failureCount, readByteCount int
+	readErrorCount, writeErrorCount        int
+	unreadable                             []fileRange
+	// isUnwritable may be nil. It also applies to deletions.
+	isUnwritable func(path string) bool
+}
+
+func (f *diskFaults) rejectsWrite(path string) bool {
+	return f.isUnwritable != nil && f.isUnwritable(path)
+}
+
+// remapSectors makes written readable again, as a disk does.
+func (f *diskFaults) remapSectors(written fileRange) {
+	var remaining []fileRange
+	for _, bad := range f.unreadable {
+		if bad.overlaps(written) {
+			remaining = append(remaining, fileRange{bad.path, bad.start, written.start})
+			bad.start = written.end
+		}
+		remaining = append(remaining, bad)
+	}
+	f.unreadable = slices.DeleteFunc(remaining, func(bad fileRange) bool { return bad.start >= bad.end })
 }
 
 type faultyFS struct {
 	vfs.FS
-	faults *syncFaults
+	faults *diskFaults
 }
 
 func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -120,23 +194,40 @@ func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opt
 	if err != nil {
 		return nil, err
 	}
-	return &faultyFile{File: file, faults: f.faults}, nil
+	return &faultyFile{File: file, path: name, faults: f.faults}, nil
+}
+
+func (f faultyFS) Remove(name string) error {
+	if f.faults.rejectsWrite(name) {
+		return syscall.EIO
+	}
+	return f.FS.Remove(name)
 }
 
 // faultyFile loses the last write when an fsync fails, and lets the next fsync
 // succeed without it, as Linux does.
 type faultyFile struct {
 	vfs.File
-	faults               *syncFaults
+	path                 string
+	faults               *diskFaults
 	lastOffset, lastSize int64
 }
 
 func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.faults.rejectsWrite(f.path) {
+		f.faults.writeErrorCount++
+		return 0, syscall.EIO
+	}
+	f.faults.remapSectors(fileRange{f.path, offset, offset + int64(len(data))})
 	f.lastOffset, f.lastSize = offset, int64(len(data))
 	return f.File.WriteAt(data, offset)
 }
 
 func (f *faultyFile) ReadAt(data []byte, offset int64) (int, error) {
+	if slices.ContainsFunc(f.faults.unreadable, fileRange{f.path, offset, offset + int64(len(data))}.overlaps) {
+		f.faults.readErrorCount++
+		return 0, syscall.EIO
+	}
 	f.faults.readByteCount += len(data)
 	return f.File.ReadAt(data, offset)
 }

@@ -20,6 +20,8 @@ var (
 	ErrCorrupt = errors.New("raft log is corrupt")
 	// ErrUnreadable reports an I/O error in a read of retained entries.
 	ErrUnreadable = errors.New("raft log is unreadable")
+	// ErrForeign reports files of another node's log.
+	ErrForeign = errors.New("raft log belongs to another server")
 	// ErrFormat reports a directory written in an unsupported format.
 	ErrFormat = errors.New("unsupported raft log format")
 	// ErrClosed reports a disk read after Close.
@@ -32,6 +34,11 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
+	// Owner is stored in the log. Open refuses a log that has another one.
+	Owner keyspace.NodeID
+	// Verify, if not nil, may refuse the recovered log before Open changes a file.
+	// It must not write to the log.
+	Verify func(*Log) error
 	// SegmentSize is the size that segments grow to under load. Default 32 MiB.
 	SegmentSize int64
 	// SizeBudget is the size above which ListPins asks for truncation. Default 1 GiB.
@@ -84,10 +91,15 @@ type Log struct {
 	writing    batch
 	lastSyncAt time.Duration
 	lastError  error
+	// summaryDueAt is the time from which a frame ends with a summary.
+	summaryDueAt time.Duration
+	// groupListError is constant after Open. See CheckGroupList.
+	groupListError error
 }
 
 // Open recovers the log in config.Directory, or creates one. It blocks on the
-// disk. The caller must hold the lock of the data directory.
+// disk. The caller must hold the lock of the data directory. Damage to segments
+// is reported by each group's CheckIntegrity and CheckRecoverable.
 func Open(config Config) (*Log, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.SegmentSize = alignUp(cmp.Or(config.SegmentSize, 32<<20))
@@ -120,7 +132,7 @@ func (l *Log) Close() error {
 	l.isClosed = true
 	_, err := l.writeRound(true)
 	if err == nil {
-		// An empty last frame proves to recovery that the one before it was synced.
+		// A second summary makes damage to either of the last two frames harmless.
 		_, err = l.writeRound(true)
 	}
 	return errors.Join(err, l.closeFiles())
@@ -199,11 +211,12 @@ func (l *Log) GetHealth() Health {
 }
 
 // Probe starts a synced write if none has finished within idleTime, so that
-// GetHealth also reveals a stalled or failed disk on an idle node.
+// GetHealth also reveals a stalled or failed disk on an idle node. The write has a summary.
 func (l *Log) Probe(idleTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.writing.needsSync && l.config.Runtime.Now()-l.lastSyncAt >= idleTime {
+		l.summaryDueAt = 0
 		l.schedule(true, nil)
 	}
 }

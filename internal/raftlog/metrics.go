@@ -25,6 +25,10 @@ var (
 		Name: "jorvik_raftlog_write_errors_total",
 		Help: "Rounds of the Raft log whose write or fsync failed.",
 	})
+	damagedRanges = metrics.Server.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_raftlog_damaged_ranges_total",
+		Help: "Corrupt, unreadable or missing ranges of the Raft log that the start of the server skipped.",
+	})
 	retainedBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_raftlog_retained_bytes",
 		Help: "Size of the Raft log segments that a restart would replay.",

@@ -22,7 +22,7 @@ const (
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Entries implements raft.Storage. Entries that are in neither cache are read
-// from the disk, which can fail with an I/O error or ErrCorrupt. Unless maxSize
+// from the disk, which can fail with ErrUnreadable or ErrCorrupt. Unless maxSize
 // is math.MaxUint64, the result may then be shorter than maxSize allows.
 func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	g.mutex.Lock()
@@ -103,22 +103,41 @@ func (g *Group) readEntries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
 	for _, read := range plan.reads {
-		pathDiskRead.Record()
-		if *buffer, err = read.file.readBlocks(*buffer, read.start, read.end); err != nil {
+		if err := g.executeRead(read, buffer, plan.entries, lo); err != nil {
 			return nil, err
-		}
-		readBytes.Add(float64(len(*buffer)))
-		for _, stored := range read.entries {
-			start := min(stored.offset-alignDown(read.start), int64(len(*buffer)))
-			data := (*buffer)[start:min(start+int64(stored.size), int64(len(*buffer)))]
-			if crc32.Checksum(data, castagnoli) != stored.checksum {
-				return nil, fmt.Errorf("%w: checksum mismatch in entry %d of group %v at offset %d of %s",
-					ErrCorrupt, stored.index, g.id, stored.offset, read.file.path)
-			}
-			plan.entries[stored.index-lo] = stored.newEntry(data)
 		}
 	}
 	return plan.entries, nil
+}
+
+// executeRead stores the entries of read in entries, whose first has firstIndex.
+func (g *Group) executeRead(read diskRead, buffer *[]byte, entries []*raftpb.Entry, firstIndex uint64) (err error) {
+	pathDiskRead.Record()
+	if *buffer, err = read.file.readBlocks(*buffer, read.start, read.end); err != nil {
+		g.log.recordFailure(read.file, err)
+		if len(read.entries) == 1 {
+			return err
+		}
+		// The bad sector may hold only the entries of other groups.
+		for i, stored := range read.entries {
+			single := diskRead{file: read.file, start: stored.offset, end: stored.offset + int64(stored.size), entries: read.entries[i : i+1]}
+			if err := g.executeRead(single, buffer, entries, firstIndex); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	readBytes.Add(float64(len(*buffer)))
+	for _, stored := range read.entries {
+		start := min(stored.offset-alignDown(read.start), int64(len(*buffer)))
+		data := (*buffer)[start:min(start+int64(stored.size), int64(len(*buffer)))]
+		if crc32.Checksum(data, castagnoli) != stored.checksum {
+			return fmt.Errorf("%w: checksum mismatch in entry %d of group %v at offset %d of %s",
+				ErrCorrupt, stored.index, g.id, stored.offset, read.file.path)
+		}
+		entries[stored.index-firstIndex] = stored.newEntry(data)
+	}
+	return nil
 }
 
 func (s storedEntry) newEntry(data []byte) *raftpb.Entry {
@@ -135,6 +154,9 @@ func (g *Group) planReads(lo, hi, maxSize uint64) (plan readPlan, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	selected, err := g.selectEntries(lo, hi, maxSize)
+	if len(selected) > 0 && lo <= g.lostIndex {
+		return plan, g.newLostEntriesError()
+	}
 	plan.entries, _ = getCachedEntries(selected)
 	for i, entry := range selected {
 		if entry.cached != nil {

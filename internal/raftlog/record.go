@@ -1,15 +1,10 @@
 package raftlog
 
 import (
-	"fmt"
-	"hash/crc32"
-	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -18,12 +13,15 @@ import (
 type recordKind byte
 
 const (
-	recordEntry     recordKind = iota + 1 // index, term, type, data
-	recordHardState                       // term, vote, commit
-	recordTruncate                        // index, term
-	recordReset                           // index, term
-	recordMetadata                        // data
+	recordVersion1Entry recordKind = iota + 1 // index, term, type, data
+	recordHardState                           // term, vote, commit
+	recordTruncate                            // index, term
+	recordReset                               // index, term
+	recordMetadata                            // data
 	recordDrop
+	recordEntry   // the previous entry's term, index, term, type, data
+	recordSummary // see appendSummary; the IDs are zero
+	recordSeal    // the only record of the frame after a segment; the IDs are zero
 )
 
 const (
@@ -63,9 +61,9 @@ func (b *batch) appendData(data []byte) {
 }
 
 // appendEntry returns the position of the entry's data.
-func (b *batch) appendEntry(id GroupID, entry *raftpb.Entry) position {
+func (b *batch) appendEntry(id GroupID, entry *raftpb.Entry, previousTerm uint64) position {
 	b.appendRecordHeader(recordEntry, id)
-	b.appendUvarints(entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()))
+	b.appendUvarints(previousTerm, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()))
 	b.appendData(entry.GetData())
 	return b.getEnd() - position(len(entry.GetData()))
 }
@@ -83,60 +81,4 @@ func (b *batch) appendEntryID(kind recordKind, id GroupID, entry EntryID) {
 func (b *batch) appendMetadata(id GroupID, metadata []byte) {
 	b.appendRecordHeader(recordMetadata, id)
 	b.appendData(metadata)
-}
-
-// appendGroupState appends everything about g but its entries.
-func (b *batch) appendGroupState(g *Group) {
-	b.appendHardState(g.id, g.hardState)
-	b.appendEntryID(recordTruncate, g.id, g.truncated)
-	if g.metadata != nil {
-		b.appendMetadata(g.id, g.metadata)
-	}
-}
-
-// replayRecords applies the payload of a frame that starts at position start.
-func (l *Log) replayRecords(payload []byte, start position) error {
-	reader := wire.NewReader(payload)
-	for reader.Len() > 0 {
-		kind := recordKind(reader.Byte())
-		g := l.OpenGroup(GroupID{Shard: keyspace.ShardID(reader.Uvarint()), Replica: keyspace.ReplicaID(reader.Uvarint())})
-		g.isStored = true
-		switch kind {
-		case recordEntry:
-			g.replayEntry(&reader, start+position(len(payload)))
-		case recordHardState:
-			g.hardState = hardState{term: reader.Uvarint(), vote: reader.Uvarint(), commit: reader.Uvarint()}
-		case recordTruncate:
-			g.truncate(EntryID{Index: reader.Uvarint(), Term: reader.Uvarint()})
-		case recordReset:
-			g.reset(EntryID{Index: reader.Uvarint(), Term: reader.Uvarint()})
-		case recordMetadata:
-			g.metadata = slices.Clone(reader.Bytes())
-		case recordDrop:
-			g.drop()
-		default:
-			reader.Fail()
-		}
-	}
-	if err := reader.Err(); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return nil
-}
-
-func (g *Group) replayEntry(reader *wire.Reader, payloadEnd position) {
-	index, term, entryType, data := reader.Uvarint(), reader.Uvarint(), reader.Uvarint(), reader.Bytes()
-	if index == 0 || index == math.MaxUint64 {
-		reader.Fail()
-		return
-	}
-	if index <= g.entryOffset || index > g.getLastIndex()+1 {
-		// The entries before this one were in a segment that has been released.
-		g.discard(g.entries)
-		g.entries, g.entryOffset = nil, index-1
-	}
-	g.putEntry(index, indexEntry{
-		term: term, position: payloadEnd - position(reader.Len()+len(data)), size: uint32(len(data)),
-		checksum: crc32.Checksum(data, castagnoli), entryType: raftpb.EntryType(entryType),
-	})
 }

@@ -8,179 +8,268 @@ import (
 	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
-// recover rebuilds the groups from the chain of segments.
+// lostSequenceCount is skipped after the possible loss of the newest segments, so that
+// a file that becomes readable again cannot share a sequence number with a new segment.
+const lostSequenceCount = 1 << 32
+
+// recovery finds the chain of segments, and passes their frames and gaps to a replayer.
+type recovery struct {
+	log      *Log
+	scanner  scanner
+	replayer *replayer
+	// unreadablePath names a file whose segment I/O errors may hide, or is empty.
+	unreadablePath string
+}
+
+// recover rebuilds the groups. It changes no file until the log has been accepted.
 func (l *Log) recover() error {
-	if err := l.openFiles(); err != nil {
-		return err
-	}
-	s := &scanner{logID: l.logID}
-	chain, err := l.findChain(s)
+	r := &recovery{log: l, scanner: scanner{unreadable: map[*segmentFile]map[int64]bool{}}, replayer: newReplayer(l)}
+	format, err := r.openFiles()
 	if err != nil {
 		return err
 	}
-	l.segments = chain
-	l.free = slices.DeleteFunc(l.free, func(file *segmentFile) bool {
-		return slices.ContainsFunc(chain, func(used *segment) bool { return used.file == file })
-	})
-	for i, current := range chain {
-		if i+1 < len(chain) {
-			err = l.replaySealedSegment(s, current, chain[i+1].link.previousSize)
-		} else {
-			err = l.replayLastSegment(s, current)
-		}
-		if err != nil {
+	l.logID, r.scanner.logID = format.logID, format.logID
+	if err := r.replayChain(r.findChain()); err != nil || r.scanner.err != nil {
+		return cmp.Or(r.scanner.err, err)
+	}
+	if err := r.checkOwner(format); err != nil {
+		return err
+	}
+	if l.config.Verify != nil {
+		if err := l.config.Verify(l); err != nil {
 			return err
 		}
 	}
-	for _, g := range l.groups {
-		if g.entryOffset != g.truncated.Index {
-			return fmt.Errorf("%w: group %v is truncated through index %d but its entries start at index %d",
-				ErrCorrupt, g.id, g.truncated.Index, g.entryOffset+1)
+	if format.version != formatVersion {
+		if err := l.saveFormatFile(); err != nil {
+			return err
 		}
 	}
-	return nil
+	return r.syncLastFrame()
 }
 
-// openFiles checks the format, and opens every segment file as a free one.
-func (l *Log) openFiles() error {
-	fileSystem, directory := l.config.FS, l.config.Directory
-	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
-		return err
+// openFiles opens every segment file as a free one.
+func (r *recovery) openFiles() (formatFile, error) {
+	l := r.log
+	if err := durable.CreateDirectory(l.config.FS, l.config.Directory); err != nil {
+		return formatFile{}, err
 	}
-	names, err := fileSystem.List(directory)
+	names, err := l.config.FS.List(l.config.Directory)
 	if err != nil {
-		return err
+		return formatFile{}, err
 	}
-	var numbers []uint64
+	var numbers, frameIDs []uint64
 	for _, name := range names {
 		if number, isValid := parseSegmentFileName(name); isValid {
 			numbers = append(numbers, number)
 		}
 	}
 	slices.Sort(numbers)
-	if l.logID, err = l.loadFormatFile(len(numbers) == 0); err != nil {
-		return err
-	}
 	for _, number := range numbers {
+		l.writer.lastFileNumber = number
 		file, err := l.openSegmentFile(number)
-		if err != nil {
-			return err
-		}
-		l.free, l.writer.lastFileNumber = append(l.free, file), number
-	}
-	return nil
-}
-
-// findChain returns the segments that the newest complete one needs, oldest first.
-func (l *Log) findChain(s *scanner) ([]*segment, error) {
-	var candidates []*segment
-	var unreadable []*segmentFile
-	for _, file := range l.free {
-		header, isValid, err := s.readHeader(file, 0)
-		if err != nil {
-			return nil, err
-		}
-		if isValid {
-			candidates = append(candidates, &segment{file: file, link: header.link})
-			l.writer.lastSequence = max(l.writer.lastSequence, header.link.sequence)
-		} else {
-			unreadable = append(unreadable, file)
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(b.link.sequence, a.link.sequence) })
-
-	var newestSequence uint64
-	for ; len(candidates) > 0; candidates = candidates[1:] {
-		frame, _, err := s.readFrame(candidates[0], 0)
-		if err != nil {
-			return nil, err
-		}
-		if frame != nil {
-			newestSequence = candidates[0].link.sequence
-			break
-		}
-		unreadable = append(unreadable, candidates[0].file)
-	}
-	for _, file := range unreadable {
-		if err := s.checkTornWrite(file, 0, newestSequence+1); err != nil {
-			return nil, err
-		}
-	}
-	return followLinks(candidates)
-}
-
-// followLinks walks back from the first of candidates, which are sorted newest first.
-func followLinks(candidates []*segment) ([]*segment, error) {
-	if len(candidates) == 0 {
-		return nil, nil
-	}
-	newest := candidates[0].link
-	var chain []*segment
-	expected := newest.sequence
-	for _, candidate := range candidates {
-		if candidate.link.sequence != expected {
+		if isMediaError(err) {
+			r.unreadablePath = l.getSegmentFilePath(number)
 			continue
 		}
-		chain = append(chain, candidate)
-		if expected == newest.oldestSequence {
-			slices.Reverse(chain)
-			return chain, nil
-		}
-		expected = candidate.link.previousSequence
-	}
-	return nil, fmt.Errorf("%w: segment %d is missing or has a damaged header", ErrCorrupt, expected)
-}
-
-// replayFrame applies the next frame of current and returns it, or nil if it is invalid.
-func (l *Log) replayFrame(s *scanner, current *segment) ([]byte, error) {
-	frame, payload, err := s.readFrame(current, current.size)
-	if frame == nil {
-		return nil, err
-	}
-	if current.size == 0 {
-		current.start = l.pending.start
-	}
-	if err := l.replayRecords(payload, l.pending.start); err != nil {
-		return nil, fmt.Errorf("frame at offset %d of %s: %w", current.size, current.file.path, err)
-	}
-	l.replayCache.add(l.pending.start, payload, l.config.ReplayCacheSize)
-	current.addFrame(l.pending.start, int64(len(frame)))
-	l.pending.start += position(len(payload))
-	return frame, nil
-}
-
-func (l *Log) replaySealedSegment(s *scanner, current *segment, size int64) error {
-	for current.size < size {
-		frame, err := l.replayFrame(s, current)
 		if err != nil {
-			return err
+			return formatFile{}, err
 		}
-		if frame == nil {
-			return fmt.Errorf("%w: invalid frame at offset %d of %s, which has %d synced bytes", ErrCorrupt, current.size, current.file.path, size)
+		l.free = append(l.free, file)
+		if header, isValid := decodeFrameHeader(r.scanner.read(file, 0, blockSize), 0); isValid && !slices.Contains(frameIDs, header.logID) {
+			frameIDs = append(frameIDs, header.logID)
 		}
+	}
+	if r.scanner.err != nil {
+		return formatFile{}, r.scanner.err
+	}
+	return l.loadFormatFile(len(numbers) > 0, frameIDs)
+}
+
+func (r *recovery) checkOwner(format formatFile) error {
+	l := r.log
+	switch {
+	case r.replayer.hasSummary && r.replayer.owner != l.config.Owner:
+		return fmt.Errorf("%w: %s was written by node %d, but this is node %d",
+			ErrForeign, l.segments[len(l.segments)-1].file.path, r.replayer.owner, l.config.Owner)
+	case !r.replayer.hasSummary && format.isForeign:
+		return fmt.Errorf("%w: %s and the segment files have different log IDs", ErrForeign, l.getFormatFilePath())
 	}
 	return nil
 }
 
-func (l *Log) replayLastSegment(s *scanner, current *segment) error {
-	for {
-		frame, err := l.replayFrame(s, current)
+// findChain returns those of the segments that the newest one needs which exist, oldest first.
+func (r *recovery) findChain() (chain []*segment) {
+	var candidates []*segment
+	for _, file := range r.log.free {
+		if link := r.scanner.findLink(file); link.sequence != 0 {
+			candidates = append(candidates, &segment{file: file, link: link})
+			r.log.writer.lastSequence = max(r.log.writer.lastSequence, link.sequence)
+		} else if r.scanner.unreadable[file][0] && r.scanner.hasUnreadableBlock(file, blockSize) {
+			r.unreadablePath = file.path
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *segment) int {
+		if a.link.sequence == b.link.sequence {
+			// One file is a misplaced copy of the other.
+			return cmp.Compare(r.scanner.countValidFrames(b), r.scanner.countValidFrames(a))
+		}
+		return cmp.Compare(b.link.sequence, a.link.sequence)
+	})
+	for _, candidate := range candidates {
+		sequence := candidate.link.sequence
+		if len(chain) == 0 && r.scanner.isStarted(candidate) ||
+			len(chain) > 0 && sequence >= chain[0].link.oldestSequence && sequence <= chain[len(chain)-1].link.previousSequence {
+			chain = append(chain, candidate)
+		}
+	}
+	slices.Reverse(chain)
+	return chain
+}
+
+func (r *recovery) replayChain(chain []*segment) error {
+	l := r.log
+	l.segments = chain
+	l.free = slices.DeleteFunc(l.free, func(file *segmentFile) bool {
+		return slices.ContainsFunc(chain, func(used *segment) bool { return used.file == file })
+	})
+	for i, current := range chain {
+		previous := current.link.previousSequence
+		if previous >= chain[len(chain)-1].link.oldestSequence && (i == 0 || chain[i-1].link.sequence != previous) {
+			r.addGap("segment %d, which precedes %s, is missing or unreadable", previous, current.file.path)
+		}
+		var err error
+		if i+1 < len(chain) && chain[i+1].link.previousSequence == current.link.sequence {
+			err = r.replayLinkedSegment(current, chain[i+1].link.previousSize)
+		} else {
+			err = r.replayUnlinkedSegment(current)
+		}
 		if err != nil {
 			return err
 		}
-		if frame == nil {
-			break
+	}
+	if r.unreadablePath != "" && !r.replayer.hasSummary {
+		// Version 1 has no seals, which would show whether a newer segment exists.
+		r.addGap("%s is unreadable, and may hold the newest segment", r.unreadablePath)
+	}
+	if r.unreadablePath != "" || r.replayer.openGap != nil {
+		l.writer.lastSequence += lostSequenceCount
+	}
+	r.replayer.finish()
+	return nil
+}
+
+func (r *recovery) addGap(format string, arguments ...any) {
+	gap := fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+	if r.scanner.err == nil {
+		damagedRanges.Inc()
+		r.log.config.Logger.Warn("skipping damage in the raft log", "error", gap)
+	}
+	r.replayer.addGap(gap)
+}
+
+func (r *recovery) addFrameGap(file *segmentFile, offset int64) {
+	r.addGap("the frame at offset %d of %s is invalid or unreadable", offset, file.path)
+}
+
+// replayLinkedSegment replays a segment of which its successor says that size bytes were synced.
+func (r *recovery) replayLinkedSegment(current *segment, size int64) error {
+	tail, err := r.replayFrames(current, min(size, current.file.size))
+	if err == nil && tail.offset < size {
+		r.addFrameGap(current.file, tail.offset)
+	}
+	current.size = size
+	return err
+}
+
+// replayUnlinkedSegment replays a segment whose last frame may be a torn write.
+func (r *recovery) replayUnlinkedSegment(current *segment) error {
+	tail, err := r.replayFrames(current, current.file.size)
+	mayStartFrame := tail.frameSize > 0 || r.scanner.unreadable[current.file][tail.offset]
+	switch {
+	case err != nil:
+		return err
+	case tail.isSeal:
+		r.addGap("the segment that follows %s is missing or unreadable", current.file.path)
+	case mayStartFrame && r.scanner.hasUnreadableBlock(current.file, tail.offset+max(tail.frameSize, blockSize)):
+		// More than the last frame may be hidden.
+		r.addFrameGap(current.file, tail.offset)
+	}
+	return nil
+}
+
+// segmentTail is the first invalid frame of a segment that no valid header follows, or its seal.
+type segmentTail struct {
+	offset int64
+	// frameSize is zero if the header is invalid too.
+	frameSize int64
+	isSeal    bool
+}
+
+// replayFrames replays the frames that start before end. A valid header proves that
+// all earlier frames were synced, so an invalid frame before it is a gap.
+func (r *recovery) replayFrames(current *segment, end int64) (tail segmentTail, err error) {
+	l := r.log
+	current.start = l.pending.start
+	for offset := int64(0); offset < end; {
+		header, isValid := r.scanner.readHeader(current.file, offset)
+		if !isValid || header.link != current.link {
+			offset += blockSize
+			continue
 		}
+		if tail.offset < offset {
+			r.addFrameGap(current.file, tail.offset)
+		}
+		frame, payload := r.scanner.readFrame(current.file, header)
+		if frame == nil {
+			tail = segmentTail{offset: offset, frameSize: alignUp(frameHeaderSize + min(header.payloadSize, end))}
+			offset += tail.frameSize
+			continue
+		}
+		if len(payload) > 0 && recordKind(payload[0]) == recordSeal {
+			return segmentTail{offset: offset, isSeal: true}, nil
+		}
+		if err := r.replayer.replayFrame(payload, l.pending.start, offset == 0); err != nil {
+			return tail, fmt.Errorf("frame at offset %d of %s: %w", offset, current.file.path, err)
+		}
+		l.replayCache.add(l.pending.start, payload, l.config.ReplayCacheSize)
+		current.size = offset
+		current.addFrame(l.pending.start, int64(len(frame)))
+		l.pending.start += position(len(payload))
+		offset, tail = current.size, segmentTail{offset: current.size}
 	}
-	if err := s.checkTornWrite(current.file, current.size, current.link.sequence); err != nil {
-		return err
+	return tail, nil
+}
+
+// syncLastFrame rewrites the last frame. It may be readable without being durable,
+// and after a failed fsync another fsync alone would not write it.
+func (r *recovery) syncLastFrame() error {
+	l := r.log
+	if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].frames) == 0 {
+		return nil
 	}
-	// The last frame may be readable without being durable, and after a failed
-	// fsync another fsync alone would not write it.
-	offset := current.frames[len(current.frames)-1].offset
-	frame, err := s.read(current.file, offset, current.size-offset)
-	if err != nil {
-		return err
+	last := l.segments[len(l.segments)-1]
+	location := last.frames[len(last.frames)-1]
+	header, isValid := r.scanner.readHeader(last.file, location.offset)
+	frame, payload := r.scanner.readFrame(last.file, header)
+	if !isValid || frame == nil {
+		return cmp.Or(r.scanner.err, fmt.Errorf("%w: a second read of the frame at offset %d of %s failed", ErrUnreadable, location.offset, last.file.path))
 	}
-	return current.file.writeAndSync(frame, offset)
+	err := last.file.writeAndSync(frame, location.offset)
+	if err == nil {
+		return nil
+	}
+	writeErrors.Inc()
+	l.recordFailure(last.file, err)
+	l.config.Logger.Error("raft log write failed; copying the last frame to a new file", "error", err)
+	// As after a failed round, the segment ends before the frame.
+	last.frames, last.size = last.frames[:len(last.frames)-1], location.offset
+	l.pending.start = location.start
+	l.pending.buffer = append(growAligned(l.pending.buffer, len(payload)), payload...)
+	// The frame may be what released the free files, so none is overwritten before it is durable.
+	free := l.free
+	l.free = nil
+	_, err = l.writeRound(true)
+	l.free = append(free, l.free...)
+	return err
 }

@@ -1,14 +1,21 @@
 package raftlog
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxRelocationSize bounds the entries that one relocation holds in memory.
-const maxRelocationSize = 128 << 20
+const (
+	// maxRelocationSize bounds the entries that one relocation holds in memory.
+	maxRelocationSize = 128 << 20
+	// maxRelocationFailureCount is the number of failed reads after which a relocation
+	// abandons the entries through the last damaged one.
+	maxRelocationFailureCount = 3
+)
 
 // Pin names a group that keeps the log above its size budget.
 type Pin struct {
@@ -22,6 +29,17 @@ func (l *Log) WrittenSize() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return int64(l.pending.start)
+}
+
+// GetWrittenSizeAt returns the value that WrittenSize had when the first retained
+// entry after index was written, or its present value if there is no such entry.
+func (g *Group) GetWrittenSizeAt(index uint64) int64 {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	if next := max(index, g.entryOffset) + 1; next <= g.getLastIndex() {
+		return int64(g.getEntry(next).position)
+	}
+	return int64(g.log.pending.start)
 }
 
 // ListPins returns nil while the segments that hold retained entries fit
@@ -44,11 +62,13 @@ func (l *Log) ListPins() []Pin {
 	return pins
 }
 
+func (g *Group) getFirstPinnedIndex() uint64 { return max(g.entryOffset, g.lostIndex) + 1 }
+
 func (l *Log) findOldestEntry() (oldest position, isFound bool) {
 	oldest = math.MaxInt64
 	for _, g := range l.groups {
-		if len(g.entries) > 0 {
-			oldest, isFound = min(oldest, g.entries[0].position), true
+		if index := g.getFirstPinnedIndex(); index <= g.getLastIndex() {
+			oldest, isFound = min(oldest, g.getEntry(index).position), true
 		}
 	}
 	return oldest, isFound
@@ -73,7 +93,23 @@ type relocation struct {
 	group                 *Group
 	version               uint64
 	firstIndex, lastIndex uint64
-	entries               []*raftpb.Entry
+	// skipsDamage means that entries may be a suffix, which follows a damaged entry.
+	skipsDamage bool
+	entries     []*raftpb.Entry
+	err         error
+}
+
+func (r *relocation) readEntries() {
+	if !r.skipsDamage {
+		r.entries, r.err = r.group.Entries(r.firstIndex, r.lastIndex+1, math.MaxUint64)
+		return
+	}
+	for index := r.lastIndex; index >= r.firstIndex && r.err == nil; index-- {
+		var entries []*raftpb.Entry
+		entries, r.err = r.group.Entries(index, index+1, math.MaxUint64)
+		r.entries = append(r.entries, entries...)
+	}
+	slices.Reverse(r.entries)
 }
 
 // relocateStalledGroups rewrites the entries of groups that pin old segments
@@ -90,9 +126,7 @@ func (l *Log) relocateStalledGroups() {
 	l.writer.isRelocating = true
 	l.loop.Background(func() {
 		for i := range relocations {
-			r := &relocations[i]
-			// After a failure the group stays where it is, until the next segment.
-			r.entries, _ = r.group.Entries(r.firstIndex, r.lastIndex+1, math.MaxUint64)
+			relocations[i].readEntries()
 		}
 	}, func() {
 		l.writer.isRelocating = false
@@ -112,10 +146,11 @@ func (l *Log) planRelocations() (relocations []relocation) {
 	// Copying at most a quarter of the budget keeps the copies from exceeding it again.
 	remainingSize := min(l.config.SizeBudget/4, maxRelocationSize)
 	for _, g := range l.groups {
-		if len(g.entries) > 0 && g.getEntry(g.getLastIndex()).position <= boundary && g.size <= remainingSize {
+		if g.getFirstPinnedIndex() <= g.getLastIndex() && g.getEntry(g.getLastIndex()).position <= boundary && g.size <= remainingSize {
 			remainingSize -= g.size
 			relocations = append(relocations, relocation{
-				group: g, version: g.version, firstIndex: g.entryOffset + 1, lastIndex: g.getLastIndex(),
+				group: g, version: g.version, firstIndex: g.getFirstPinnedIndex(), lastIndex: g.getLastIndex(),
+				skipsDamage: g.relocationFailureCount >= maxRelocationFailureCount,
 			})
 		}
 	}
@@ -128,8 +163,21 @@ func (l *Log) finishRelocation(r relocation) {
 	checksums := computeChecksums(nil, r.entries)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(r.entries) > 0 && r.group.version == r.version {
-		pathRelocation.Record()
-		l.schedule(r.group.applyWrite(Write{Entries: r.entries}, checksums), nil)
+	g := r.group
+	isDamaged := errors.Is(r.err, ErrCorrupt) || errors.Is(r.err, ErrUnreadable)
+	switch {
+	case g.version != r.version || r.err != nil && !isDamaged:
+		return
+	case isDamaged && !r.skipsDamage:
+		g.relocationFailureCount++
+		return
+	case isDamaged:
+		g.mutex.Lock()
+		g.lostIndex = r.lastIndex - uint64(len(r.entries))
+		g.mutex.Unlock()
+		l.config.Logger.Error("abandoning damaged raft log entries", "shard", g.id.Shard, "through_index", g.lostIndex, "error", r.err)
 	}
+	pathRelocation.Record()
+	g.relocationFailureCount = 0
+	l.schedule(g.applyWrite(Write{Entries: r.entries}, checksums), nil)
 }

@@ -1,27 +1,40 @@
 package raftlog
 
 import (
-	"fmt"
 	"hash/crc32"
 )
 
-// scanner reads the frames of segment files through one read-ahead buffer.
+const (
+	// blockReadAttemptCount is the number of failed reads after which a block is unreadable.
+	blockReadAttemptCount = 3
+	// maxUnreadableRun is the number of consecutive unreadable blocks after which the
+	// rest of a read counts as unreadable too. A disk can take seconds for each failure.
+	maxUnreadableRun = 32
+)
+
+// scanner reads the frames of segment files through one read-ahead buffer. An
+// unreadable block reads as zeros.
 type scanner struct {
 	logID uint64
 	// buffer holds the bytes of file from bufferOffset on.
 	file         *segmentFile
 	buffer       []byte
 	bufferOffset int64
+	// unreadable holds the offsets of each file's unreadable blocks.
+	unreadable map[*segmentFile]map[int64]bool
+	// err is the first failure that is not damage, such as a lack of memory. After
+	// it every read is empty, and recovery must fail.
+	err error
 }
 
 // read returns size bytes at a block-aligned offset, or fewer at the end of the
 // file. They are valid until the next call.
-func (s *scanner) read(file *segmentFile, offset, size int64) ([]byte, error) {
+func (s *scanner) read(file *segmentFile, offset, size int64) []byte {
 	// A failed write can leave a partial block, which direct I/O cannot read.
 	fileSize := alignDown(file.size)
 	end := min(offset+size, fileSize)
-	if offset >= end {
-		return nil, nil
+	if offset >= end || s.err != nil {
+		return nil
 	}
 	if s.file != file || offset < s.bufferOffset || end > s.bufferOffset+int64(len(s.buffer)) {
 		readEnd := end
@@ -29,49 +42,108 @@ func (s *scanner) read(file *segmentFile, offset, size int64) ([]byte, error) {
 			readEnd = max(end, min(offset+readSize, fileSize))
 		}
 		buffer, err := file.readBlocks(s.buffer, offset, readEnd)
-		if err != nil {
-			return nil, err
+		if isMediaError(err) {
+			buffer, err = s.readEachBlock(file, offset, readEnd)
 		}
-		s.file, s.buffer, s.bufferOffset = file, buffer, offset
+		s.file, s.buffer, s.bufferOffset, s.err = file, buffer, offset, err
 	}
-	return s.buffer[offset-s.bufferOffset : min(end-s.bufferOffset, int64(len(s.buffer)))], nil
+	return s.buffer[offset-s.bufferOffset : min(end-s.bufferOffset, int64(len(s.buffer)))]
 }
 
-func (s *scanner) readHeader(file *segmentFile, offset int64) (header frameHeader, isValid bool, err error) {
-	block, err := s.read(file, offset, blockSize)
-	header, isValid = decodeFrameHeader(block, s.logID, offset)
-	return header, isValid, err
+func (s *scanner) readEachBlock(file *segmentFile, start, end int64) ([]byte, error) {
+	file.isFaulty = true
+	if s.unreadable[file] == nil {
+		s.unreadable[file] = map[int64]bool{}
+	}
+	buffer := growAligned(nil, int(end-start))[:end-start]
+	for offset, runLength := start, 0; offset < end; offset += blockSize {
+		block := buffer[offset-start:][:blockSize]
+		isRead := false
+		for attempt := 0; !isRead && attempt < blockReadAttemptCount && runLength < maxUnreadableRun && !s.unreadable[file][offset]; attempt++ {
+			_, err := file.readBlocks(block, offset, offset+blockSize)
+			if err != nil && !isMediaError(err) {
+				return nil, err
+			}
+			isRead = err == nil
+		}
+		if isRead {
+			runLength = 0
+			continue
+		}
+		clear(block)
+		s.unreadable[file][offset] = true
+		runLength++
+	}
+	return buffer, nil
 }
 
-// readFrame returns the padded frame of the given segment at offset and its
-// payload, or nil if there is no such frame or it is incomplete.
-func (s *scanner) readFrame(target *segment, offset int64) (frame, payload []byte, err error) {
-	header, isValid, err := s.readHeader(target.file, offset)
-	if !isValid || header.link != target.link || header.payloadSize > target.file.size {
-		return nil, nil, err
+// hasUnreadableBlock considers the blocks from start on that have been read.
+func (s *scanner) hasUnreadableBlock(file *segmentFile, start int64) bool {
+	for offset := range s.unreadable[file] {
+		if offset >= start {
+			return true
+		}
 	}
-	frame, err = s.read(target.file, offset, header.getFrameSize())
+	return false
+}
+
+func (s *scanner) readHeader(file *segmentFile, offset int64) (header frameHeader, isValid bool) {
+	header, isValid = decodeFrameHeader(s.read(file, offset, blockSize), offset)
+	return header, isValid && header.logID == s.logID
+}
+
+// readFrame returns the padded frame that has header and its payload, or nil if it is incomplete.
+func (s *scanner) readFrame(file *segmentFile, header frameHeader) (frame, payload []byte) {
+	if header.payloadSize > file.size {
+		return nil, nil
+	}
+	frame = s.read(file, header.offset, header.getFrameSize())
 	if int64(len(frame)) < header.getFrameSize() {
-		return nil, nil, err
+		return nil, nil
 	}
 	payload = frame[frameHeaderSize : frameHeaderSize+header.payloadSize]
 	if crc32.Checksum(payload, castagnoli) != header.checksum {
-		return nil, nil, nil
+		return nil, nil
 	}
-	return frame, payload, nil
+	return frame, payload
 }
 
-// checkTornWrite returns ErrCorrupt if the invalid frame at offset is followed
-// by a frame of a segment from minSequence on, which proves that it was synced.
-func (s *scanner) checkTornWrite(file *segmentFile, offset int64, minSequence uint64) error {
-	for later := offset + blockSize; later < file.size; later += blockSize {
-		header, isValid, err := s.readHeader(file, later)
-		if err != nil {
-			return err
-		}
-		if isValid && header.link.sequence >= minSequence {
-			return fmt.Errorf("%w: invalid frame at offset %d of %s precedes a valid one at offset %d", ErrCorrupt, offset, file.path, later)
+// findLink returns the link of the segment in file, which is zero if there is none.
+func (s *scanner) findLink(file *segmentFile) segmentLink {
+	if header, isValid := s.readHeader(file, 0); isValid {
+		return header.link
+	}
+	return s.findLaterLink(file)
+}
+
+// findLaterLink returns the newest link after the first block. The frames of earlier
+// segments in the same file have older ones.
+func (s *scanner) findLaterLink(file *segmentFile) (newest segmentLink) {
+	for offset := int64(blockSize); offset < file.size; offset += blockSize {
+		if header, isValid := s.readHeader(file, offset); isValid && header.link.sequence > newest.sequence {
+			newest = header.link
 		}
 	}
-	return nil
+	return newest
+}
+
+func (s *scanner) countValidFrames(candidate *segment) (count int) {
+	for offset := int64(0); offset < candidate.file.size; offset += blockSize {
+		if header, isValid := s.readHeader(candidate.file, offset); isValid && header.link == candidate.link {
+			if frame, _ := s.readFrame(candidate.file, header); frame != nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// isStarted reports whether the first frame of candidate is valid or was once synced.
+func (s *scanner) isStarted(candidate *segment) bool {
+	if header, isValid := s.readHeader(candidate.file, 0); isValid {
+		if frame, _ := s.readFrame(candidate.file, header); frame != nil {
+			return true
+		}
+	}
+	return s.findLaterLink(candidate.file) == candidate.link
 }

@@ -37,6 +37,9 @@ func (s *segment) addFrame(start position, size int64) {
 	s.size += size
 }
 
+// hasFirstFrame is false if recovery found that frame damaged.
+func (s *segment) hasFirstFrame() bool { return len(s.frames) > 0 && s.frames[0].offset == 0 }
+
 // getOffset returns the file offset of a position within the segment.
 func (s *segment) getOffset(p position) int64 {
 	frame := s.frames[sort.Search(len(s.frames), func(i int) bool { return s.frames[i].start >= p })-1]
@@ -59,7 +62,12 @@ func (l *Log) linkNextSegment() segmentLink {
 		link.previousSequence, link.previousSize = previous.link.sequence, previous.size
 	}
 	if oldest, isPinned := l.findOldestEntry(); isPinned && oldest <= l.pending.start {
-		link.oldestSequence = l.segments[l.findSegment(oldest)].link.sequence
+		i := l.findSegment(oldest)
+		// Recovery needs a summary before the entries to prove that later damage spared them.
+		for i > 0 && !l.segments[i].hasFirstFrame() {
+			i--
+		}
+		link.oldestSequence = l.segments[i].link.sequence
 	}
 	return link
 }
@@ -67,6 +75,9 @@ func (l *Log) linkNextSegment() segmentLink {
 // appendSegment adds a segment whose first frame is durable, and frees the
 // files of the segments that it excludes.
 func (l *Log) appendSegment(added *segment) {
+	if len(l.segments) > 0 {
+		l.writer.predecessor = l.segments[len(l.segments)-1]
+	}
 	l.segments = append(l.segments, added)
 	for l.segments[0].link.sequence < added.link.oldestSequence {
 		l.free = append(l.free, l.segments[0].file)
@@ -90,11 +101,11 @@ func (l *Log) addFreeFile(file *segmentFile) {
 	l.free = append(l.free, file)
 }
 
-// popFreeFile returns the file that has been free for longest, or nil.
-func (l *Log) popFreeFile() *segmentFile {
+// popFreeFile returns the faulty or healthy file that has been free for longest, or nil.
+func (l *Log) popFreeFile(isFaulty bool) *segmentFile {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	i := slices.IndexFunc(l.free, func(file *segmentFile) bool { return file.readerCount == 0 })
+	i := slices.IndexFunc(l.free, func(file *segmentFile) bool { return file.readerCount == 0 && file.isFaulty == isFaulty })
 	if i < 0 {
 		return nil
 	}
@@ -103,12 +114,42 @@ func (l *Log) popFreeFile() *segmentFile {
 	return file
 }
 
-func (l *Log) takeFreeFile() (*segmentFile, error) {
-	if file := l.popFreeFile(); file != nil {
-		return file, nil
+// takeFreeFile returns nil if the next segment needs a new file. While rounds keep
+// failing, every other one tries a faulty file, because the disk may have no room for a new one.
+func (l *Log) takeFreeFile() *segmentFile {
+	file := l.popFreeFile(false)
+	if count := l.writer.failureCount; file == nil && count > 0 && count%2 == 0 {
+		return l.popFreeFile(true)
 	}
-	l.writer.lastFileNumber++
-	return l.createSegmentFile(l.writer.lastFileNumber, l.writer.targetSize)
+	return file
+}
+
+// sealPredecessor appends a frame to the segment before newest, from which recovery
+// learns that newest is missing and not torn. A failure loses only that evidence.
+func (l *Log) sealPredecessor(newest *segment) {
+	sealed := l.writer.predecessor
+	l.mutex.Lock()
+	// The file of a released segment may have been deleted.
+	isUsable := sealed != nil && !sealed.file.isFaulty && (l.segments[0] != newest || slices.Contains(l.free, sealed.file))
+	if isUsable {
+		sealed.file.readerCount++
+	}
+	l.mutex.Unlock()
+	if !isUsable {
+		return
+	}
+	seal := batch{buffer: resetFrameBuffer(nil)}
+	seal.appendRecordHeader(recordSeal, GroupID{})
+	frame := encodeFrame(seal.buffer, frameHeader{logID: l.logID, link: sealed.link, offset: sealed.size})
+	write := func() error {
+		defer l.releaseFiles([]diskRead{{file: sealed.file}})
+		return sealed.file.writeAndSync(frame, sealed.size)
+	}
+	if l.isRunning() {
+		l.loop.Background(func() { _ = l.runIO(write) }, func() {})
+	} else {
+		_ = write()
+	}
 }
 
 func (l *Log) getMinSegmentSize() int64 { return min(minSegmentSize, l.config.SegmentSize) }
@@ -127,16 +168,21 @@ func (l *Log) maintainSegments(now time.Duration) {
 	}
 
 	l.mutex.Lock()
-	freeCount := len(l.free)
-	var freeSize int64
+	var healthyCount int
+	var healthySize int64
 	for _, file := range l.free {
-		freeSize += file.size
+		if !file.isFaulty {
+			healthyCount++
+			healthySize += file.size
+		}
 	}
+	hasFaultyFile := healthyCount < len(l.free)
 	l.mutex.Unlock()
-	if freeCount == 0 {
+	if healthyCount == 0 {
 		l.prepareFreeFile()
-	} else if freeCount > minFreeFileCount && (isIdle || freeSize > l.config.SizeBudget) {
-		l.removeFreeFile()
+	}
+	if hasFaultyFile || healthyCount > minFreeFileCount && (isIdle || healthySize > l.config.SizeBudget) {
+		l.removeFreeFile(hasFaultyFile)
 	}
 	l.relocateStalledGroups()
 }
@@ -164,10 +210,10 @@ func (l *Log) prepareFreeFile() {
 
 // removeFreeFile deletes one file per segment, because large deletions stall
 // the other writes to a disk.
-func (l *Log) removeFreeFile() {
+func (l *Log) removeFreeFile(isFaulty bool) {
 	l.loop.Background(func() {
 		_ = l.runIO(func() error {
-			if file := l.popFreeFile(); file != nil {
+			if file := l.popFreeFile(isFaulty); file != nil {
 				if err := l.removeSegmentFile(file); err != nil {
 					l.config.Logger.Warn("cannot remove an unused raft log file", "error", err)
 				}

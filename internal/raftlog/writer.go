@@ -1,12 +1,18 @@
 package raftlog
 
 import (
+	"errors"
 	"slices"
 	"time"
 )
 
-// maxUnsyncedSize bounds the records that wait for another write's fsync.
-const maxUnsyncedSize = 256 << 10
+const (
+	// maxUnsyncedSize bounds the records that wait for another write's fsync.
+	maxUnsyncedSize = 256 << 10
+	// newFileNameCount is the number of names that failing rounds try in turn. It
+	// bounds the files left on a disk that also fails to delete them.
+	newFileNameCount = 3
+)
 
 // writer is the state that belongs to the log's loop, and then to Close.
 type writer struct {
@@ -17,9 +23,13 @@ type writer struct {
 	targetSize     int64
 	lastSequence   uint64
 	lastFileNumber uint64
-	spareBuffer    []byte
-	isPreparing    bool
-	isRelocating   bool
+	// predecessor is the segment before the newest one, or nil.
+	predecessor *segment
+	// failureCount is the number of rounds that have failed since the last success.
+	failureCount uint64
+	spareBuffer  []byte
+	isPreparing  bool
+	isRelocating bool
 }
 
 // schedule registers the records just added to the pending batch. The caller
@@ -60,10 +70,10 @@ func (l *Log) flush() {
 // round is one frame on its way to the disk.
 type round struct {
 	batch
-	link segmentLink
-	// startsSegment means that the group states follow the batch's records.
+	link          segmentLink
 	startsSegment bool
-	recordsEnd    int
+	// recordsEnd is where the batch's records end in its buffer. A summary may follow.
+	recordsEnd int
 }
 
 // writeRound makes the pending records durable if any needs it, and returns the
@@ -83,11 +93,17 @@ func (l *Log) writeRound(forceSync bool) ([]func(), error) {
 	syncDuration.Observe((now - startedAt).Seconds())
 	writtenBytes.Add(float64(alignUp(int64(len(r.buffer)))))
 	l.finishRound(r, target, now)
-	if r.startsSegment && !l.isClosed {
+	if r.startsSegment && l.isRunning() {
 		l.maintainSegments(now)
+	}
+	if len(target.frames) == 2 {
+		l.sealPredecessor(target)
 	}
 	return r.callbacks, nil
 }
+
+// isRunning is false during Open and Close, when there is no loop.
+func (l *Log) isRunning() bool { return l.loop != nil && !l.isClosed }
 
 func (l *Log) beginRound(forceSync bool) round {
 	l.mutex.Lock()
@@ -99,45 +115,65 @@ func (l *Log) beginRound(forceSync bool) round {
 		return round{batch: batch{callbacks: callbacks}}
 	}
 	r := round{batch: l.pending, recordsEnd: len(l.pending.buffer)}
+	now := l.config.Runtime.Now()
 	if !r.needsSync {
-		r.needsSync, r.waitingSince = true, l.config.Runtime.Now()
+		r.needsSync, r.waitingSince = true, now
+	}
+	l.writing = r.batch
+	hasSummary := forceSync || now >= l.summaryDueAt
+	if hasSummary {
+		l.appendSummary(&r.batch, now)
 	}
 	active := l.writer.active
-	r.startsSegment = active == nil || active.size+int64(r.recordsEnd) > max(active.file.size, active.targetSize)
+	r.startsSegment = active == nil || active.size+int64(len(r.buffer)) > max(active.file.size, active.targetSize)
 	if r.startsSegment {
 		r.link = l.linkNextSegment()
 	} else {
 		r.link = active.link
 	}
-	l.writing = r.batch
-	l.pending = batch{buffer: resetFrameBuffer(l.writer.spareBuffer), start: r.getEnd()}
-	l.writer.spareBuffer = nil
-	if r.startsSegment {
-		for _, g := range l.groups {
-			if g.isStored {
-				r.appendGroupState(g)
-			}
-		}
+	if r.startsSegment && !hasSummary {
+		l.appendSummary(&r.batch, now)
 	}
+	l.pending = batch{buffer: resetFrameBuffer(l.writer.spareBuffer), start: l.writing.getEnd()}
+	l.writer.spareBuffer = nil
 	return r
 }
 
 // writeFrame writes and syncs r, and returns the segment that holds it.
 func (l *Log) writeFrame(r round) (*segment, error) {
-	target := l.writer.active
-	if r.startsSegment {
-		file, err := l.takeFreeFile()
+	if !r.startsSegment {
+		return l.writer.active, l.appendFrame(l.writer.active, r.buffer)
+	}
+	w := &l.writer
+	target := &segment{file: l.takeFreeFile(), link: r.link, start: r.start, targetSize: w.targetSize}
+	if target.file != nil {
+		err := l.appendFrame(target, r.buffer)
 		if err != nil {
-			return nil, err
+			l.addFreeFile(target.file)
 		}
-		target = &segment{file: file, link: r.link, start: r.start, targetSize: l.writer.targetSize}
+		return target, err
 	}
-	frame := encodeFrame(r.buffer, frameHeader{logID: l.logID, link: r.link, offset: target.size})
-	err := target.file.writeAndSync(frame, target.size)
-	if err != nil && r.startsSegment {
-		l.addFreeFile(target.file)
+	number := w.lastFileNumber + 1 + w.failureCount%newFileNameCount
+	var err error
+	if target.file, err = l.createSegmentFile(number, w.targetSize); err != nil {
+		return nil, err
 	}
-	return target, err
+	if err := l.appendFrame(target, r.buffer); err != nil {
+		return nil, errors.Join(err, l.removeSegmentFile(target.file))
+	}
+	w.lastFileNumber = number
+	return target, nil
+}
+
+// appendFrame makes the frame in buffer durable at the end of target.
+func (l *Log) appendFrame(target *segment, buffer []byte) error {
+	frame := encodeFrame(buffer, frameHeader{logID: l.logID, link: target.link, offset: target.size})
+	if err := target.file.writeAndSync(frame, target.size); err != nil {
+		l.recordFailure(target.file, err)
+		return err
+	}
+	target.file.size = max(target.file.size, target.size+int64(len(frame)))
+	return nil
 }
 
 func (l *Log) finishRound(r round, target *segment, now time.Duration) {
@@ -151,7 +187,7 @@ func (l *Log) finishRound(r round, target *segment, now time.Duration) {
 	l.writing, l.lastSyncAt, l.lastError = batch{}, now, nil
 	l.mutex.Unlock()
 
-	l.writer.active, l.writer.spareBuffer = target, r.buffer
+	l.writer.active, l.writer.spareBuffer, l.writer.failureCount = target, r.buffer, 0
 	if hasRecovered {
 		l.config.Logger.Info("raft log writes succeed again")
 	}
@@ -170,6 +206,7 @@ func (l *Log) abortRound(r round, err error) {
 	l.mutex.Unlock()
 
 	l.writer.active = nil
+	l.writer.failureCount++
 	writeErrors.Inc()
 	pathWriteRetry.Record()
 	if isFirstFailure {

@@ -24,7 +24,7 @@ type checkpointSchedule struct {
 	// threshold is drawn anew for every checkpoint, so that replicas that fill at
 	// the same rate do not stay in step.
 	threshold int
-	// logOffset is the size of all log writes when the replica last had nothing to checkpoint.
+	// logOffset is the size of all log writes where the entries for the next checkpoint begin.
 	logOffset int64
 	// appliedIndex has been unchanged since idleTick.
 	appliedIndex uint64
@@ -61,7 +61,8 @@ func (h *Host) scheduleCheckpoints() {
 			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, h.computeUrgency(&r.schedule, state, pinnedIndex)})
 			waitingBytes += state.bufferedBytes
 		} else {
-			r.schedule.logOffset = h.log.WrittenSize()
+			// Entries that the replica has yet to apply, as after a restart, count toward its next checkpoint.
+			r.schedule.logOffset = r.log.GetWrittenSizeAt(state.checkpointIndex)
 		}
 	}
 	writeBufferBytes.Set(float64(h.bufferedBytes.Load()))

@@ -67,6 +67,7 @@ func (c *Config) setDefaults() {
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)
 	c.IdleCheckpointDelay = cmp.Or(c.IdleCheckpointDelay, 10*time.Second)
 	c.Log.Runtime, c.Log.FS, c.Log.Logger, c.Log.Directory = c.Runtime, c.FS, c.Logger, c.FS.PathJoin(c.Directory, "log")
+	c.Log.Owner, c.Log.Verify = c.NodeID, c.verifyLog
 	c.Log.SizeBudget = cmp.Or(c.Log.SizeBudget, 3*int64(c.WriteBufferBytes))
 	c.Log.ReplayCacheSize = cmp.Or(c.Log.ReplayCacheSize, c.getReplaySize())
 	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 64<<20)

@@ -98,8 +98,13 @@ func (s *raftStorage) getLastEntry() entryID { return s.getEntryID(s.getLastInde
 func (s *raftStorage) hasEntry(id entryID) bool { return id.Term != 0 && s.getEntryID(id.Index) == id }
 
 // alignWithCheckpoint makes the log continue the checkpoint at applied. A log
-// that has that entry keeps its suffix, which it may have acknowledged.
+// that has that entry keeps its suffix, which it may have acknowledged. The error
+// wraps raftlog.ErrCorrupt if the log has damage that the checkpoint does not
+// cover (S14), and storage.ErrCorrupt if the checkpoint is older than an intact log.
 func (s *raftStorage) alignWithCheckpoint(applied entryID) error {
+	if err := s.CheckRecoverable(applied.Index); err != nil {
+		return fmt.Errorf("continue the checkpoint at index %d: %w", applied.Index, err)
+	}
 	if truncatedIndex := s.getTruncatedIndex(); truncatedIndex > applied.Index {
 		return fmt.Errorf("%w: the log starts after index %d, but the checkpoint is at index %d", storage.ErrCorrupt, truncatedIndex, applied.Index)
 	}

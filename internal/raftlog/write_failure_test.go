@@ -1,0 +1,57 @@
+package raftlog
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnwritableFilesAreAbandoned(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		// With nine entries, the last frame starts a segment.
+		for _, entryCount := range []uint64{9, 10} {
+			n, id := newNodeWithEntries(t, entryCount), newGroupID(1)
+			n.simulator.RunFor(time.Second)
+			expected, files := readModel(t, n.log), n.listFiles()
+			n.faults.isUnwritable = func(path string) bool {
+				return slices.ContainsFunc(files, func(file fileRange) bool { return file.path == path })
+			}
+			if restarts {
+				n.restartAfterPowerLoss()
+				require.Equal(t, expected, readModel(t, n.log))
+				n.restartAfterPowerLoss()
+			}
+			n.recycleSegments()
+			writeErrorCount := n.faults.writeErrorCount
+			require.Positive(t, writeErrorCount)
+			n.recycleSegments()
+			require.Equal(t, writeErrorCount, n.faults.writeErrorCount, "no failed file is used again")
+
+			n.restartAfterPowerLoss()
+			require.NoError(t, n.log.OpenGroup(id).CheckRecoverable(0))
+			require.Equal(t, expected, readModel(t, n.log))
+		}
+	}
+}
+
+func TestFailedDiskGetsFewFilesAndRecovers(t *testing.T) {
+	n, id := newNodeWithEntries(t, 3), newGroupID(1)
+	n.simulator.RunFor(time.Second)
+	fileCount := len(n.listFiles())
+	n.faults.isUnwritable = func(string) bool { return true }
+	n.log.OpenGroup(id).Append(newEntryWrite(4, 10), nil)
+	n.simulator.RunFor(time.Second)
+	require.ErrorIs(t, n.log.GetHealth().Err, syscall.EIO)
+	require.Greater(t, n.faults.writeErrorCount, 100)
+	require.LessOrEqual(t, len(n.listFiles()), fileCount+newFileNameCount)
+
+	// Only a file that has failed before has room.
+	n.faults.isUnwritable = nil
+	n.host.SetDiskFull(true)
+	n.appendAndWait(id, newEntryWrite(5, 10))
+	n.restartAfterPowerLoss()
+	require.Len(t, readAllEntries(t, n.log.OpenGroup(id)), 5)
+}

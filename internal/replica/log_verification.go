@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+)
+
+// verifyLog refuses a Raft log whose registrations cannot be this node's. It runs
+// before the log changes a file, so every start gives the same result.
+func (c *Config) verifyLog(log *raftlog.Log) error {
+	ids := log.ListGroups()
+	for _, id := range ids {
+		if err := c.verifyRegistration(id, log.OpenGroup(id)); err != nil {
+			return err
+		}
+	}
+	cause := log.CheckGroupList()
+	if cause == nil && len(ids) == 0 {
+		cause = fmt.Errorf("%w: its segment files are missing or empty", raftlog.ErrCorrupt)
+	}
+	if cause == nil {
+		return nil
+	}
+	directory := c.FS.PathJoin(c.Directory, "stores")
+	names, err := c.FS.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var id raftlog.GroupID
+		if _, err := fmt.Sscanf(name+"\n", "%d-%d\n", &id.Shard, &id.Replica); err == nil && !slices.Contains(ids, id) {
+			return fmt.Errorf("the store %s has no registration: %w", c.FS.PathJoin(directory, name), cause)
+		}
+	}
+	return nil
+}
+
+// verifyRegistration also detects another node's log of version 1, which stores no owner.
+func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) error {
+	if id.Shard == 0 {
+		return nil
+	}
+	record, err := decode(group.Metadata(), readRegistration)
+	if err != nil {
+		cause := group.CheckIntegrity()
+		if cause == nil {
+			cause = fmt.Errorf("%w: %w", raftlog.ErrCorrupt, err)
+		}
+		return fmt.Errorf("read the registration of replica %d of shard %d: %w", id.Replica, id.Shard, cause)
+	}
+	if member, isMember := record.membership.FindMember(id.Replica); isMember && member.NodeID != c.NodeID {
+		return fmt.Errorf("%w: it registers replica %d of shard %d for node %d at %s, but this is node %d",
+			raftlog.ErrForeign, id.Replica, id.Shard, member.NodeID, member.Address, c.NodeID)
+	}
+	return nil
+}
