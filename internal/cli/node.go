@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -81,12 +82,10 @@ orders can be lost. It needs neither gateways nor a metadata quorum.`,
 		Example: "  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402",
 		Args:    cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, metadata *meta.Client, args []string) error {
-		acknowledged, err := awaitResult(cmd.Context(), func(done func([]keyspace.Address, error)) {
-			metadata.DeclareLost(keyspace.Address(args[0]), done)
-		})
-		if len(acknowledged) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "%d servers no longer wait for %s and trust the remaining disks; repeat this for servers that start later\n",
-				len(acknowledged), args[0])
+		declaration := meta.Declaration{Addresses: []keyspace.Address{keyspace.Address(args[0])}, Timeout: time.Minute}
+		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { metadata.DeclareLost(declaration, done) })
+		for _, result := range progress.Results {
+			fmt.Fprintf(cmd.OutOrStdout(), "shard %d: %v; %s\n", result.Shard, result.Err, recovery.GetRemedy(result.Err))
 		}
 		return err
 	})

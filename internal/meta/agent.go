@@ -124,7 +124,7 @@ func (a *agent) poll() {
 	a.isSending, a.nextHeartbeatAt = true, now+s.config.HeartbeatInterval
 	s.client.startCall("", request{Heartbeat: beat}, 2*s.config.HeartbeatInterval, func(r reply, err error) {
 		if err == nil && s.getMembership().ClusterID == 0 {
-			s.join(Membership{ClusterID: r.Hint.ClusterID}, func() { a.handleReply(beat, r.Heartbeat, nil) })
+			s.join(Membership{ClusterID: r.Hint.ClusterID, JoinEpoch: r.Hint.Epoch}, func() { a.handleReply(beat, r.Heartbeat, nil) })
 		} else {
 			a.handleReply(beat, r.Heartbeat, err)
 		}
@@ -177,7 +177,7 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 
 func (a *agent) buildReport() nodeReport {
 	host := a.server.host
-	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil}
+	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID}
 		if status.IsLeader {

@@ -125,6 +125,9 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		respondConfirmed(l.collector.hold(*r.Hold))
 	case r.AdvanceAbove != nil:
 		respondConfirmed(l.advanceTimestamps(*r.AdvanceAbove))
+	case r.DeadNodes != nil:
+		l.markDead(r.DeadNodes)
+		respond(reply{})
 	case r.Decommission != nil:
 		respondConfirmed(l.decommission(r.Decommission))
 	default:

@@ -39,7 +39,7 @@ func (s *Server) OpenMachine(group replica.Group, record []byte, view storage.Vi
 func (m *machine) Apply(data []byte) {
 	decoded, err := decode[command](data)
 	if err != nil {
-		m.group.Fail(fmt.Errorf("decode metadata command: %w", err))
+		m.group.Fail(fmt.Errorf("%w: metadata command: %w", storage.ErrCorrupt, err))
 		return
 	}
 	m.state.apply(decoded)

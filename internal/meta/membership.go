@@ -15,6 +15,9 @@ type Membership struct {
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
 	// InitialGroup is the first descriptor of the metadata group, on its members.
 	InitialGroup *keyspace.Descriptor `json:"initial_metadata_group,omitzero"`
+	// JoinEpoch is the metadata group's epoch when the directory joined an existing cluster.
+	// It keeps the server from helping an older membership of that group to recover (S27).
+	JoinEpoch uint64 `json:"join_epoch,omitzero"`
 }
 
 func (s *Server) getMembership() Membership { return *s.membership.Load() }

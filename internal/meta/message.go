@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
@@ -34,11 +35,11 @@ type request struct {
 	ClusterID ClusterID `json:",omitzero"`
 
 	// Any server answers these.
-	Locate      *locateRequest   `json:",omitzero"`
-	Probe       bool             `json:",omitzero"`
-	Bootstrap   *Membership      `json:",omitzero"`
-	DeclareLost keyspace.Address `json:",omitzero"`
-	Change      *replica.Change  `json:",omitzero"`
+	Locate    *locateRequest    `json:",omitzero"`
+	Probe     bool              `json:",omitzero"`
+	Bootstrap *Membership       `json:",omitzero"`
+	Recovery  *recovery.Request `json:",omitzero"`
+	Change    *replica.Change   `json:",omitzero"`
 
 	// Only the leader answers these.
 	Initialize   *initialization      `json:",omitzero"`
@@ -48,6 +49,7 @@ type request struct {
 	Hold         *keyspace.Timestamp  `json:",omitzero"`
 	AdvanceAbove *keyspace.Timestamp  `json:",omitzero"`
 	Decommission *decommissionRequest `json:",omitzero"`
+	DeadNodes    []recovery.Identity  `json:",omitzero"`
 }
 
 // reply is a message of transport.ChannelMetaReply.
@@ -58,11 +60,12 @@ type reply struct {
 	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
 	AnnouncedTo keyspace.NodeID `json:",omitzero"`
 
-	Probe              probeReply     `json:",omitzero"`
-	Heartbeat          heartbeatReply `json:",omitzero"`
-	Directory          directoryReply `json:",omitzero"`
-	Status             Status         `json:",omitzero"`
-	AlreadyInitialized bool           `json:",omitzero"`
+	Probe              probeReply        `json:",omitzero"`
+	Heartbeat          heartbeatReply    `json:",omitzero"`
+	Directory          directoryReply    `json:",omitzero"`
+	Status             Status            `json:",omitzero"`
+	Recovery           recovery.Response `json:",omitzero"`
+	AlreadyInitialized bool              `json:",omitzero"`
 }
 
 // leaderHint is what a process knows of the metadata group.
@@ -87,8 +90,6 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
-	// Awaited are the voters that this server's replicas wait for (S15).
-	Awaited []keyspace.Replica
 }
 
 type heartbeat struct {
@@ -109,6 +110,8 @@ type nodeReport struct {
 	IsReady  bool
 	Replicas []replicaReport
 	Awaited  []keyspace.Address `json:",omitzero"`
+	// Retired lists the shards of which the node keeps a corrupt replica's files.
+	Retired []keyspace.ShardID `json:",omitzero"`
 }
 
 type replicaReport struct {
@@ -130,7 +133,7 @@ type heartbeatReply struct {
 	ReportVersion uint64 `json:",omitzero"`
 	// Create lists the node's shards of the initial layout that it lacks.
 	Create []keyspace.Descriptor `json:",omitzero"`
-	// Obsolete lists the shards that have removed a replica which the node reports.
+	// Obsolete lists the shards that have removed a replica which the node reports or has retired.
 	Obsolete []keyspace.Descriptor `json:",omitzero"`
 	// Recovering is a shard that must be rebuilt before the node counts as ready.
 	Recovering keyspace.ShardID `json:",omitzero"`

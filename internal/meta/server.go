@@ -76,6 +76,7 @@ func NewServer(config ServerConfig) *Server {
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
+	host.StartRecovery(recoveryCluster{s.client})
 	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
 		// Decoding here would grow the stack of every connection's goroutine.
 		s.client.loop.Post(func() { s.handleRequest(from, message) })
@@ -122,8 +123,8 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	switch m := s.machine.Load(); {
 	case r.Bootstrap != nil:
 		s.bootstrap(*r.Bootstrap, respond)
-	case r.DeclareLost != "":
-		s.declareLost(r.DeclareLost, respond)
+	case r.Recovery != nil:
+		s.handleRecovery(*r.Recovery, respond)
 	case r.Change != nil:
 		s.applyChange(*r.Change)
 	case m != nil:
@@ -168,22 +169,10 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 		}
 	}
 	slices.Sort(peers)
-	var awaited []keyspace.Replica
-	for _, status := range s.host.GetReplicas() {
-		awaited = append(awaited, status.AwaitedVoters...)
-	}
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), Awaited: awaited,
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
 	}}
-}
-
-func (s *Server) declareLost(address keyspace.Address, respond func(reply)) {
-	s.postToLeader(func(l *leader) { l.getSession(address).isLost = true })
-	s.host.DeclareLost(address, func(err error) {
-		s.NotifyChange()
-		respond(newErrorReply(err))
-	})
 }
 
 func (s *Server) applyChange(change replica.Change) {

@@ -14,13 +14,13 @@ type session struct {
 	challenge   uint64
 	incarnation uint64
 	// proposedNode is the registration that this leadership has proposed or found.
-	proposedNode  nodeRecord
-	heardAt       time.Duration
-	isConnected   bool
-	isLost        bool
-	reportVersion uint64
-	report        nodeReport
-	readySince    time.Duration
+	proposedNode   nodeRecord
+	heardAt        time.Duration
+	isConnected    bool
+	isDeclaredDead bool
+	reportVersion  uint64
+	report         nodeReport
+	readySince     time.Duration
 	// nextBalancingAt is the earliest time of another balancing step on the node.
 	nextBalancingAt time.Duration
 }
@@ -45,7 +45,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbe
 		}
 		*s = session{challenge: l.runtime.Uint64() | 1, incarnation: beat.Incarnation, proposedNode: s.proposedNode}
 	}
-	s.heardAt, s.isConnected, s.isLost = l.runtime.Now(), true, false
+	s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
 	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone}); node != s.proposedNode {
 		l.logger.Info("registering node", "address", from, "zone", node.Zone, "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
 		s.proposedNode = node
@@ -91,12 +91,15 @@ func (s *session) findReplica(id keyspace.ShardID) *replicaReport {
 }
 
 // findObsoleteReplicas returns the shards that have removed a reported replica.
-// Replica IDs only increase, so an absent ID below NextReplicaID is gone for good.
 func (l *leader) findObsoleteReplicas(s *session) (obsolete []keyspace.Descriptor) {
 	for _, hosted := range s.report.Replicas {
 		shard := l.state.findShard(hosted.ShardID)
-		if shard != nil && hosted.ReplicaID < shard.NextReplicaID &&
-			!slices.ContainsFunc(shard.Replicas, func(r keyspace.Replica) bool { return r.ID == hosted.ReplicaID }) {
+		if shard != nil && shard.HasRemoved(hosted.ReplicaID) {
+			obsolete = append(obsolete, shard.Descriptor)
+		}
+	}
+	for _, id := range s.report.Retired {
+		if shard := l.state.findShard(id); shard != nil {
 			obsolete = append(obsolete, shard.Descriptor)
 		}
 	}
@@ -144,7 +147,7 @@ func (l *leader) getHealth(node nodeRecord) placement.Health {
 			return placement.Stable
 		}
 		return placement.Live
-	case s.isLost || now-max(s.heardAt, l.observingSince) > l.config.DeadNodeDelay:
+	case s.isDeclaredDead || now-max(s.heardAt, l.observingSince) > l.config.DeadNodeDelay:
 		return placement.Dead
 	default:
 		return placement.Down

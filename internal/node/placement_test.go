@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
@@ -140,16 +141,18 @@ func TestDeclareLostNeedsNoQuorum(t *testing.T) {
 		require.ErrorContains(t, c.servers[1].node.CheckReady(), "server-2")
 
 		client, _ := c.newClient("server-0")
-		declareLost := func(address keyspace.Address) ([]keyspace.Address, error) {
-			return awaitResult(c, func(done func([]keyspace.Address, error)) { client.DeclareLost(address, done) })
+		declareLost := func(address keyspace.Address) (recovery.Progress, error) {
+			declaration := meta.Declaration{Addresses: []keyspace.Address{address}, Timeout: time.Minute}
+			return awaitResult(c, func(done func(recovery.Progress, error)) { client.DeclareLost(declaration, done) })
 		}
-		for _, address := range []keyspace.Address{"server-1", "unknown"} {
-			_, err := declareLost(address)
-			require.ErrorIs(t, err, meta.ErrRefused)
-		}
-		acknowledged, err := declareLost("server-2")
+		_, err := declareLost("unknown")
+		require.ErrorIs(t, err, recovery.ErrInvalidDeclaration)
+		_, err = declareLost("server-1")
+		require.ErrorIs(t, err, recovery.ErrIncomplete)
+		require.ErrorContains(t, c.servers[1].node.CheckReady(), "server-2")
+		progress, err := declareLost("server-2")
 		require.NoError(t, err)
-		require.Equal(t, []keyspace.Address{"server-0", "server-1"}, acknowledged)
+		require.Equal(t, []recovery.Identity{{Address: "server-2", NodeID: c.servers[2].node.ID()}}, progress.Named)
 		c.waitUntil(c.servers[1].node.CheckReady)
 		c.requireRows()
 		c.start(c.servers[2])

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrInProgress reports a replica that another recovery has stopped.
 	ErrInProgress = errors.New("another recovery is in progress")
+	// ErrLeaderLost reports a group that has committed during a Declaration, which then leaves it alone.
+	ErrLeaderLost = errors.New("the shard has lost its leader since the command began")
 	// ErrInterrupted reports a survivor that did not confirm the plan. It may still carry it out.
 	ErrInterrupted = errors.New("the survivor did not confirm the recovery")
 )
@@ -37,6 +39,9 @@ type Run struct {
 	// Shards selects the groups. Empty means all.
 	Shards    []keyspace.ShardID
 	Authority Authority
+	// Overruled holds identities that the operator has named although they answer. They
+	// count as named only in a group whose best log is otherwise passed over.
+	Overruled []keyspace.NodeID
 }
 
 // Result is what a Run did for one group.
@@ -45,6 +50,8 @@ type Result struct {
 	// Plan has been forced if Err is nil.
 	Plan Plan
 	Err  error
+
+	authority Authority
 }
 
 // Execute surveys the groups and recovers those that need it. It asks the
@@ -99,8 +106,10 @@ func (r *Run) Survey(directory *Directory, done func(*Survey)) {
 			default:
 				survey.Servers = append(survey.Servers, server)
 				for _, report := range server.Replicas {
-					for _, member := range report.Membership.Replicas {
-						askServer(member.Address)
+					for _, descriptor := range append([]keyspace.Descriptor{report.Membership.Descriptor}, report.Pending...) {
+						for _, member := range descriptor.Replicas {
+							askServer(member.Address)
+						}
 					}
 				}
 			}
@@ -123,13 +132,24 @@ func (r *Run) planGroups(survey *Survey) (results []Result) {
 		shards = survey.ListShards()
 	}
 	for _, shard := range shards {
-		plan, err := NewPlan(shard, survey, r.Authority)
+		authority := r.getAuthority(shard, survey)
+		plan, err := NewPlan(shard, survey, authority)
 		if err == nil && !r.Authority.IsOperator && slices.ContainsFunc(plan.Members, func(m Member) bool { return m.Report.Token != 0 && !m.isDamaged() }) {
 			err = ErrInProgress
 		}
-		results = append(results, Result{shard, plan, err})
+		results = append(results, Result{shard, plan, err, authority})
 	}
 	return results
+}
+
+func (r *Run) getAuthority(shard keyspace.ShardID, survey *Survey) Authority {
+	authority := r.Authority
+	if len(r.Overruled) > 0 {
+		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 {
+			authority.Named = slices.Concat(authority.Named, r.Overruled)
+		}
+	}
+	return authority
 }
 
 // Recover continues from a first survey: it stops the members of each group that
@@ -171,7 +191,7 @@ func (r *Run) forcePlans(second *Survey, results []Result, stops []Stop, address
 		if result.Err != nil {
 			continue
 		}
-		if result.Plan, result.Err = ConfirmPlan(result.Shard, second, r.Authority); result.Err != nil {
+		if result.Plan, result.Err = ConfirmPlan(result.Shard, second, result.authority); result.Err != nil {
 			for _, stop := range stops {
 				if stop.Shard == result.Shard {
 					calls.start(addresses[stop], Request{Resume: &stop}, func(Response, error) {})

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -33,7 +32,7 @@ func (r *replica) applyCommitted() {
 
 // acknowledgeApplied removes count entries from the queue, and lets Raft hand out more.
 func (r *replica) acknowledgeApplied(count int) {
-	r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: r.applyQueue[:count]})
+	r.node.acknowledgeApplied(r.applyQueue[:count])
 	remainingCount := copy(r.applyQueue, r.applyQueue[count:])
 	clear(r.applyQueue[remainingCount:])
 	r.applyQueue = r.applyQueue[:remainingCount]
@@ -65,15 +64,22 @@ func (r *replica) applyCommand(entry *raftpb.Entry) bool {
 		r.requestCheckpoint(func() {})
 		return true
 	}
-	if decoded.membership.Epoch != r.appliedMembership.Epoch+1 {
+	isForced := decoded.kind == commandForceMembers
+	if epoch := r.appliedMembership.Epoch + 1; decoded.membership.Epoch < epoch || decoded.membership.Epoch > epoch && !isForced {
 		panic(fmt.Sprintf("replica: shard %d applies epoch %d to epoch %d at index %d",
 			r.shard, decoded.membership.Epoch, r.appliedMembership.Epoch, entry.GetIndex()))
 	}
-	if decoded.kind == commandSplit {
+	// A forced membership has a narrower range if the operator has accepted the loss of a split entry.
+	if decoded.membership.Range != r.appliedMembership.Range {
 		r.beginSplit(decoded)
 		return false
 	}
 	r.applied = getEntryID(entry)
+	if isForced {
+		r.appliedMembership = decoded.membership
+		r.restartRaft()
+		return false
+	}
 	r.applyMemberChange(decoded.membership, confChange)
 	return r.node != nil
 }
@@ -83,9 +89,7 @@ func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChan
 	r.appliedMembership = next
 	r.node.ApplyConfChange(confChange)
 	// A restart must not return to voters that may no longer form a quorum.
-	state := r.log.HardState()
-	state.Commit = new(r.commitIndex)
-	r.appendToLog(raftlog.Write{HardState: state, Sync: true}, nil)
+	r.appendToLog(raftlog.Write{HardState: r.getHardState(), Sync: true}, nil)
 	r.observeMembership(next)
 	if r.leadership == nil {
 		return

@@ -17,7 +17,7 @@ const (
 	AddLearner ChangeKind = iota + 1
 	// Promote makes the learner on NodeID a voter once it has caught up.
 	Promote
-	// Demote makes the voter on NodeID a learner.
+	// Demote makes the voter on NodeID a learner. At least two voters must remain.
 	Demote
 	// Remove removes the member on NodeID, which then deletes its data.
 	Remove

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 type changeStage uint8
@@ -67,6 +69,7 @@ func (r *replica) advanceChange() {
 		r.finishChange(nil)
 	case c.Epoch != r.appliedMembership.Epoch:
 		r.finishChange(fmt.Errorf("%w: shard %d is at epoch %d, not %d", ErrStaleEpoch, r.shard, r.appliedMembership.Epoch, c.Epoch))
+	case c.Kind != TransferLeadership && r.findUnconfirmedChild() != nil:
 	default:
 		r.refreshFollowers()
 		if err := r.executeChange(c); err != nil {
@@ -172,8 +175,24 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	if c.Kind == Promote && !isUsable(f) || !r.hasFollowerQuorum(next.Descriptor, isUsable) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
+	if c.Kind != Promote && !f.IsLearner {
+		switch err := recovery.CheckDeparture(next.Descriptor, r.hasEveryCommit); {
+		case errors.Is(err, recovery.ErrVotersLag):
+			return nil // They are caught up, so they have it within a round trip.
+		case err != nil:
+			return fmt.Errorf("%w: shard %d, node %d: %w", ErrNotCaughtUp, r.shard, c.NodeID, err)
+		}
+	}
 	c.stage = stageProposed
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
+}
+
+func (r *replica) hasEveryCommit(member keyspace.Replica) bool {
+	commitIndex := r.node.BasicStatus().GetCommit()
+	if f := r.findFollower(member.ID); f != nil {
+		return f.match >= commitIndex && !r.isLost(member)
+	}
+	return r.leadership.durableIndex >= commitIndex
 }
 
 func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
@@ -185,6 +204,6 @@ func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, me
 	}
 	l := r.leadership
 	l.lastIndex++
-	l.urgentIndex, l.proposed = l.lastIndex, c.membership.Descriptor
+	l.urgentIndex, r.logged = l.lastIndex, c.membership.Descriptor
 	return nil
 }

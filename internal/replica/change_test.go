@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -129,7 +130,7 @@ func TestChildWaitsForLaggingParent(t *testing.T) {
 	require.Zero(t, getInstallCount())
 }
 
-func TestParentSnapshotThatSkipsSplitYieldsChild(t *testing.T) {
+func TestChildIsLostAndRebuiltAfterParentSkipsSplitBySnapshot(t *testing.T) {
 	c := newCluster(t, clusterOptions{tune: useSmallLimits})
 	c.partition(c.nodes[2])
 	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
@@ -138,6 +139,11 @@ func TestParentSnapshotThatSkipsSplitYieldsChild(t *testing.T) {
 	stopLoad()
 	getInstallCount := watchPath("replica_snapshot_installed")
 	c.Heal()
+	c.waitUntil("the loss of the child", func() bool { return c.findFollowerStatus(4, c.nodes[2]).IsLost })
+	require.EqualValues(t, 1, getInstallCount())
+	for _, kind := range []ChangeKind{Remove, AddLearner} {
+		require.NoError(t, c.tryChange(c.waitForLeader(4).node, Change{Kind: kind, ShardID: 3, NodeID: c.nodes[2].id, Address: c.nodes[2].Address()}))
+	}
 	c.waitForConvergence()
 	require.EqualValues(t, 2, getInstallCount())
 }
@@ -148,9 +154,11 @@ func TestSingleVoterGrowsAndRestarts(t *testing.T) {
 	c.nodes[0].start()
 	c.writeMany(positionCount)
 	c.addVoter(c.nodes[1])
+	require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[1].id}), recovery.ErrTooFewVoters)
+	c.addVoter(c.nodes[2])
 	c.changeMember(Remove, c.nodes[0])
 	c.writeMany(positionCount)
-	require.Same(t, c.nodes[1], c.waitForLeader(0).node)
+	require.NotSame(t, c.nodes[0], c.waitForLeader(0).node)
 }
 
 func TestLeaderCommitsItsOwnRemoval(t *testing.T) {

@@ -48,8 +48,8 @@ func (r *replica) requestCheckpoint(done func()) {
 // writeCheckpoint runs within an operation. When it calls done, the applied
 // state is durable or Raft has stopped.
 func (r *replica) writeCheckpoint(done func()) {
-	if r.machineGroup != nil && r.machineGroup.failure != nil {
-		r.markLost(r.machineGroup.failure)
+	if r.node != nil && r.machineGroup != nil && r.machineGroup.failure != nil {
+		r.handleStoreFailure(r.machineGroup.failure)
 	}
 	if r.node == nil || r.applied.Index == r.checkpoint.index {
 		done()

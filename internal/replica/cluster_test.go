@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 var showsLog = flag.Bool("log", false, "print the simulated nodes' logs")
@@ -45,20 +46,25 @@ type cluster struct {
 	history   [positionCount][]uint64
 	lastValue uint64
 	leaders   map[shardTerm]*simenv.Process
+	// directory holds the newest descriptor of each shard that has been reported to it.
+	directory    map[keyspace.ShardID]keyspace.Descriptor
+	commandCount int
 }
 
 type testNode struct {
 	*simenv.Host
-	cluster  *cluster
-	id       keyspace.NodeID
-	host     *Host
-	machines map[keyspace.ShardID]*listMachine
+	cluster   *cluster
+	id        keyspace.NodeID
+	hasJoined bool
+	host      *Host
+	machines  map[keyspace.ShardID]*listMachine
 }
 
 // diskImage is a copy of a node's data directory, with the identity stored in it.
 type diskImage struct {
-	id   keyspace.NodeID
-	disk *simenv.Disk
+	id        keyspace.NodeID
+	hasJoined bool
+	disk      *simenv.Disk
 }
 
 type clusterOptions struct {
@@ -74,7 +80,10 @@ func newCluster(t *testing.T, options clusterOptions) *cluster {
 	if *showsLog {
 		options.simulator.Log = os.Stderr
 	}
-	c := &cluster{Simulator: simenv.New(options.seed, options.simulator), t: t, tune: options.tune, leaders: map[shardTerm]*simenv.Process{}}
+	c := &cluster{
+		Simulator: simenv.New(options.seed, options.simulator), t: t, tune: options.tune,
+		leaders: map[shardTerm]*simenv.Process{}, directory: map[keyspace.ShardID]keyspace.Descriptor{},
+	}
 	voterCount := cmp.Or(options.voterCount, 3)
 	descriptor := keyspace.Descriptor{ID: firstShard, Range: keyspace.Range{End: positionCount}, Epoch: 1, NextReplicaID: keyspace.ReplicaID(voterCount + 1)}
 	for i := range max(options.nodeCount, voterCount) {
@@ -113,21 +122,22 @@ func (n *testNode) start() {
 		return
 	}
 	require.NoError(n.cluster.t, err)
+	n.serveRecovery(process)
 }
 
 func (n *testNode) isRunning() bool { return n.Process() != nil && !n.Process().IsPaused() }
 
-func (n *testNode) copyDisk() diskImage { return diskImage{n.id, n.Disk().Clone()} }
+func (n *testNode) copyDisk() diskImage { return diskImage{n.id, n.hasJoined, n.Disk().Clone()} }
 
 // restoreDisk kills the node and replaces its disk.
 func (n *testNode) restoreDisk(image diskImage) {
 	n.Kill()
-	n.id = image.id
+	n.id, n.hasJoined = image.id, image.hasJoined
 	n.ReplaceDisk(image.disk.Clone())
 }
 
 func (n *testNode) eraseDisk() {
-	n.restoreDisk(diskImage{keyspace.NodeID(n.cluster.Random().Uint64()), simenv.NewDisk()})
+	n.restoreDisk(diskImage{keyspace.NodeID(n.cluster.Random().Uint64()), false, simenv.NewDisk()})
 }
 
 // getStatus returns a zero Status if the node has no replica of shard.
@@ -213,6 +223,7 @@ func (c *cluster) write(position keyspace.Position) {
 	if !c.tryWrite(position, waitTimeout) {
 		require.FailNow(c.t, "no write was acknowledged", "position %d\n%s", position, c.describeState())
 	}
+	c.registerNodes()
 }
 
 func (c *cluster) writeMany(count int) {
@@ -249,7 +260,7 @@ func (c *cluster) repeat(interval time.Duration, action func()) (stop func()) {
 	return func() { isStopped = true }
 }
 
-// hasConverged reports that every running member of every shard is ready and has applied the whole history.
+// hasConverged reports that every running member of every shard is ready, or only awaits its promotion, and has applied the whole history.
 func (c *cluster) hasConverged() bool {
 	for position := range keyspace.Position(positionCount) {
 		leaders := c.listLeaders(position)
@@ -261,8 +272,9 @@ func (c *cluster) hasConverged() bool {
 			if _, isMember := descriptor.FindMemberOnNode(n.id); !isMember || !n.isRunning() {
 				continue
 			}
-			m := n.machines[descriptor.ID]
-			if m == nil || m.group.Descriptor().Epoch != descriptor.Epoch || m.lengths[position] != len(c.history[position]) || n.host.CheckReadiness() != nil {
+			m, err := n.machines[descriptor.ID], n.host.CheckReadiness()
+			isReady := err == nil || errors.Is(err, errAwaitsPromotion)
+			if m == nil || m.group.Descriptor().Epoch != descriptor.Epoch || m.lengths[position] != len(c.history[position]) || !isReady {
 				return false
 			}
 		}
@@ -302,6 +314,17 @@ func (c *cluster) addVoter(target *testNode) {
 	c.changeMember(Promote, target)
 }
 
+// findFollowerStatus returns the leader's view of the member at n's address, or zero.
+func (c *cluster) findFollowerStatus(position keyspace.Position, n *testNode) FollowerStatus {
+	leader := c.waitForLeader(position)
+	for _, f := range leader.node.getStatus(leader.group.Descriptor().ID).Followers {
+		if f.Address == n.Address() {
+			return f
+		}
+	}
+	return FollowerStatus{}
+}
+
 func (c *cluster) partition(side ...*testNode) {
 	var inside, outside []*simenv.Host
 	for _, n := range c.nodes {
@@ -316,7 +339,7 @@ func (c *cluster) partition(side ...*testNode) {
 
 // decodeRaftMessage returns nil if message is of another kind.
 func decodeRaftMessage(message simenv.Message) *raftpb.Message {
-	if e, _ := decode(message.Data, readEnvelope); e.kind == kindRaft {
+	if e, _ := decode(message.Data, readEnvelope); message.Channel == transport.ChannelRaft {
 		m, _ := decode(e.body, readRaftMessage)
 		return &m.Message
 	}

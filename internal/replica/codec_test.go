@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -64,25 +65,27 @@ func FuzzDecoders(f *testing.F) {
 	m := membership{Descriptor: descriptor, Entry: entryID{Index: 10, Term: 2}, NamedProcess: 99}
 	f.Add(encodeRaftMessage(route{}, newAppendMessage())[sessionHeaderSize+4:])
 	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}}))
-	f.Add(appendAnswer(nil, answer{question{1}, 2, m.Entry, entryID{Index: 3}, m, []keyspace.Descriptor{descriptor}}))
+	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
+	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
 	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
 	f.Add(stateRecord{m.Entry, m, []byte("state")}.encode())
-	f.Add(registration{true, m}.encode())
+	f.Add(registration{true, true, 7, m}.encode())
 	f.Add(command{commandSplit, m, descriptor}.encode())
-	f.Add(encodeAddresses([]keyspace.Address{"node:1"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decode(data, readEnvelope)
 		requireRoundTrip(t, data, readRaftMessage, func(m *raftMessage) []byte {
 			return encodeRaftMessage(route{}, &m.Message)[sessionHeaderSize+4:]
 		})
 		requireRoundTrip(t, data, readHeartbeat, toEncoder(appendHeartbeat))
-		requireRoundTrip(t, data, readAnswer, toEncoder(appendAnswer))
+		requireRoundTrip(t, data, readRejoinRequest, toEncoder(appendRejoinRequest))
+		requireRoundTrip(t, data, readRejoinResponse, toEncoder(appendRejoinResponse))
+		requireRoundTrip(t, data, readRejoinResponseV1, toEncoder(appendRejoinResponseV1))
+		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))
 		requireRoundTrip(t, data, readChunk, toEncoder(appendChunk))
 		requireRoundTrip(t, data, readChunkAck, toEncoder(appendChunkAck))
 		requireRoundTrip(t, data, readStateRecord, stateRecord.encode)
 		requireRoundTrip(t, data, readRegistration, registration.encode)
 		requireRoundTrip(t, data, readCommand, command.encode)
-		requireRoundTrip(t, data, readAddresses, encodeAddresses)
 	})
 }

@@ -27,7 +27,7 @@ type Config struct {
 	Engine storage.Engine
 	// NodeID must be random and durable before Open: peers address replicas by
 	// it, which also keeps clusters apart. A node opens its Host before it
-	// joins, because the metadata group may be waiting for it (S15 rule 5).
+	// joins, because the metadata group may need it for a recovery (S27).
 	NodeID keyspace.NodeID
 	// OpenMachine opens the state machine of every group, the metadata group too.
 	OpenMachine MachineFactory
@@ -56,8 +56,12 @@ type Config struct {
 	FailureTimeout time.Duration
 	// DiskStallTimeout is the write latency at which a node gives up leadership. Default 1 s.
 	DiskStallTimeout time.Duration
-	// ChangeTimeout bounds ApplyChange, and a snapshot that makes no progress. Default 10 s.
+	// ChangeTimeout bounds ApplyChange, and a snapshot or a recovery that makes no progress. Default 10 s.
 	ChangeTimeout time.Duration
+	// DemotionDelay is the silence after which a leader demotes a voter (S26). Default 3 s.
+	DemotionDelay time.Duration
+	// RecoveryDelay is how long a group has no leader before this node surveys it (S27). Default 2 s.
+	RecoveryDelay time.Duration
 }
 
 func (c *Config) setDefaults() {
@@ -77,6 +81,8 @@ func (c *Config) setDefaults() {
 	c.FailureTimeout = cmp.Or(c.FailureTimeout, 900*time.Millisecond)
 	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, time.Second)
 	c.ChangeTimeout = cmp.Or(c.ChangeTimeout, 10*time.Second)
+	c.DemotionDelay = cmp.Or(c.DemotionDelay, 3*time.Second)
+	c.RecoveryDelay = cmp.Or(c.RecoveryDelay, 2*time.Second)
 }
 
 // getRetryInterval returns the period of a replica's timer while it has

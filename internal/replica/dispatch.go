@@ -1,9 +1,8 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -44,12 +43,7 @@ func (r *replica) acceptClaim(leader keyspace.Replica, claim leaderClaim) {
 			return
 		}
 	}
-	r.loop.Post(func() {
-		r.receiveRaftMessage(leader, &raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(claim.from)), To: new(uint64(claim.to)),
-			Term: new(claim.term), Commit: new(claim.commitIndex),
-		})
-	})
+	r.loop.Post(func() { r.receiveRaftMessage(leader, newClaimHeartbeat(claim)) })
 }
 
 // dispatchMessage calls deliver if e belongs to the current session and its
@@ -87,31 +81,14 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 
 // replyGone answers a request, but never a reply, to a replica that is removed or lost.
 func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership) {
-	if kind == kindRaft || kind == kindQuestion || kind == kindChunk {
+	if kind == kindRaft || kind == kindRejoinRequest || kind == kindChunk {
 		h.send(sender, appendMembership(newMessage(kindGone, request.reverse(), 0), m))
-	}
-}
-
-func (h *Host) replyForAbsentReplica(e envelope) {
-	switch e.kind {
-	case kindRaft:
-		h.send(e.getSender(), newMessage(kindAbsent, e.reverse(), 0))
-	case kindQuestion:
-		if q, err := decode(e.body, readQuestion); err == nil {
-			h.send(e.getSender(), appendAnswer(newMessage(kindAnswer, e.reverse(), 0), answer{question: q}))
-		}
-	case kindMembership:
-		// A predecessor with a lower ID must remove itself first.
-		m, err := decode(e.body, readMembership)
-		if err == nil && !h.postToReplica(m.ID, func(r *replica) { r.observeMembership(m) }) {
-			h.createReplica(m)
-		}
 	}
 }
 
 func (r *replica) receiveMessage(e envelope) {
 	sender := e.getSender()
-	if r.phase == phaseLost && e.kind != kindMembership && e.kind != kindGone {
+	if r.phase == phaseLost && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest {
 		r.host.replyGone(sender, e.kind, e.route, r.membership)
 		return
 	}
@@ -121,11 +98,19 @@ func (r *replica) receiveMessage(e envelope) {
 			m.from, m.to = uint64(e.from), uint64(e.to)
 			r.receiveRaftMessage(sender, &m.Message)
 		})
-	case kindQuestion:
-		handleBody(e, readQuestion, func(q question) { r.answerQuestion(sender, q) })
-	case kindAnswer:
-		handleBody(e, readAnswer, func(a answer) { r.receiveAnswer(sender.ID, a) })
-	case kindAbsent:
+	case kindRejoinRequest:
+		handleBody(e, readRejoinRequest, func(request rejoinRequest) { r.receiveRejoinRequest(sender, request) })
+	case kindRejoinResponse:
+		handleBody(e, readRejoinResponse, func(response recovery.RejoinResponse) { r.receiveRejoinResponse(sender, response) })
+	case kindRejoinResponseV1:
+		handleBody(e, readRejoinResponseV1, func(response recovery.RejoinResponse) { r.receiveRejoinResponse(sender, response) })
+	case kindLogRequest:
+		handleBody(e, readLogChunk, func(request logChunk) { r.receiveLogRequest(sender, request) })
+	case kindLogChunk:
+		handleBody(e, readLogChunk, r.receiveLogChunk)
+	case kindSplitChild:
+		handleBody(e, readMembership, r.createChildWithoutStore)
+	case kindMembershipRequest:
 		r.sendMembership(sender)
 	case kindGone:
 		handleBody(e, readMembership, func(m membership) { r.receiveGone(sender.ID, m) })

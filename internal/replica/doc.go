@@ -20,8 +20,10 @@
 //   - A replica's registration is durable before its store exists, and its
 //     tombstone before the store is deleted. A replica ID is used once per node.
 //   - A store is deleted only when a committed membership excludes its replica.
-//   - A replica sends no Raft message until its handshake is complete, and no
+//   - A replica sends no Raft message until every other voter has responded, and no
 //     message is accepted from a process whose successor has been heard (S15).
+//   - Package recovery decides who may be created, vote, leave or survive. Whatever
+//     stops Raft also ends a recovery's stop, and so voids its plan (S27).
 //   - A peer's silence or broken connection only starts elections. No safety
 //     property depends on a clock.
 //

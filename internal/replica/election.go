@@ -8,7 +8,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
-	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // lastResortAttempt is the attempt from which a node that should not lead
@@ -88,13 +87,11 @@ func (r *replica) handleElectionTimeout() {
 	isEligible := r.host.getCondition().canLead() || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
-	switch {
-	case r.replaceLostPartner():
-	case r.canCampaign() && isEligible:
-		r.callWithDiskReads(func() { r.stepLocal(raftpb.MsgHup) })
-	default:
-		// The answers tell a replica that was removed in its absence.
-		r.askMembers(r.membership.Replicas)
+	if r.canCampaign() && isEligible {
+		r.campaign(r.node.campaign)
+	} else {
+		// The responses tell a replica that was removed in its absence.
+		r.sendRejoinRequests(r.membership.Replicas)
 	}
 	r.scheduleFlush()
 }
@@ -107,20 +104,26 @@ func (r *replica) isReplaying() bool {
 
 // canCampaign applies S15 rule 2 to the vote requests that this replica would send.
 func (r *replica) canCampaign() bool {
-	member, isMember := r.appliedMembership.FindMember(r.id)
-	return isMember && !member.IsLearner && r.handshake.hasReachedFloor
+	return r.appliedMembership.HasVoter(r.id) && r.rejoin.MayCampaign()
+}
+
+// campaign calls start, which makes Raft send vote requests.
+func (r *replica) campaign(start func()) {
+	if r.processReady(); r.node != nil && r.readLoggedDescriptor() {
+		r.callWithDiskReads(start)
+	}
 }
 
 func (r *replica) receiveVoteRequest(message *raftpb.Message) {
 	candidateLog := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
-	if !r.handshake.hasReachedFloor && recovery.CompareEntries(candidateLog, r.handshake.floor) < 0 {
+	if !r.rejoin.MayVoteFor(candidateLog) {
 		pathVoteBelowFloor.Record()
 		return
 	}
 	if message.GetType() == raftpb.MsgPreVote && !r.admitPreVote(message) {
 		return
 	}
-	r.step(message)
+	r.node.step(message)
 }
 
 // admitPreVote protects a working leader from a member that merely cannot reach it.
@@ -133,7 +136,7 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 	case r.leaderID == 0:
 		return true
 	case r.leaderID == r.id:
-		r.stepLocal(raftpb.MsgBeat)
+		r.node.sendHeartbeats()
 		return false
 	case r.leaderID == keyspace.ReplicaID(message.GetFrom()) && message.GetTerm() > r.term:
 		r.forgetLeader()
@@ -147,7 +150,7 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 // that leader counts as a new leader, whose liveness is checked again.
 func (r *replica) forgetLeader() {
 	pathLeaderForgotten.Record()
-	r.stepLocal(raftpb.MsgForgetLeader)
+	r.node.forgetLeader()
 	r.processReady()
 }
 
@@ -158,7 +161,6 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 			continue
 		}
 		delete(r.goneReplicas, member.ID)
-		delete(r.handshake.answers, member.ID)
 		if f := r.findFollower(member.ID); f != nil {
 			r.cancelSnapshot(f)
 		}
@@ -167,15 +169,14 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 	if leader, _ := r.findContact(r.leaderID); r.leaderID != r.id && leader.Address == address {
 		r.forgetLeader()
 	}
-	if r.needsAnswers() {
-		r.repeatQuestions()
+	if r.needsRejoinResponses() {
+		r.repeatRejoinRequests()
 	}
 	r.scheduleFlush()
 }
 
 // checkLiveness reacts to a change in the condition of this node or of a peer.
 func (r *replica) checkLiveness() {
-	r.evaluateAnswers()
 	switch leader, isKnown := r.findContact(r.leaderID); {
 	case r.leadership != nil:
 		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.getPeerStatus(f.Replica).isSilent }) {

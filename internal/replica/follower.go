@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
 // follower is a leader's state for one other member.
@@ -83,21 +84,11 @@ func (f *follower) admitAppend(message *raftpb.Message, urgentIndex uint64) bool
 	return true
 }
 
-// isWithheld keeps entries from two kinds of member while a command may be
-// uncommitted. Retransmission delivers them afterwards.
-//
-// A learner waits for the commit, so one that has an entry beyond its promotion
-// knows that it is a voter, and says so in the handshake. A voter that is being
-// demoted or removed waits until a majority of the remaining voters has the
-// command, so that no committed entry depends on its copy.
+// isWithheld keeps entries from a learner while a command may be uncommitted (S26). One that has
+// an entry beyond its promotion then knows that it is a voter, and says so in S15.
+// Retransmission delivers the entries afterwards.
 func (r *replica) isWithheld(f *follower, message *raftpb.Message) bool {
-	l := r.leadership
-	if len(message.Entries) == 0 || message.GetCommit() >= l.urgentIndex {
-		return false
-	}
-	isLeaving := l.proposed.Epoch > r.appliedMembership.Epoch && !slices.Contains(l.proposed.Replicas, f.Replica)
-	hasCommand := func(f *follower) bool { return f.match >= l.urgentIndex || r.isLost(f.Replica) }
-	return f.IsLearner || isLeaving && (l.durableIndex < l.urgentIndex || !r.hasFollowerQuorum(l.proposed, hasCommand))
+	return f.IsLearner && len(message.Entries) > 0 && message.GetCommit() < r.leadership.urgentIndex
 }
 
 // isCaughtUp reports that f has what was committed one or two retry intervals ago.
@@ -113,7 +104,7 @@ func (r *replica) isAwaited(f *follower) bool {
 func (r *replica) hasLeaderWork() bool {
 	l := r.leadership
 	return min(r.commitIndex, l.durableIndex) < l.lastIndex || l.confirmedRound < l.startedRound ||
-		l.transferTarget != 0 || !r.host.getCondition().canLead() ||
+		l.transferTarget != 0 || !r.host.getCondition().canLead() || r.hasFailingVoter() ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return f.snapshot != nil || r.isAwaited(f) })
 }
 
@@ -129,6 +120,7 @@ func (r *replica) retransmit() {
 	isStalled := r.commitIndex < l.lastIndex && r.commitIndex == l.recentCommit
 	l.settledCommit, l.recentCommit = max(l.recentCommit, l.firstIndex), r.commitIndex
 	r.checkDiskLag()
+	r.demoteFailedVoter()
 	for _, f := range l.followers {
 		if f.match == f.matchAtRetry && r.isAwaited(f) {
 			f.needsProbe, isStalled = true, true
@@ -140,7 +132,7 @@ func (r *replica) retransmit() {
 	if isRoundLate {
 		r.startReadIndex()
 	} else if isStalled {
-		r.stepLocal(raftpb.MsgBeat)
+		r.node.sendHeartbeats()
 	}
 	l.roundAtRetry = l.startedRound
 	if l.transferTarget != 0 {
@@ -194,10 +186,25 @@ func (r *replica) fetchMissedEntries() {
 		r.processReady()
 		switch {
 		case r.leadership != l || errors.Is(err, raft.ErrCompacted):
+		case err != nil && firstIndex <= r.applied.Index:
+			r.discardUnreadableEntries(err)
 		case err != nil:
 			r.handleStoreFailure(err)
 		default:
 			r.sendFetchedEntries(entries)
+		}
+	})
+}
+
+// discardUnreadableEntries replaces the applied entries by a checkpoint, so that a follower gets a snapshot instead (S14).
+func (r *replica) discardUnreadableEntries(err error) {
+	pathUnreadableEntries.Record()
+	r.logger.Warn("cannot read applied entries for a follower; sending a snapshot instead", "error", err)
+	l := r.leadership
+	l.isFetching = true
+	r.requestCheckpoint(func() {
+		if l.isFetching = false; r.node != nil {
+			r.log.Append(raftlog.Write{Truncate: r.checkpoint.index}, nil)
 		}
 	})
 }
@@ -209,11 +216,9 @@ func (r *replica) sendFetchedEntries(entries []*raftpb.Entry) {
 		if f.next != entries[0].GetIndex() {
 			continue
 		}
-		// A heartbeat response without a context only makes Raft send an append.
-		response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(f.ID)), Term: new(r.term)}
-		r.step(response)
+		r.node.sendAppend(f.ID, r.term)
 		if f.isReplicating {
-			r.step(response) // Its miss starts the next fetch.
+			r.node.sendAppend(f.ID, r.term) // Its miss starts the next fetch.
 		}
 	}
 	r.log.fetched = nil

@@ -57,6 +57,10 @@ func (g *machineGroup) Fail(err error) {
 	r := g.replica
 	if r.machineGroup == g && g.failure == nil {
 		g.failure = err
-		r.loop.Post(func() { r.markLost(err) })
+		r.loop.Post(func() {
+			if r.machineGroup == g && r.phase != phaseLoading {
+				r.handleStoreFailure(err)
+			}
+		})
 	}
 }

@@ -38,6 +38,7 @@ type Host struct {
 	isLogBacklogged atomic.Bool
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
+	supervisor      supervisor
 
 	// mutex guards the fields below. No message is sent while it is held.
 	mutex    sync.RWMutex
@@ -46,9 +47,10 @@ type Host struct {
 	sortedReplicas []*replica
 	tombstones     map[keyspace.ShardID]tombstone
 	peers          map[keyspace.Address]*peer
-	declaredLost   []keyspace.Address
-	isClosed       bool
-	onClosed       func()
+	// retired holds the corrupt replicas that have been removed, and whose files remain.
+	retired  []raftlog.GroupID
+	isClosed bool
+	onClosed func()
 }
 
 // Open blocks while it reads the Raft log, then starts every stored replica.
@@ -95,7 +97,7 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 	first := entryID{Index: 1, Term: 1}
 	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, Entry: first}}
 	h.initializeReplica(initialization{
-		membership: record.membership, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
+		registration: registration{membership: record.membership}, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
 		createStore: func(directory string) error {
 			return createEmptyStore(h.config.Engine, directory, h.getStoreOwner(descriptor.ID, member.ID), record)
 		},
@@ -114,6 +116,7 @@ func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error))
 // ObserveDescriptor passes on a descriptor from the directory. A local replica
 // that it has removed deletes itself, even if none of its former peers remain.
 func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
+	h.destroyReplacedStores(descriptor)
 	h.postToReplica(descriptor.ID, func(r *replica) {
 		if descriptor.HasRemoved(r.id) {
 			r.observeMembership(membership{Descriptor: descriptor})
@@ -199,6 +202,7 @@ func (h *Host) tick() {
 	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
+	h.superviseGroups()
 	h.scheduleCheckpoints()
 	h.scheduleTick()
 }

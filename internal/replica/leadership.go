@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
@@ -24,8 +23,7 @@ type leadership struct {
 	diskLag time.Duration
 	// urgentIndex is the last entry whose commit the followers must learn at once.
 	urgentIndex uint64
-	// proposed is the descriptor of the last command that this leader proposed or inherited.
-	proposed keyspace.Descriptor
+	startTick   int64
 	// isServing is true between StartLeading and StopLeading.
 	isServing          bool
 	hasDroppedProposal bool
@@ -56,18 +54,10 @@ type confirmation struct {
 }
 
 func (r *replica) beginLeadership() {
-	pending, err := r.log.listMemberships(r.applied.Index)
-	if err != nil {
-		r.handleStoreFailure(err)
-		return
-	}
 	lastIndex := r.log.getLastIndex()
 	r.leadership = &leadership{
 		firstIndex: lastIndex, lastIndex: lastIndex, urgentIndex: lastIndex,
-		recentCommit: lastIndex, settledCommit: lastIndex,
-	}
-	if len(pending) > 0 {
-		r.leadership.proposed = pending[len(pending)-1].Descriptor
+		recentCommit: lastIndex, settledCommit: lastIndex, startTick: r.host.tickCount.Load(),
 	}
 	r.updateFollowerList()
 	electionsWon.Inc()
@@ -98,6 +88,11 @@ func (r *replica) stopServing() {
 // advanceLeadership runs in every flush of a leader, after processReady.
 func (r *replica) advanceLeadership() {
 	l := r.leadership
+	if !r.rejoin.MayCampaign() {
+		r.stopServing()
+		r.stepDown("a peer has reported a commit that the log lacks")
+		return
+	}
 	if l.hasDroppedProposal {
 		r.stopServing()
 	}
@@ -166,13 +161,10 @@ func (r *replica) releaseConfirmations() {
 	}
 }
 
-// stepDown ends this leadership. The first quorum check clears every follower's
-// activity flag, so the second one fails.
 func (r *replica) stepDown(reason string) {
 	pathLeaderStepsDown.Record()
 	r.logger.Warn("giving up leadership", "reason", reason, "term", r.term)
-	r.stepLocal(raftpb.MsgCheckQuorum)
-	r.stepLocal(raftpb.MsgCheckQuorum)
+	r.node.stepDown()
 }
 
 // beginTransfer stops serving and hands the leadership to target once it has the whole log.
@@ -227,5 +219,5 @@ func (r *replica) chooseSuccessor() keyspace.ReplicaID {
 
 func (r *replica) canSucceed(f *follower) bool {
 	status := r.host.getPeerStatus(f.Replica)
-	return !f.IsLearner && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
+	return !f.IsLearner && !r.isMuted(f.ID) && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
 }

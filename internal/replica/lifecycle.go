@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -56,11 +57,10 @@ func (r *replica) awaitLog(write raftlog.Write, next func(isDurable bool)) {
 }
 
 // register makes a new replica durable before its store exists.
-func (r *replica) register(skipsHandshake bool) {
-	r.isNew = true
-	r.handshake.isComplete, r.handshake.hasReachedFloor = skipsHandshake, skipsHandshake
+func (r *replica) register(rejoin recovery.Rejoin) {
+	r.isNew, r.rejoin.Rejoin = true, rejoin
 	r.operations.enqueue(func(finish func()) {
-		r.awaitLog(raftlog.Write{Metadata: registration{membership: r.membership}.encode()}, func(bool) { finish() })
+		r.awaitLog(raftlog.Write{Metadata: r.registration.encode()}, func(bool) { finish() })
 	})
 }
 
@@ -74,7 +74,7 @@ func (r *replica) initialize(request initialization) {
 		switch {
 		case r.phase == phaseClosed:
 			complete(ErrClosed)
-		case r.id != request.id || r.isStopped() || r.isInitialized():
+		case r.id != request.id || r.isTerminated() || r.isInitialized():
 			pathInitializationSkipped.Record()
 			complete(nil)
 		case !r.isNew && r.phase == phaseLoading:
@@ -84,6 +84,15 @@ func (r *replica) initialize(request initialization) {
 			r.replaceStore(request.createStore, complete)
 		}
 	})
+}
+
+// start loads a replica that an earlier process has registered.
+func (r *replica) start() {
+	if r.registration.isCorrupt {
+		r.markLost(errors.New("a recovery has recorded that the store is damaged"))
+	} else {
+		r.reopen()
+	}
 }
 
 // reopen loads the replica from its last checkpoint.
@@ -153,23 +162,27 @@ func loadStore(store storage.Store) (loadedStore, error) {
 }
 
 func (r *replica) finishLoad(loaded loadedStore) error {
-	if r.isStopped() {
+	if r.isTerminated() {
 		loaded.view.Release()
 		return nil
 	}
-	if err := r.log.alignWithCheckpoint(loaded.record.applied); err != nil {
+	err := r.checkStateRecord(loaded.record)
+	if err == nil {
+		err = r.log.alignWithCheckpoint(loaded.record.applied)
+	}
+	if err != nil {
 		loaded.view.Release()
 		return err
 	}
-	r.phase, r.hasLoaded = phaseLoaded, true
+	r.phase = phaseLoaded
 	if err := r.openMachine(loaded); err != nil {
 		return err
 	}
 	r.observeMembership(r.appliedMembership)
-	if r.handshake.isComplete {
+	if r.rejoin.Stage != recovery.StageWaiting {
 		r.startRaft()
 	} else {
-		r.repeatQuestions()
+		r.repeatRejoinRequests()
 	}
 	return nil
 }
@@ -212,36 +225,6 @@ func (r *replica) closeStore() {
 	r.store = nil
 }
 
-// handleStoreFailure gives up on corrupt data. After any other failure, such as
-// a full disk, the replica restarts from its checkpoint and log.
-func (r *replica) handleStoreFailure(err error) {
-	if r.isStopped() {
-		return
-	}
-	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) {
-		r.markLost(err)
-		return
-	}
-	pathStoreFailure.Record()
-	r.logger.Error("store operation failed; restarting the replica from its checkpoint", "error", err)
-	r.host.storeFailureEndTick.Store(r.host.tickCount.Load() + r.host.countTicks(3*r.config.FailureTimeout))
-	r.stopRaft(phaseLoading)
-	r.loop.After(r.config.FailureTimeout, r.reopen)
-}
-
-// markLost stops a replica whose data is corrupt. The data stays until a
-// committed removal shows that a quorum has survived, so a defect that fails
-// every replica deletes none.
-func (r *replica) markLost(err error) {
-	if r.isStopped() {
-		return
-	}
-	pathReplicaLost.Record()
-	r.logger.Error("the replica's data is unusable; waiting to be rebuilt from its peers", "error", err)
-	r.stopRaft(phaseLost)
-	r.releaseResources()
-}
-
 func (r *replica) releaseResources() {
 	r.operations.enqueue(func(finish func()) {
 		r.closeMachine()
@@ -253,14 +236,15 @@ func (r *replica) releaseResources() {
 func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
+	tombstone := registration{isRemoved: true, isCorrupt: r.phase == phaseLost, membership: r.membership}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()
 	r.operations.enqueue(func(finish func()) {
-		write := raftlog.Write{Reset: &entryID{}, Metadata: registration{isRemoved: true, membership: r.membership}.encode()}
+		write := raftlog.Write{Reset: &entryID{}, Metadata: tombstone.encode()}
 		r.awaitLog(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {
-					r.host.destroyStore(r.shard, r.id)
+					r.host.deleteStore(raftlog.GroupID{Shard: r.shard, Replica: r.id}, tombstone.isCorrupt)
 				}
 			}, finish)
 		})

@@ -53,7 +53,7 @@ type Group interface {
 	// that began after the call, and every earlier proposal has applied (S5).
 	// Calls complete in order. After StopLeading, done is never called.
 	Confirm(done func())
-	// Fail reports that the replica's stored data is unreadable or corrupt. The
-	// replica stops serving and is rebuilt from its peers.
+	// Fail closes the machine. If err is storage.ErrCorrupt, or a storage.ErrUnreadable that
+	// lasts, the replica is rebuilt from its peers. Otherwise it restarts from its checkpoint.
 	Fail(err error)
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"maps"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -17,10 +15,9 @@ func (r *replica) sendMembership(member keyspace.Replica) {
 func (r *replica) receiveGone(from keyspace.ReplicaID, m membership) {
 	r.goneReplicas[from] = true
 	r.observeMembership(m)
-	r.evaluateAnswers()
 }
 
-// observeMembership switches to m if it is newer (S15 rule 4).
+// observeMembership switches to m if it is newer (S15).
 func (r *replica) observeMembership(m membership) {
 	if r.phase >= phaseRemoved || m.Epoch < r.membership.Epoch || m.ID != r.shard {
 		return
@@ -32,14 +29,19 @@ func (r *replica) observeMembership(m membership) {
 		r.remove()
 		return
 	}
+	if r.phase == phaseLoaded && m.Entry.Index > r.applied.Index {
+		r.rejoin.ObserveCommit(m.Entry, r.summarizeLog())
+	}
 	r.commitKnownEntry(m.Entry)
 }
 
 func (r *replica) switchMembership(m membership) {
-	if r.needsAnswers() && m.Epoch > r.appliedMembership.Epoch {
+	if r.needsRejoinResponses() && m.Epoch > r.appliedMembership.Epoch {
 		pathNewerMembership.Record()
 	}
-	r.membership = m
+	if r.membership = m; r.phase == phaseStopped {
+		r.resume()
+	}
 	maps.DeleteFunc(r.contacts, func(id keyspace.ReplicaID, _ keyspace.Replica) bool { return id < m.NextReplicaID })
 	maps.DeleteFunc(r.goneReplicas, func(id keyspace.ReplicaID, _ bool) bool { return m.HasRemoved(id) })
 	// A leader commits its own removal if its predecessor proposed it.
@@ -52,11 +54,7 @@ func (r *replica) switchMembership(m membership) {
 // deletes itself at once; if the leader then fails, the others may need this to
 // learn that they no longer depend on that vote.
 func (r *replica) commitKnownEntry(committed entryID) {
-	if r.node == nil || committed.Index <= r.commitIndex || !r.log.hasEntry(committed) {
-		return
-	}
-	if status := r.node.BasicStatus(); status.Lead == 0 {
+	if r.node != nil && committed.Index > r.commitIndex && r.log.hasEntry(committed) && r.node.commitWithoutLeader(committed.Index) {
 		pathCommitFromMembership.Record()
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(status.GetTerm()), Commit: new(committed.Index)})
 	}
 }

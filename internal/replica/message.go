@@ -14,22 +14,26 @@ type incarnation = recovery.ProcessID
 type messageKind uint8
 
 const (
-	kindHeartbeat  messageKind = iota // heartbeat; the only kind between nodes, not replicas
-	kindRaft                          // raftpb.Message
-	kindQuestion                      // question
-	kindAnswer                        // answer
-	kindAbsent                        // no body: the node has never had the replica
-	kindGone                          // membership: the replica was removed or is lost
-	kindMembership                    // membership: creates or removes the recipient
-	kindChunk                         // snapshotChunk
-	kindChunkAck                      // snapshotAck
+	kindHeartbeat         messageKind = iota // heartbeat; the only kind between nodes, not replicas
+	kindRaft                                 // raftpb.Message
+	kindRejoinRequest                        // rejoinRequest
+	kindRejoinResponseV1                     // recovery.RejoinResponse without Commit, to and from release 71cff9e
+	kindMembershipRequest                    // no body: the recipient of a message is absent or stopped
+	kindGone                                 // membership: the replica was removed or is lost
+	kindMembership                           // membership: creates or removes the recipient
+	kindChunk                                // snapshotChunk
+	kindChunkAck                             // snapshotAck
+	kindRejoinResponse                       // recovery.RejoinResponse
+	kindSplitChild                           // membership: the first of a child whose split the recipient has yet to apply
+	kindLogRequest                           // logChunk without entries
+	kindLogChunk                             // logChunk
 )
 
 func (k messageKind) getChannel() transport.Channel {
 	switch k {
 	case kindRaft:
 		return transport.ChannelRaft
-	case kindChunk:
+	case kindChunk, kindLogChunk:
 		return transport.ChannelSnapshot
 	default:
 		return transport.ChannelReplicaControl
@@ -128,38 +132,6 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 		claims: readList(reader, func(reader *wire.Reader) leaderClaim {
 			return leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 		}),
-	}
-}
-
-// question asks a peer for its Raft state (S15). The sequence orders the answers.
-type question struct {
-	sequence uint64
-}
-
-func readQuestion(reader *wire.Reader) question { return question{reader.Uvarint()} }
-
-// answer is a peer's Raft state. A node without the replica reports zero values.
-type answer struct {
-	question
-	term      uint64
-	lastEntry entryID
-	// matchEntry is what a leader believes the asker to have. Its term is zero
-	// if the leader has truncated it.
-	matchEntry entryID
-	membership membership
-	// pendingDescriptors are those of the unapplied entries.
-	pendingDescriptors []keyspace.Descriptor
-}
-
-func appendAnswer(buffer []byte, a answer) []byte {
-	buffer = appendEntryID(appendEntryID(appendUvarints(buffer, a.sequence, a.term), a.lastEntry), a.matchEntry)
-	return appendList(appendMembership(buffer, a.membership), a.pendingDescriptors, AppendDescriptor)
-}
-
-func readAnswer(reader *wire.Reader) answer {
-	return answer{
-		readQuestion(reader), reader.Uvarint(), readEntryID(reader), readEntryID(reader),
-		readMembership(reader), readList(reader, ReadDescriptor),
 	}
 }
 

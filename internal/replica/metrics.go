@@ -37,20 +37,29 @@ var (
 )
 
 var (
-	pathMatchEntryMissing    = coverage.NewPath("rejoin_old_disk") // S15 rule 1
+	pathMatchEntryMissing    = coverage.NewPath("rejoin_old_disk")
 	pathRejoinBelowFloor     = coverage.NewPath("rejoin_below_floor")
-	pathVoteBelowFloor       = coverage.NewPath("rejoin_vote_dropped")     // rule 2
-	pathFloorLowered         = coverage.NewPath("rejoin_floor_lowered")    // rule 3
-	pathNewerMembership      = coverage.NewPath("rejoin_newer_membership") // rule 4
-	pathLostVoterSkipped     = coverage.NewPath("rejoin_lost_voter")       // rule 5
-	pathNamedLearner         = coverage.NewPath("rejoin_named_learner")    // rule 6
-	pathNewReplicaAsks       = coverage.NewPath("rejoin_new_replica_asks") // rule 6
-	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks") // rule 6
-	pathUnverifiedCommit     = coverage.NewPath("rejoin_unverified_commit")
-	pathLostPartnerReplaced  = coverage.NewPath("replica_lost_partner_replaced")
+	pathVoteBelowFloor       = coverage.NewPath("rejoin_vote_dropped")
+	pathFloorLowered         = coverage.NewPath("rejoin_floor_lowered")
+	pathNewerMembership      = coverage.NewPath("rejoin_newer_membership")
+	pathOutdatedResponse     = coverage.NewPath("rejoin_outdated_response")
+	pathNamedReplica         = coverage.NewPath("rejoin_named_replica")
+	pathAbsentReplicaLost    = coverage.NewPath("rejoin_absent_replica_lost")
+	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks")
+	pathChildWithoutStore    = coverage.NewPath("rejoin_split_child_without_store")
 	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
-	pathDeclareLost          = coverage.NewPath("rejoin_declare_lost")
 	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")
+
+	pathVoterDemoted        = coverage.NewPath("recovery_voter_demoted")
+	pathLeavingVoterMuted   = coverage.NewPath("recovery_leaving_voter_muted")
+	pathRecoveryStop        = coverage.NewPath("recovery_stop")
+	pathDamagedStopped      = coverage.NewPath("recovery_damaged_stop")
+	pathStopTimeout         = coverage.NewPath("recovery_stop_timeout")
+	pathStalePlan           = coverage.NewPath("recovery_stale_plan")
+	pathLogCopied           = coverage.NewPath("recovery_log_copied")
+	pathMembershipForced    = coverage.NewPath("recovery_membership_forced")
+	pathUnreadableEntries   = coverage.NewPath("recovery_unreadable_entries")
+	pathRetiredStoreDeleted = coverage.NewPath("recovery_retired_store_deleted")
 
 	pathLeaderForgotten    = coverage.NewPath("replica_leader_forgotten")
 	pathLeaderStepsDown    = coverage.NewPath("replica_leader_steps_down")

@@ -34,6 +34,7 @@ type peer struct {
 	wasSilent bool
 	// lastUseTick is the last tick at which a replica needed the session.
 	lastUseTick     int64
+	creationTick    int64
 	nextContactTime time.Duration
 	lastHeardTick   atomic.Int64
 }
@@ -44,20 +45,22 @@ type peerStatus struct {
 	condition   nodeCondition
 	// isSilent reports a heartbeat timeout; isLive also excludes a broken connection.
 	isSilent, isLive bool
-	// isReplaced reports a new identity at the member's address (S15 rule 5).
-	isReplaced     bool
-	isDeclaredLost bool
+	// silentTicks counts the ticks in which this process has expected a heartbeat and had none.
+	silentTicks int64
+	// isReplaced reports a new identity at the member's address (S14).
+	isReplaced bool
 }
-
-func (s peerStatus) isLost() bool { return s.isReplaced || s.isDeclaredLost }
 
 func (s peerStatus) canLead() bool { return s.isLive && s.condition.canLead() }
 
 func (h *Host) getPeerStatus(member keyspace.Replica) peerStatus {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	status := peerStatus{isSilent: true, isDeclaredLost: slices.Contains(h.declaredLost, member.Address)}
-	switch p := h.peers[member.Address]; {
+	status, p := peerStatus{isSilent: true}, h.peers[member.Address]
+	if p != nil {
+		status.silentTicks = h.tickCount.Load() - max(p.lastHeardTick.Load(), p.creationTick)
+	}
+	switch {
 	case p == nil || p.incarnation == 0:
 	case p.node != member.NodeID:
 		status.isReplaced = true
@@ -65,7 +68,6 @@ func (h *Host) getPeerStatus(member keyspace.Replica) peerStatus {
 		status.incarnation, status.condition = p.incarnation, p.condition
 		status.isSilent = h.hasTimedOut(p.lastHeardTick.Load())
 		status.isLive = !status.isSilent && !p.isSuspected
-		status.isDeclaredLost = status.isDeclaredLost && p.isSuspected
 	}
 	return status
 }
@@ -73,7 +75,7 @@ func (h *Host) getPeerStatus(member keyspace.Replica) peerStatus {
 func (h *Host) getPeerLocked(address keyspace.Address) *peer {
 	p := h.peers[address]
 	if p == nil {
-		p = &peer{token: h.drawToken(), wasSilent: true}
+		p = &peer{token: h.drawToken(), wasSilent: true, creationTick: h.tickCount.Load()}
 		p.lastHeardTick.Store(math.MinInt32)
 		h.peers[address] = p
 	}
@@ -166,7 +168,6 @@ func (h *Host) acceptHeartbeat(e envelope, beat heartbeat) (reply []byte) {
 		p.wasSilent, p.condition = false, beat.condition
 		if isProof {
 			p.isSuspected = false
-			h.revokeDeclarationLocked(e.address, p.node)
 		}
 		if hasChanged {
 			h.notifyReplicasLocked((*replica).checkLiveness)
@@ -183,17 +184,13 @@ func (h *Host) handleDisconnect(address keyspace.Address) {
 	p := h.peers[address]
 	isNew := p != nil && !p.isSuspected && !h.isClosed
 	if isNew {
-		h.suspectPeerLocked(p)
+		p.isSuspected, p.token = true, h.drawToken()
+		h.notifyReplicasLocked((*replica).checkLiveness)
 	}
 	h.mutex.Unlock()
 	if isNew {
 		h.loop.Post(func() { h.contactPeer(address) })
 	}
-}
-
-func (h *Host) suspectPeerLocked(p *peer) {
-	p.isSuspected, p.token = true, h.drawToken()
-	h.notifyReplicasLocked((*replica).checkLiveness)
 }
 
 // detectFailures wakes the replicas if a peer or a leader has become silent.

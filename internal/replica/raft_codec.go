@@ -24,7 +24,11 @@ func encodeRaftMessage(r route, message *raftpb.Message) []byte {
 	}
 	buffer := appendBool(append(newMessage(kindRaft, r, size), byte(message.GetType())), message.GetReject())
 	buffer = appendUvarints(buffer, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
-	return appendList(wire.AppendBytes(buffer, message.Context), message.Entries, func(buffer []byte, entry *raftpb.Entry) []byte {
+	return appendEntries(wire.AppendBytes(buffer, message.Context), message.Entries)
+}
+
+func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
+	return appendList(buffer, entries, func(buffer []byte, entry *raftpb.Entry) []byte {
 		return wire.AppendBytes(wire.AppendUvarint(append(buffer, byte(entry.GetType())), entry.GetTerm()), entry.Data)
 	})
 }

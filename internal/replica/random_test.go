@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -27,15 +26,11 @@ var (
 // followed by a repair that must converge.
 type faultRun struct {
 	*cluster
-	voterCount int
-	// directory holds the newest descriptor of each shard that a leader has reported.
-	directory   map[keyspace.ShardID]keyspace.Descriptor
+	voterCount  int
 	lastShardID keyspace.ShardID
 	images      map[*testNode][]diskImage
 	// mayLoseData allows one erased, old or corrupt disk until the next repair.
 	mayLoseData bool
-	// erased is the node whose identity this round has replaced, if any.
-	erased *testNode
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -73,7 +68,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 	})
 	run := &faultRun{
 		cluster: c, voterCount: voterCount, lastShardID: firstShard,
-		directory: map[keyspace.ShardID]keyspace.Descriptor{}, images: map[*testNode][]diskImage{},
+		images: map[*testNode][]diskImage{},
 	}
 	for range 3 {
 		run.injectFaults()
@@ -84,7 +79,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 }
 
 func (r *faultRun) injectFaults() {
-	r.mayLoseData, r.erased = true, nil
+	r.mayLoseData = true
 	if r.DrawBool(0.6) {
 		r.SetNetworkConditions(simenv.NetworkConditions{
 			DropRate: r.Random().Float64() * 0.1, ReorderRate: r.Random().Float64() * 0.1, DuplicateRate: r.Random().Float64() * 0.1,
@@ -100,9 +95,9 @@ func (r *faultRun) injectFaults() {
 }
 
 func (r *faultRun) injectFault(n *testNode) {
-	// An old copy of a group's last surviving member has nobody to correct it.
-	if n.Process() != nil && !slices.ContainsFunc(n.host.listReplicas(), func(r *replica) bool { return len(r.membership.Replicas) < 3 }) {
-		r.images[n] = append(r.images[n], n.copyDisk())
+	r.images[n] = append(r.images[n], n.copyDisk())
+	if r.DrawBool(0.1) {
+		r.registerNodes()
 	}
 	other := r.nodes[r.Random().IntN(len(r.nodes))]
 	mode := simenv.CrashMode{LosesPower: r.DrawBool(0.5), IsSilent: r.DrawBool(0.3)}
@@ -152,21 +147,16 @@ func (r *faultRun) loseData(n *testNode) {
 		return
 	}
 	r.mayLoseData = false
-	formerID := n.id
 	switch images, choice := r.images[n], r.Random().IntN(5); {
 	case choice == 0 && n.Process() != nil:
 		for _, shard := range slices.Sorted(maps.Keys(n.machines)) {
-			group := n.machines[shard].group
-			group.Loop().Post(func() { group.Fail(errors.New("injected corruption")) })
+			n.failMachine(shard, storage.ErrCorrupt)
 		}
 		return
 	case choice == 1 || len(images) == 0:
 		n.eraseDisk()
 	default:
 		n.restoreDisk(images[max(r.Random().IntN(len(images)), r.Random().IntN(len(images)))])
-	}
-	if n.id != formerID {
-		r.erased = n
 	}
 	n.start()
 }
@@ -191,8 +181,6 @@ func (r *faultRun) repair() {
 	}
 	r.heal()
 	r.SetNetworkConditions(simenv.NetworkConditions{})
-	// A group that is left with one of two voters may need the operator.
-	defer r.repeat(5*time.Second, r.declareErasedNodeLost)()
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
 		r.write(position)
@@ -201,16 +189,6 @@ func (r *faultRun) repair() {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
-}
-
-func (r *faultRun) declareErasedNodeLost() {
-	for _, n := range r.nodes {
-		for _, status := range n.host.GetReplicas() {
-			if r.erased != nil && len(status.AwaitedVoters) == 1 && status.AwaitedVoters[0].Address == r.erased.Address() {
-				n.host.DeclareLost(r.erased.Address(), func(error) {})
-			}
-		}
-	}
 }
 
 // isFullyReplicated also requires that no removed replica remains.

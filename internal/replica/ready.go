@@ -8,7 +8,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
-	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 const (
@@ -45,7 +44,8 @@ func (r *replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
-	r.node, r.term, r.commitIndex = node, state.GetTerm(), state.GetCommit()
+	r.node, r.term, r.commitIndex = &raftNode{node, r.scheduleFlush}, state.GetTerm(), state.GetCommit()
+	r.rejoin.ObserveCommit(r.membership.Entry, r.summarizeLog())
 	r.commitKnownEntry(r.membership.Entry)
 	r.startElectionTimer(0)
 	r.scheduleFlush()
@@ -53,7 +53,7 @@ func (r *replica) startRaft() {
 
 // stopRaft discards the RawNode and all that depends on it, as a crash would.
 func (r *replica) stopRaft(next phase) {
-	r.phase, r.node, r.leaderID = next, nil, 0
+	r.phase, r.node, r.leaderID, r.stop = next, nil, 0, nil
 	r.applyQueue, r.isSplitting, r.isApplyPaused = nil, false, false
 	r.endLeadership()
 	r.finishChange(ErrNotLeader)
@@ -72,8 +72,8 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 		r.sendMembership(sender)
 		return
 	case r.node == nil:
-		if r.needsAnswers() && sender.ID >= r.membership.NextReplicaID {
-			r.askMembers([]keyspace.Replica{sender})
+		if r.needsRejoinResponses() && sender.ID >= r.membership.NextReplicaID {
+			r.sendRejoinRequests([]keyspace.Replica{sender})
 		}
 		return
 	case sender.ID >= r.membership.NextReplicaID:
@@ -90,10 +90,10 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 		r.receiveVoteRequest(message)
 	case raftpb.MsgTimeoutNow:
 		if r.canCampaign() && r.host.getCondition().canLead() && !r.isReplaying() {
-			r.callWithDiskReads(func() { r.step(message) })
+			r.campaign(func() { r.node.step(message) })
 		}
 	default:
-		r.step(message)
+		r.node.step(message)
 	}
 }
 
@@ -101,15 +101,12 @@ func (r *replica) receiveFromLeader(message *raftpb.Message) {
 	if message.GetTerm() >= r.term {
 		r.leaderContactTick.Store(r.host.tickCount.Load())
 	}
-	if message.GetType() == raftpb.MsgHeartbeat && !r.checkHeartbeatCommit(message) {
-		return
-	}
 	isFull := r.host.isLogBacklogged.Load() || r.isApplyPaused && r.log.Size() > r.config.Log.SizeBudget/4
 	if isFull && len(message.Entries) > 0 {
 		pathAppendRefused.Record()
 		return
 	}
-	r.step(message)
+	r.node.step(message)
 }
 
 // callWithDiskReads reports whether call succeeded; otherwise Raft has stopped.
@@ -138,7 +135,7 @@ func (r *replica) flush() {
 		r.advanceLeadership()
 	}
 	r.advanceChange()
-	r.checkFloor()
+	r.observeOwnLog()
 	r.publishState()
 	r.armTimer()
 	r.isFlushScheduled = false
@@ -207,6 +204,13 @@ func (r *replica) handleStorageAppend(message *raftpb.Message, mustSync bool, vo
 	}
 }
 
+// getHardState returns the hard state with the present commit index, which the log may not have yet.
+func (r *replica) getHardState() *raftpb.HardState {
+	state := r.log.HardState()
+	state.Commit = new(r.getCommitIndex())
+	return state
+}
+
 // appendToLog delivers responses once write and all earlier writes are durable.
 func (r *replica) appendToLog(write raftlog.Write, responses []*raftpb.Message) {
 	node := r.node
@@ -223,7 +227,7 @@ func (r *replica) appendToLog(write raftlog.Write, responses []*raftpb.Message) 
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	for _, message := range responses {
 		if message.GetTo() == uint64(r.id) {
-			r.step(message)
+			r.node.step(message)
 		} else {
 			r.sendRaftMessage(message)
 		}
@@ -236,13 +240,15 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	switch message.GetType() {
-	case raftpb.MsgApp:
-		if f := r.findFollower(member.ID); f != nil && (r.isWithheld(f, message) || !f.admitAppend(message, r.leadership.urgentIndex)) {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+		if r.isMuted(member.ID) {
+			pathLeavingVoterMuted.Record()
 			return
 		}
-	case raftpb.MsgAppResp:
-		if sent := (entryID{Index: message.GetIndex(), Term: message.GetTerm()}); !message.GetReject() && recovery.CompareEntries(sent, r.acknowledged) > 0 {
-			r.acknowledged = sent
+	}
+	if message.GetType() == raftpb.MsgApp {
+		if f := r.findFollower(member.ID); f != nil && (r.isWithheld(f, message) || !f.admitAppend(message, r.leadership.urgentIndex)) {
+			return
 		}
 	}
 	r.host.send(member, encodeRaftMessage(route{r.shard, r.id, member.ID}, message))

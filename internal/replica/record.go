@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// formatVersion is the first byte of every stored record.
+// formatVersion is the first byte of a state record and of a command.
 const formatVersion = 1
 
 func readFormatVersion(reader *wire.Reader) {
@@ -50,28 +50,32 @@ func readStateRecord(reader *wire.Reader) stateRecord {
 // the store exists, and stays as the tombstone after the store is deleted.
 type registration struct {
 	isRemoved bool
+	// isCorrupt means that the replica never runs again, and that its files outlast its removal.
+	isCorrupt bool
+	// parent is the shard whose split created the replica, or zero.
+	parent keyspace.ShardID
 	// membership is the one that created or removed the replica.
 	membership membership
 }
 
+// registrationVersion adds isCorrupt and parent to formatVersion. No peer reads a registration.
+const registrationVersion = 2
+
 func (r registration) encode() []byte {
-	return appendMembership(appendBool([]byte{formatVersion}, r.isRemoved), r.membership)
+	buffer := appendBool(appendBool([]byte{registrationVersion}, r.isRemoved), r.isCorrupt)
+	return appendMembership(wire.AppendUvarint(buffer, r.parent), r.membership)
 }
 
 func readRegistration(reader *wire.Reader) registration {
-	readFormatVersion(reader)
-	return registration{reader.Byte() != 0, readMembership(reader)}
-}
-
-func encodeAddresses(addresses []keyspace.Address) []byte {
-	return appendList([]byte{formatVersion}, addresses, func(buffer []byte, address keyspace.Address) []byte {
-		return wire.AppendBytes(buffer, string(address))
-	})
-}
-
-func readAddresses(reader *wire.Reader) []keyspace.Address {
-	readFormatVersion(reader)
-	return readList(reader, func(reader *wire.Reader) keyspace.Address { return keyspace.Address(reader.Bytes()) })
+	version := reader.Byte()
+	record := registration{isRemoved: reader.Byte() != 0}
+	if version == registrationVersion {
+		record.isCorrupt, record.parent = reader.Byte() != 0, keyspace.ShardID(reader.Uvarint())
+	} else if version != formatVersion {
+		reader.Fail()
+	}
+	record.membership = readMembership(reader)
+	return record
 }
 
 type commandKind uint8
@@ -81,6 +85,8 @@ const (
 	// commandCheckpoint precedes a split, which then has little left to write.
 	commandCheckpoint
 	commandSplit
+	// commandForceMembers is written by a survivor, not proposed by a leader (S27).
+	commandForceMembers
 )
 
 // command is a log entry of this package. It is the Context of a ConfChange, so

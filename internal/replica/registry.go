@@ -9,11 +9,15 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
-// nodeGroupID is the log group whose metadata lists the addresses declared lost.
-var nodeGroupID = raftlog.GroupID{}
+const storeNameFormat = "%d-%d"
+
+// declarationsGroupID is the log group in which format version 1 listed the addresses that
+// were declared lost. No disk may keep those (R3).
+var declarationsGroupID = raftlog.GroupID{}
 
 // tombstone is a shard's last removed replica on this node. No replica with
 // that ID or a lower one is created again.
@@ -23,12 +27,14 @@ type tombstone struct {
 }
 
 type storedReplica struct {
-	id         keyspace.ReplicaID
-	membership membership
+	id           keyspace.ReplicaID
+	registration registration
 }
 
+func (h *Host) getStoresDirectory() string { return h.config.FS.PathJoin(h.config.Directory, "stores") }
+
 func (h *Host) getStoreDirectory(shard keyspace.ShardID, id keyspace.ReplicaID) string {
-	return h.config.FS.PathJoin(h.config.Directory, "stores", fmt.Sprintf("%d-%d", shard, id))
+	return h.config.FS.PathJoin(h.getStoresDirectory(), fmt.Sprintf(storeNameFormat, shard, id))
 }
 
 func (h *Host) getStoreOwner(shard keyspace.ShardID, id keyspace.ReplicaID) storage.Owner {
@@ -39,10 +45,8 @@ func (h *Host) getStoreOwner(shard keyspace.ShardID, id keyspace.ReplicaID) stor
 func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 	for _, id := range h.log.ListGroups() {
 		metadata := h.log.OpenGroup(id).Metadata()
-		if id == nodeGroupID {
-			if h.declaredLost, err = decode(metadata, readAddresses); err != nil {
-				return nil, fmt.Errorf("read the addresses declared lost: %w", err)
-			}
+		if id == declarationsGroupID {
+			h.log.OpenGroup(id).Drop(nil)
 			continue
 		}
 		record, err := decode(metadata, readRegistration)
@@ -50,20 +54,14 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 			return nil, fmt.Errorf("read the registration of replica %d of shard %d: %w", id.Replica, id.Shard, err)
 		}
 		if !record.isRemoved {
-			stored = append(stored, storedReplica{id.Replica, record.membership})
+			stored = append(stored, storedReplica{id.Replica, record})
 			continue
 		}
-		h.destroyStore(id.Shard, id.Replica)
+		h.deleteStore(id, record.isCorrupt)
 		h.putTombstoneLocked(id.Shard, tombstone{id.Replica, record.membership})
 	}
+	h.loadRetiredStores()
 	return stored, nil
-}
-
-// destroyStore blocks on the disk. After a failure the next process tries again.
-func (h *Host) destroyStore(shard keyspace.ShardID, id keyspace.ReplicaID) {
-	if err := h.config.Engine.Destroy(h.getStoreDirectory(shard, id)); err != nil {
-		h.config.Logger.Warn("cannot delete the store of a removed replica", "shard", shard, "replica", id, "error", err)
-	}
 }
 
 func (h *Host) putTombstoneLocked(shard keyspace.ShardID, newer tombstone) {
@@ -77,14 +75,14 @@ func (h *Host) startStoredReplicas(stored []storedReplica) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, s := range stored {
-		r := h.addReplicaLocked(s.id, s.membership)
-		r.loop.Post(r.reopen)
+		r := h.addReplicaLocked(s.id, s.registration)
+		r.loop.Post(r.start)
 	}
 }
 
-func (h *Host) addReplicaLocked(id keyspace.ReplicaID, m membership) *replica {
-	r := newReplica(h, id, m)
-	h.replicas[m.ID] = r
+func (h *Host) addReplicaLocked(id keyspace.ReplicaID, record registration) *replica {
+	r := newReplica(h, id, record)
+	h.replicas[r.shard] = r
 	h.sortReplicasLocked()
 	return r
 }
@@ -135,41 +133,12 @@ func (h *Host) notifyReplicasLocked(task func(*replica)) {
 	}
 }
 
-// createReplica creates this node's member of m without a store; its leader
-// then sends a snapshot.
-func (h *Host) createReplica(m membership) {
-	member, isMember := m.FindMemberOnNode(h.config.NodeID)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !isMember || h.isClosed || h.replicas[m.ID] != nil || member.ID <= h.tombstones[m.ID].id {
-		return
-	}
-	for _, other := range h.sortedReplicas {
-		// A parent that has yet to apply the split will create the replica without a snapshot.
-		if state := other.getPublishedState(); state.phase != phaseLost && state.descriptor.Range.Overlaps(m.Range) {
-			return
-		}
-	}
-	isNamed := member.ID == m.NextReplicaID-1 && m.NamedProcess == h.incarnation
-	r := h.addReplicaLocked(member.ID, m)
-	r.loop.Post(func() {
-		if isNamed {
-			pathNamedLearner.Record()
-		} else {
-			pathNewReplicaAsks.Record()
-		}
-		r.register(isNamed)
-		r.reopen()
-	})
-}
-
 // initialization gives a replica its first store, from Bootstrap or a split.
 type initialization struct {
-	membership      membership
+	registration
 	id              keyspace.ReplicaID
 	preferredLeader keyspace.ReplicaID
-	// skipsHandshake is true if no earlier process can have had the replica (S15 rule 6).
-	skipsHandshake bool
+	rejoin          recovery.Rejoin
 	// createStore runs in the background, and replaces the directory atomically.
 	createStore func(directory string) error
 	// done receives nil only if this node has, or no longer needs, the replica's data.
@@ -186,9 +155,9 @@ func (h *Host) initializeReplica(request initialization) {
 	case r != nil:
 		r.loop.Post(func() { r.initialize(request) })
 	case request.id > h.tombstones[request.membership.ID].id:
-		r = h.addReplicaLocked(request.id, request.membership)
+		r = h.addReplicaLocked(request.id, request.registration)
 		r.loop.Post(func() {
-			r.register(request.skipsHandshake)
+			r.register(request.rejoin)
 			r.initialize(request)
 		})
 	}

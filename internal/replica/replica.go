@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -22,8 +21,10 @@ type phase uint8
 const (
 	// phaseLoading: the store is being opened, replaced or reopened.
 	phaseLoading phase = iota
-	// phaseLoaded: the store is open. Raft runs once the handshake is complete.
+	// phaseLoaded: the store is open. Raft runs once the other voters have responded (S15).
 	phaseLoaded
+	// phaseStopped: a recovery has taken the replica out of Raft (S27).
+	phaseStopped
 	// phaseLost: the data is corrupt. It is kept until the group removes the replica.
 	phaseLost
 	phaseRemoved
@@ -43,9 +44,12 @@ type replica struct {
 	phase phase
 	// isNew is true while the replica is known to have no store.
 	isNew bool
-	// hasLoaded is true once the fields that come from the store are valid.
-	hasLoaded  bool
-	operations operationQueue
+	// isLogReadable tells a damaged replica from the others in phaseLost.
+	isLogReadable bool
+	readFailures  readFailures
+	// registration.membership never changes, so other loops may read it.
+	registration registration
+	operations   operationQueue
 	// store belongs to the running operation.
 	store     storage.Store
 	storeSize int64
@@ -54,6 +58,10 @@ type replica struct {
 	// which is zero until the replica has a checkpoint.
 	membership        membership
 	appliedMembership membership
+	// logged is the newest descriptor in the log. It is valid on a candidate or leader.
+	logged keyspace.Descriptor
+	// unconfirmedParent is the shard that split this one off, until this one has committed an entry.
+	unconfirmedParent keyspace.ShardID
 	// contacts holds the senders that membership does not list yet.
 	contacts map[keyspace.ReplicaID]keyspace.Replica
 	// goneReplicas have answered that they are lost or removed.
@@ -61,12 +69,9 @@ type replica struct {
 
 	// node is nil while Raft does not run. A callback that captured another
 	// value is obsolete.
-	node              *raft.RawNode
+	node              *raftNode
 	term, commitIndex uint64
 	leaderID          keyspace.ReplicaID
-	// acknowledged is the highest index that the leader of the given term may
-	// believe this replica to have.
-	acknowledged      entryID
 	pendingWriteCount int
 	isFlushScheduled  bool
 	isTimerArmed      bool
@@ -84,8 +89,10 @@ type replica struct {
 	// bufferedBytes is this replica's part of Host.bufferedBytes.
 	bufferedBytes int
 
-	handshake handshake
-	election  election
+	rejoin rejoinState
+	// stop is nil unless a recovery has stopped the replica.
+	stop     *recoveryStop
+	election election
 	// leadership is nil unless this replica is the Raft leader.
 	leadership *leadership
 	change     *pendingChange
@@ -100,20 +107,25 @@ type replica struct {
 	leaderContactTick atomic.Int64
 	// retainedIndex is the index after which some member still needs the log.
 	retainedIndex atomic.Uint64
+	// leaderlessTicks counts the host's ticks since the group last had a leader.
+	leaderlessTicks atomic.Int64
+	// obstacle is why the group cannot recover by itself, or nil.
+	obstacle atomic.Pointer[error]
 	// schedule and commitAtTick belong to the host loop.
 	schedule     checkpointSchedule
 	commitAtTick uint64
 }
 
-func newReplica(h *Host, id keyspace.ReplicaID, m membership) *replica {
+func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
+	m := record.membership
 	r := &replica{
-		host: h, config: &h.config, shard: m.ID, id: id, membership: m,
+		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.parent,
 		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
 		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
 		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
 		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
 		goneReplicas: map[keyspace.ReplicaID]bool{},
-		published:    publishedState{membership: m},
+		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent},
 	}
 	r.flushTask = r.flush
 	return r
@@ -121,7 +133,7 @@ func newReplica(h *Host, id keyspace.ReplicaID, m membership) *replica {
 
 func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
 
-func (r *replica) isStopped() bool { return r.phase >= phaseLost }
+func (r *replica) isTerminated() bool { return r.phase >= phaseLost }
 
 func (r *replica) findContact(id keyspace.ReplicaID) (keyspace.Replica, bool) {
 	if member, isFound := r.membership.FindMember(id); isFound {
@@ -137,28 +149,16 @@ func (r *replica) newMessage(kind messageKind, to keyspace.ReplicaID, bodySize i
 
 // isLost reports whether member will never answer again.
 func (r *replica) isLost(member keyspace.Replica) bool {
-	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isLost()
-}
-
-// step passes Raft a message. It only refuses replies from non-members, which need no handling.
-func (r *replica) step(message *raftpb.Message) {
-	_ = r.node.Step(message)
-	r.scheduleFlush()
-}
-
-// stepLocal passes Raft a message that its own timers would produce. Raft is
-// never ticked, because its jitter cannot be seeded.
-func (r *replica) stepLocal(messageType raftpb.MessageType) {
-	r.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isReplaced
 }
 
 // armTimer starts the retry timer if something is unacknowledged. An idle
 // group has no timer.
 func (r *replica) armTimer() {
-	if r.isTimerArmed || r.isStopped() {
+	if r.isTimerArmed || r.isTerminated() {
 		return
 	}
-	if r.needsAnswers() || r.change != nil || r.incoming.download != nil || r.leadership != nil && r.hasLeaderWork() {
+	if r.needsRejoinResponses() || r.phase == phaseStopped || r.change != nil || r.incoming.download != nil || r.leadership != nil && r.hasLeaderWork() {
 		r.isTimerArmed = true
 		r.loop.After(r.config.getRetryInterval(), r.handleTimer)
 	}
@@ -166,12 +166,13 @@ func (r *replica) armTimer() {
 
 func (r *replica) handleTimer() {
 	r.isTimerArmed = false
-	if r.needsAnswers() {
-		r.repeatQuestions()
+	if r.needsRejoinResponses() {
+		r.repeatRejoinRequests()
 	}
 	if r.leadership != nil {
 		r.retransmit()
 	}
+	r.superviseStop()
 	r.expireIncomingSnapshot()
 	r.scheduleFlush()
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -124,10 +122,8 @@ func (r *replica) installSnapshot(d *download, index uint64, finish func()) {
 	})
 }
 
-// acknowledgeSnapshot steps an append below the commit index, which Raft
-// answers with that index once it is durable.
 func (r *replica) acknowledgeSnapshot(sender keyspace.Replica, id transferID) {
-	r.receiveRaftMessage(sender, &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(sender.ID)), Term: new(id.term)})
+	r.receiveRaftMessage(sender, newCommitProbe(sender.ID, id.term))
 }
 
 func (r *replica) expireIncomingSnapshot() {

@@ -72,9 +72,9 @@ func (r *replica) superviseSnapshot(f *follower) {
 	s, now := f.snapshot, r.config.Runtime.Now()
 	switch {
 	case s == nil:
-		// Only a follower that answers heartbeats has finished its handshake.
-		if f.next <= r.log.getTruncatedIndex() && r.isAwaited(f) && f.unansweredCount == 0 && r.host.snapshotLimiter.tryAcquire() {
-			r.startSnapshot(f)
+		// Only a follower that answers heartbeats has rejoined.
+		if f.next <= r.log.getTruncatedIndex() && r.isAwaited(f) && f.unansweredCount == 0 {
+			r.offerSnapshot(f)
 		}
 	case f.match >= s.index:
 		r.cancelSnapshot(f)
@@ -85,6 +85,19 @@ func (r *replica) superviseSnapshot(f *follower) {
 		for _, chunk := range s.unacknowledged {
 			r.sendChunk(f, chunk)
 		}
+	}
+}
+
+// offerSnapshot starts a snapshot for f, which the log cannot bring up to date.
+func (r *replica) offerSnapshot(f *follower) {
+	switch child := r.findUnconfirmedChild(); {
+	case f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID):
+		// S26 withholds snapshots like entries.
+	case child != nil:
+		// The child may need this follower in order to commit.
+		r.host.send(f.Replica, appendMembership(r.newMessage(kindSplitChild, f.ID, 0), child.registration.membership))
+	case r.host.snapshotLimiter.tryAcquire():
+		r.startSnapshot(f)
 	}
 }
 
@@ -118,8 +131,8 @@ func (r *replica) runSnapshotStep(f *follower, s *outgoingSnapshot, prepare func
 			defer finish()
 			s.isReading, s.progressTime = false, r.config.Runtime.Now()
 			switch {
-			case errors.Is(err, storage.ErrCorrupt):
-				r.markLost(fmt.Errorf("export the store: %w", err))
+			case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) && f.snapshot == s:
+				r.handleStoreFailure(fmt.Errorf("export the store: %w", err))
 			case f.snapshot != s:
 			case err != nil:
 				r.logger.Warn("cannot export the store", "error", err)

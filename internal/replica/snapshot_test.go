@@ -25,10 +25,13 @@ func crashAtEveryDiskOperation(t *testing.T, target int, prepare, run func(*clus
 	for operationCount := 1; ; operationCount++ {
 		c := newCluster(t, clusterOptions{seed: uint64(operationCount), nodeCount: 4, tune: useSmallLimits})
 		prepare(c)
-		n, hasCrashed := c.nodes[target], false
+		n, hasCrashed, expectedID := c.nodes[target], false, keyspace.ReplicaID(target+1)
 		n.CrashAtDiskOperation(operationCount, simenv.CrashMode{LosesPower: true}, func() {
 			hasCrashed = true
-			n.start()
+			if n.start(); len(n.host.listReplicas()) == 0 {
+				// Only the process that the entry names creates a replica (S14).
+				expectedID++
+			}
 		})
 		run(c)
 		if !hasCrashed {
@@ -37,7 +40,7 @@ func crashAtEveryDiskOperation(t *testing.T, target int, prepare, run func(*clus
 		}
 		c.writeMany(positionCount)
 		c.waitForConvergence()
-		require.Equal(t, keyspace.ReplicaID(target+1), n.getStatus(firstShard).ReplicaID)
+		require.Equal(t, expectedID, n.getStatus(firstShard).ReplicaID)
 	}
 }
 
@@ -53,7 +56,16 @@ func TestCheckpointAndTruncationSurvivePowerLoss(t *testing.T) {
 
 func TestSnapshotSurvivesPowerLoss(t *testing.T) {
 	crashAtEveryDiskOperation(t, 3, func(c *cluster) { c.writeMany(40) }, func(c *cluster) {
-		c.addVoter(c.nodes[3])
+		c.changeMember(AddLearner, c.nodes[3])
+		c.waitUntil("the learner to catch up", func() bool {
+			learner := c.findFollowerStatus(0, c.nodes[3])
+			if learner.IsLost {
+				c.changeMember(Remove, c.nodes[3])
+				c.changeMember(AddLearner, c.nodes[3])
+			}
+			return learner.IsCaughtUp
+		})
+		c.changeMember(Promote, c.nodes[3])
 		c.waitForConvergence()
 	})
 }

@@ -80,17 +80,60 @@ func (r *replica) beginSplit(split command) {
 func (r *replica) createChild(split command, machineState []byte, done func(error)) {
 	entry := split.membership.Entry
 	record := stateRecord{applied: entry, membership: membership{Descriptor: split.child, Entry: entry}, machineState: machineState}
-	// If no voter had the entry when this process started, no earlier process had the child.
-	skipsHandshake := recovery.CompareEntries(entry, r.handshake.floor) > 0
-	if !skipsHandshake {
-		pathSplitChildAsks.Record()
+	if split.child.ID == 0 {
+		done(nil)
+		return
 	}
 	store, owner := r.store, r.host.getStoreOwner(split.child.ID, r.id)
 	r.host.initializeReplica(initialization{
-		membership: record.membership, id: r.id, preferredLeader: r.leaderID, skipsHandshake: skipsHandshake,
+		registration: registration{parent: r.shard, membership: record.membership},
+		id:           r.id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(entry),
 		createStore: func(directory string) error { return store.Clone(directory, owner, split.child.Range, record.encode()) },
 		done:        func(err error) { r.loop.Post(func() { done(err) }) },
 	})
+}
+
+func (r *replica) startChildRejoin(splitEntry entryID) recovery.Rejoin {
+	rejoin := r.rejoin.StartChild(splitEntry)
+	if rejoin.Stage == recovery.StageWaiting {
+		pathSplitChildAsks.Record()
+	}
+	return rejoin
+}
+
+// createChildWithoutStore creates the child of a committed split that this replica can pass only
+// by a snapshot. The child gets its rows from its own leader.
+func (r *replica) createChildWithoutStore(child membership) {
+	member, isMember := child.FindMember(r.id)
+	if r.phase != phaseLoaded || r.isSplitting || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
+		return
+	}
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
+	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, r.startChildRejoin(child.Entry)) {
+		pathChildWithoutStore.Record()
+	}
+}
+
+// getHeldRange returns the range from which this replica can still split off a child.
+func (r *replica) getHeldRange() keyspace.Range {
+	if r.isInitialized() {
+		return r.appliedMembership.Range
+	}
+	return r.registration.membership.Range
+}
+
+// findUnconfirmedChild returns a child that has not committed an entry yet, so that a majority of
+// its voters may have its rows only in their replicas of this shard. A snapshot or a removal would
+// discard those rows. Every leader either has applied the split, and so has the child, or has
+// passed it by a snapshot that its sender withheld until the child had committed.
+func (r *replica) findUnconfirmedChild() *replica {
+	for _, other := range r.host.listReplicas() {
+		if other.getPublishedState().unconfirmedParent == r.shard {
+			return other
+		}
+	}
+	return nil
 }
 
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
@@ -114,11 +157,16 @@ func (r *replica) restrictParent(split command, machineState []byte, done func()
 			r.handleStoreFailure(fmt.Errorf("restrict to %v: %w", split.membership.Range, err))
 			return
 		}
-		r.finishSplit(split.child)
+		r.finishSplit(split)
 	})
 }
 
-func (r *replica) finishSplit(child keyspace.Descriptor) {
+func (r *replica) finishSplit(split command) {
+	if split.kind == commandForceMembers {
+		r.restartRaft()
+		return
+	}
+	child := split.child
 	pathSplit.Record()
 	r.logger.Info("split the shard", "range", r.appliedMembership.Range, "child", child.ID, "child_range", child.Range)
 	r.isSplitting = false

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // Status describes one local replica. Its slices are immutable.
@@ -26,9 +25,14 @@ type Status struct {
 	// applied, on any leader. The difference of two samples gives the load.
 	ProposalCount, ProposalBytes uint64
 
-	// AwaitedVoters have yet to answer this replica's rejoin handshake (S15), or
-	// are the silent one of two voters. Declaring them lost ends the wait.
+	// AwaitedVoters have yet to respond to this replica's rejoin request (S15), or
+	// are silent while the group has no leader.
 	AwaitedVoters []keyspace.Replica
+	// IsCorrupt reports that the replica's data is unusable.
+	IsCorrupt bool
+	// Obstacle is why a group without a leader cannot recover by itself, or nil.
+	// recovery.GetRemedy says what helps.
+	Obstacle error
 	// Followers lists the other members, on a leader only.
 	Followers []FollowerStatus
 }
@@ -42,8 +46,8 @@ type FollowerStatus struct {
 	IsLive bool
 	// IsCaughtUp reports that it can be promoted, or take over leadership.
 	IsCaughtUp bool
-	// IsLost reports that it will never return: its data was corrupt, its address
-	// has a new node identity, or it was declared lost. Placement must remove it.
+	// IsLost reports that it will never return: its data is corrupt or absent, or
+	// its address has a new node identity. Placement must remove it.
 	IsLost bool
 }
 
@@ -56,10 +60,12 @@ type publishedState struct {
 	membership membership
 	descriptor keyspace.Descriptor
 	leader     keyspace.Replica
-	// awaited lists the voters that the handshake asks.
-	awaited []keyspace.Replica
-	// partner is the result of findAwaitedPartner.
-	partner keyspace.Replica
+	// hasLeader is false on a voter until its leader has committed an entry.
+	hasLeader bool
+	// required and awaited are those of rejoinState, or nil after S15.
+	required, awaited []keyspace.Replica
+	heldRange         keyspace.Range
+	unconfirmedParent keyspace.ShardID
 
 	term, commitIndex, appliedIndex, checkpointIndex uint64
 	proposalCount, proposalBytes                     uint64
@@ -69,13 +75,18 @@ type publishedState struct {
 
 type publishedFollower struct {
 	keyspace.Replica
-	match              uint64
-	isCaughtUp, isGone bool
+	match                       uint64
+	isCaughtUp, isGone, isMuted bool
 }
 
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
-	partner := r.findAwaitedPartner()
+	if r.unconfirmedParent != 0 && r.getCommitIndex() > r.registration.membership.Entry.Index {
+		r.unconfirmedParent = 0
+	}
+	if r.rejoin.Stage == recovery.StageRejoined {
+		r.rejoin.required, r.rejoin.awaited = nil, nil
+	}
 	if r.leadership != nil {
 		r.refreshFollowers()
 		r.retainedIndex.Store(r.findRetainedIndex())
@@ -84,8 +95,10 @@ func (r *replica) publishState() {
 	defer r.statusMutex.Unlock()
 	r.published = publishedState{
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
-		hasRejoined: r.handshake.hasReachedFloor && r.applied.Index >= r.handshake.replayIndex,
-		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader, awaited: r.handshake.awaited, partner: partner,
+		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
+		hasLeader:   r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term),
+		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
+		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -93,7 +106,7 @@ func (r *replica) publishState() {
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID]})
+			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID], r.isMuted(f.ID)})
 		}
 	}
 }
@@ -109,7 +122,7 @@ func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	state := &r.published
-	for _, members := range [][]keyspace.Replica{state.membership.Replicas, state.awaited, {state.leader}} {
+	for _, members := range [][]keyspace.Replica{state.membership.Replicas, state.required, {state.leader}} {
 		for _, member := range members {
 			if _, exists := claims[member.Address]; !exists && member.ID != 0 && member.ID != r.id {
 				claims[member.Address] = nil
@@ -117,6 +130,9 @@ func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
 		}
 	}
 	for _, f := range r.publishedFollowers {
+		if f.isMuted {
+			continue
+		}
 		claims[f.Address] = append(claims[f.Address], leaderClaim{
 			route: route{r.shard, r.id, f.ID}, term: state.term,
 			commitIndex: min(f.match, state.commitIndex), retainedIndex: r.retainedIndex.Load(),
@@ -140,51 +156,17 @@ func (h *Host) GetReplicas() []Status {
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
-			AwaitedVoters: h.listAwaitedVoters(state),
+			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase == phaseLost, Obstacle: r.getObstacle(state),
 		}
 		status.Descriptor.ID = r.shard
 		for _, f := range followers {
 			peer := h.getPeerStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{
 				Replica: f.Replica, LagEntries: state.commitIndex - min(f.match, state.commitIndex),
-				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isLost(),
+				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isReplaced,
 			})
 		}
 		statuses = append(statuses, status)
 	}
 	return statuses
-}
-
-// listAwaitedVoters leaves out the live voters once Raft runs: below the floor
-// a replica is held up only by one that it cannot reach.
-func (h *Host) listAwaitedVoters(state publishedState) []keyspace.Replica {
-	if state.isRunning && state.partner.ID != 0 {
-		if status := h.getPeerStatus(state.partner); status.isSilent && !status.isLost() {
-			return []keyspace.Replica{state.partner}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(state.awaited), func(voter keyspace.Replica) bool {
-		return state.isRunning && h.getPeerStatus(voter).isLive
-	})
-}
-
-// CheckReadiness returns nil if the disk is healthy and every replica has
-// rejoined and replayed its log. Otherwise the error names what it waits for.
-func (h *Host) CheckReadiness() error {
-	if h.hasDiskFault.Load() {
-		return errors.New("the disk is slow, stalled, full or failing")
-	}
-	for _, r := range h.listReplicas() {
-		state := r.getPublishedState()
-		switch awaited := h.listAwaitedVoters(state); {
-		case state.phase == phaseLost:
-			return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
-		case state.hasRejoined && len(awaited) == 0 || state.phase >= phaseRemoved:
-		case len(awaited) > 0:
-			return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, keyspace.ListAddresses(awaited))
-		default:
-			return fmt.Errorf("shard %d is loading or catching up", r.shard)
-		}
-	}
-	return nil
 }

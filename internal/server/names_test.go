@@ -3,10 +3,13 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/transport/transporttest"
 )
 
@@ -69,6 +72,6 @@ func TestStoppedServerIsSilentAlthoughItsNameLeadsToAnother(t *testing.T) {
 	c.stops[2]()
 	resolver.SetTarget(serverNames[2], c.configs[0].Listener.Addr())
 	errs := make(chan error, 1)
-	c.metadata.DeclareLost(serverNames[2], func(_ []keyspace.Address, err error) { errs <- err })
+	c.metadata.DeclareLost(meta.Declaration{Addresses: serverNames[2:], Timeout: time.Minute}, func(_ recovery.Progress, err error) { errs <- err })
 	require.NoError(t, <-errs)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // maxAddedServerCount bounds the cost of a run.
@@ -67,8 +69,8 @@ func (f *injector) declareLostServers() {
 	f.repeatWhile(func() bool { return true }, 3*time.Second, func() {
 		for _, address := range f.findAddressesToDeclare() {
 			f.logger.Info("declare lost", "host", address)
-			f.gateways[0].metaClient.DeclareLost(address, func(acknowledged []keyspace.Address, err error) {
-				f.logger.Info("declared lost", "host", address, "acknowledged", fmt.Sprint(acknowledged), "error", err)
+			f.gateways[0].metaClient.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{address}, Timeout: 3 * time.Second}, func(_ recovery.Progress, err error) {
+				f.logger.Info("declared lost", "host", address, "error", err)
 			})
 		}
 	})

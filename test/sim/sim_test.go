@@ -32,7 +32,7 @@ const coverageSeedCount = 100
 var requiredPaths = []string{
 	"roll_forward", "rollback_before_prewrite", "prewrite_after_rollback", "commit_after_rollback", "fence_race",
 	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "lock_swept",
-	"rejoin_old_disk", "rejoin_lost_voter", "rejoin_newer_membership",
+	"rejoin_old_disk", "recovery_membership_forced", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
 	"raftlog_disk_read", "raftlog_replay_cache_read",
 	"replica_voter_added", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",

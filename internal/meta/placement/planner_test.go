@@ -177,9 +177,13 @@ func TestDownNodeIsLeftAloneAndGetsItsLeadershipsBack(t *testing.T) {
 	require.LessOrEqual(t, getSpread(countByNode(cluster, isLeader)), 1)
 }
 
-func TestDeadNodeWithoutSpareIsDemotedAndPromotedBack(t *testing.T) {
+func TestDemotedNodeWithoutSpareIsKeptAndPromotedBack(t *testing.T) {
 	cluster := newCluster(3, 1)
 	setHealth(cluster, 2, Dead)
+	for _, shard := range cluster.Shards {
+		// The shard's leader takes this step by itself.
+		cluster.applyStep(Step{Change: replica.Change{Kind: replica.Demote, ShardID: shard.ID, NodeID: cluster.Nodes[2].ID}})
+	}
 	require.True(t, cluster.converge(testMaxRounds))
 	require.Equal(t, []int{0, 0, 13}, countByNode(cluster, isLearner))
 

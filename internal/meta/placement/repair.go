@@ -33,11 +33,6 @@ func (p *planner) planRepair(shard *shardState) {
 		if spare.learnerCount < maxLearnersPerNode {
 			p.addLearner(shard, spare)
 		}
-	case len(shard.voters) >= ReplicationFactor:
-		// Every restart waits for a dead voter (S15), but not for a dead learner.
-		if demoted := chooseRemoval(shard, shard.voters); demoted.node.Health == Dead {
-			p.addStep(shard, replica.Demote, demoted.NodeID, demoted.Address)
-		}
 	}
 }
 

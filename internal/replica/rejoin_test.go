@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,10 +9,11 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-// blockRaft drops the Raft messages from and to the given nodes. They still answer handshakes.
+// blockRaft drops the Raft messages from and to the given nodes. They still answer rejoin requests.
 func (c *cluster) blockRaft(nodes ...*testNode) {
 	c.Intercept(func(message simenv.Message) bool {
 		for _, n := range nodes {
@@ -23,16 +23,6 @@ func (c *cluster) blockRaft(nodes ...*testNode) {
 		}
 		return true
 	})
-}
-
-func (c *cluster) declareLost(lost *testNode) {
-	for _, n := range c.nodes {
-		if n.isRunning() {
-			isDone := false
-			n.host.DeclareLost(lost.Address(), func(err error) { isDone = err == nil })
-			c.waitUntil("DeclareLost", func() bool { return isDone })
-		}
-	}
 }
 
 // writeWithoutNode2 leaves an acknowledged write on nodes 0 and 1 only, then gives node 1 an image from before it.
@@ -86,13 +76,12 @@ func TestOldDiskWithLongerLogFromEarlierTerm(t *testing.T) {
 	c.waitForConvergence()
 	require.Less(t, c.nodes[0].getLog().getLastIndex(), staleLastIndex)
 
-	getBumpCount, getGuardCount := watchPath("rejoin_old_disk"), watchPath("rejoin_unverified_commit")
+	getBumpCount := watchPath("rejoin_old_disk")
 	c.nodes[0].restoreDisk(image)
 	c.nodes[0].start()
 	c.waitForConvergence()
 	c.write(0)
 	require.NotZero(t, getBumpCount())
-	require.Zero(t, getGuardCount(), "rule 1 deposes the leader before its first heartbeat")
 }
 
 func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
@@ -107,12 +96,14 @@ func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
 	c.partition(c.nodes[0])
 	c.nodes[1].start()
 	c.Intercept(func(message simenv.Message) bool {
-		require.False(t, message.From == c.nodes[1].Address() && message.Channel == transport.ChannelRaft, "node 1 takes part in Raft")
+		if message.From == c.nodes[1].Address() && message.Channel == transport.ChannelRaft {
+			require.False(t, c.nodes[1].host.replicas[firstShard].membership.HasVoter(1), "node 1 takes part in Raft while node 0 is a voter")
+		}
 		return true
 	})
 	c.write(0)
-	c.RunFor(5 * time.Second)
 	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[1].getStatus(firstShard).AwaitedVoters))
+	c.waitUntil("node 1 to rejoin after the demotion of node 0", func() bool { return c.nodes[1].host.CheckReadiness() == nil })
 	c.Intercept(nil)
 	c.Heal()
 	c.waitForConvergence()
@@ -151,22 +142,15 @@ func TestPowerLossOfAllNodesWithOneDiskErased(t *testing.T) {
 		}
 		c.writeMany(positionCount)
 		require.Empty(t, c.nodes[erased].host.GetReplicas())
-		c.rebuildLostMember(c.nodes[erased])
+		c.addVoter(c.nodes[erased])
+		c.waitForConvergence()
 	}
 }
 
 // rebuildLostMember replaces the lost member at n's address, as placement would.
 func (c *cluster) rebuildLostMember(n *testNode) {
-	var lost keyspace.Replica
-	c.waitUntil("a lost follower", func() bool {
-		for _, f := range c.waitForLeader(0).node.getStatus(firstShard).Followers {
-			if f.IsLost {
-				lost = f.Replica
-			}
-		}
-		return lost.ID != 0
-	})
-	require.Equal(c.t, n.Address(), lost.Address)
+	c.waitUntil("a lost follower", func() bool { return c.findFollowerStatus(0, n).IsLost })
+	lost := c.findFollowerStatus(0, n)
 	c.waitUntil("the removal", func() bool {
 		return c.tryChange(c.waitForLeader(0).node, Change{Kind: Remove, NodeID: lost.NodeID}) == nil
 	})
@@ -216,7 +200,7 @@ func TestOldDiskSwitchesToNewerMembership(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestOldDiskWithoutReplicaAsksBeforeVoting(t *testing.T) {
+func TestOldDiskWithoutReplicaIsLost(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	image := c.nodes[3].copyDisk()
 	c.addVoter(c.nodes[3])
@@ -229,8 +213,11 @@ func TestOldDiskWithoutReplicaAsksBeforeVoting(t *testing.T) {
 	c.nodes[3].start()
 	c.Heal()
 	require.False(t, c.tryWrite(0, 10*time.Second))
-	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[3].getStatus(firstShard).AwaitedVoters))
+	require.Empty(t, c.nodes[3].host.GetReplicas())
+	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[2].getStatus(firstShard).AwaitedVoters))
 	c.nodes[0].start()
+	c.write(0)
+	c.addVoter(c.nodes[3])
 	c.waitForConvergence()
 }
 
@@ -296,49 +283,10 @@ func TestMessagesOfEarlierProcessAreDropped(t *testing.T) {
 	require.Equal(t, c.nodes[1].host.incarnation, c.nodes[0].host.peers[c.nodes[1].Address()].incarnation)
 }
 
-func TestDeclareLostIsDurableAndEndsWhenNodeReturns(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.nodes[0].Kill()
-	c.nodes[1].Kill()
-	c.nodes[1].start()
-	require.False(t, c.tryWrite(0, 5*time.Second))
-	c.declareLost(c.nodes[0])
-	c.write(0)
-	for _, n := range c.nodes[1:] {
-		n.LosePower()
-		n.start()
-	}
-	c.write(0)
-
-	c.nodes[0].start()
-	c.waitForConvergence()
-	c.nodes[0].Kill()
-	c.nodes[1].Kill()
-	c.nodes[1].start()
-	require.False(t, c.tryWrite(0, 5*time.Second))
-}
-
-func TestLeaderDeclaredLostIsDeposedByOldDisk(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	getGuardCount := watchPath("rejoin_unverified_commit")
-	image := c.nodes[1].copyDisk()
-	c.writeMany(5)
-	c.waitForConvergence()
-	c.nodes[1].restoreDisk(image)
-	c.Partition([]*simenv.Host{c.nodes[0].Host}, []*simenv.Host{c.nodes[1].Host})
-	c.nodes[1].start()
-	c.nodes[1].host.DeclareLost(c.nodes[0].Address(), func(error) {})
-	c.RunFor(time.Second)
-	c.Heal()
-	c.waitForConvergence()
-	require.NotZero(t, getGuardCount())
-}
-
 func TestCorruptReplicaIsRebuiltUnderNewID(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)
-	group := c.nodes[0].machines[firstShard].group
-	group.Loop().Post(func() { group.Fail(errors.New("checksum mismatch")) })
+	c.nodes[0].failMachine(firstShard, storage.ErrCorrupt)
 	c.RunFor(time.Millisecond)
 	require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "unusable")
 	c.write(0)
@@ -349,8 +297,7 @@ func TestFailureOfEveryReplicaDeletesNoData(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)
 	for _, n := range c.nodes {
-		group := n.machines[firstShard].group
-		group.Loop().Post(func() { group.Fail(errors.New("defect")) })
+		n.failMachine(firstShard, storage.ErrCorrupt)
 	}
 	require.False(t, c.tryWrite(0, 5*time.Second))
 	for _, n := range c.nodes {
@@ -368,6 +315,7 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 	leader, learner := c.nodes[0], c.nodes[2]
 	c.changeMember(AddLearner, learner)
 	c.waitForConvergence()
+	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
 	promotionIndex := leader.getLog().getLastIndex() + 1
 	c.Intercept(func(message simenv.Message) bool {
 		m := decodeRaftMessage(message)

@@ -11,6 +11,15 @@ import (
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
+func (c *cluster) requireVoters(expected ...*testNode) {
+	c.t.Helper()
+	var addresses []keyspace.Address
+	for _, n := range expected {
+		addresses = append(addresses, n.Address())
+	}
+	require.ElementsMatch(c.t, addresses, keyspace.ListAddresses(c.waitForLeader(0).group.Descriptor().ListVoters()))
+}
+
 func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 	for erased := range 2 {
 		c := newCluster(t, clusterOptions{})
@@ -19,8 +28,9 @@ func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 		c.nodes[erased].eraseDisk()
 		c.nodes[erased].start()
 		c.write(0)
-		require.Len(t, c.waitForLeader(0).group.Descriptor().ListVoters(), 3)
-		c.rebuildLostMember(c.nodes[erased])
+		c.requireVoters(c.nodes[1-erased], c.nodes[2])
+		c.addVoter(c.nodes[erased])
+		c.waitForConvergence()
 	}
 }
 
@@ -32,7 +42,7 @@ func TestOneOfTwoVotersNamesTheSilentOther(t *testing.T) {
 	require.False(t, c.tryWrite(0, 5*time.Second))
 	require.Equal(t, []keyspace.Address{silent.Address()}, keyspace.ListAddresses(survivor.getStatus(firstShard).AwaitedVoters))
 	require.ErrorContains(t, survivor.host.CheckReadiness(), "declare-lost")
-	survivor.host.DeclareLost(silent.Address(), func(err error) { require.NoError(t, err) })
+	c.declareLost(silent)
 	c.write(0)
 	require.NoError(t, survivor.host.CheckReadiness())
 }
@@ -52,18 +62,15 @@ func TestRemovalDoesNotCommitOnTheRemovedVotersCopy(t *testing.T) {
 	c.write(0)
 }
 
-func TestRestartedOneOfTwoVotersNeedsDeclaration(t *testing.T) {
+func TestRestartedOneOfTwoVotersRebuildsTheErasedOther(t *testing.T) {
 	c := newCluster(t, clusterOptions{voterCount: 2})
 	c.nodes[0].Kill()
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()
 	c.nodes[0].start()
-	require.False(t, c.tryWrite(0, 5*time.Second))
-	require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "[node-1]")
-	c.declareLost(c.nodes[1])
 	c.write(0)
-	c.addVoter(c.nodes[1])
-	c.waitUntil("the declaration to end", func() bool { return len(c.nodes[0].host.declaredLost) == 0 })
+	c.requireVoters(c.nodes[:2]...)
+	require.EqualValues(t, 3, c.nodes[1].getStatus(firstShard).ReplicaID)
 }
 
 func TestSurvivorCommitsPendingPromotion(t *testing.T) {
@@ -77,7 +84,7 @@ func TestSurvivorCommitsPendingPromotion(t *testing.T) {
 	c.nodes[0].start()
 	c.Intercept(nil)
 	c.write(0)
-	require.Len(t, c.waitForLeader(0).group.Descriptor().ListVoters(), 3)
+	c.requireVoters(c.nodes[1], c.nodes[2])
 }
 
 // The old disk lists two voters, and the other one's address has a new identity.
@@ -90,6 +97,7 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	c.write(0)
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()
+	c.registerNodes()
 	c.nodes[0].restoreDisk(image)
 	c.partition(c.nodes[:2]...)
 	c.nodes[0].start()
@@ -97,6 +105,7 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Error(t, c.nodes[0].host.CheckReadiness())
 	c.Heal()
+	c.changeMember(Promote, c.nodes[0])
 	c.waitUntil("the old disk to rejoin", func() bool { return c.nodes[0].host.CheckReadiness() == nil })
 	require.Len(t, c.nodes[0].getStatus(firstShard).Descriptor.Replicas, 3)
 }

@@ -1,0 +1,126 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+const (
+	// recoverySurveyTimeout is short, because each survey waits it out for every dead server.
+	recoverySurveyTimeout = 1500 * time.Millisecond
+	// recoveryStepTimeout covers an fsync on a slow disk.
+	recoveryStepTimeout = 4 * time.Second
+)
+
+// ErrOldServer reports a server that cannot take part in a recovery.
+var ErrOldServer = errors.New("its version cannot take part in a recovery; upgrade it first")
+
+// recoveryCluster implements recovery.Cluster with calls that any server answers.
+type recoveryCluster struct{ client *Client }
+
+func (r recoveryCluster) Call(address keyspace.Address, step recovery.Request, done func(recovery.Response, error)) {
+	c, timeout := r.client, recoveryStepTimeout
+	if step.Survey != nil {
+		timeout = recoverySurveyTimeout
+	}
+	c.loop.Post(func() {
+		c.startCall(address, request{ClusterID: c.locator.getHint().ClusterID, Recovery: &step}, timeout, func(answer reply, err error) {
+			switch {
+			case errors.Is(err, errNotLeader) || errors.Is(err, ErrRefused):
+				// It has taken the unknown request for one to the metadata leader.
+				err = fmt.Errorf("%s: %w", address, ErrOldServer)
+			case errors.Is(err, ErrUnavailable):
+				err = fmt.Errorf("no answer from %s within %v", address, timeout)
+			}
+			done(answer.Recovery, err)
+		})
+	})
+}
+
+func (r recoveryCluster) GetDirectory(done func(recovery.Directory, error)) {
+	r.client.loop.Post(func() {
+		r.client.startCall("", request{Status: true}, recoverySurveyTimeout, func(answer reply, err error) {
+			directory := recovery.Directory{Shards: []keyspace.Descriptor{answer.Status.Meta.Descriptor}}
+			for _, node := range answer.Status.Nodes {
+				directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
+			}
+			for _, shard := range answer.Status.Shards {
+				directory.Shards = append(directory.Shards, shard.Descriptor)
+			}
+			done(directory, err)
+		})
+	})
+}
+
+// Declaration is an operator's statement that servers will not return.
+type Declaration struct {
+	Addresses []keyspace.Address
+	// AcceptsLoss lets a shard continue without commits that are known to exist (R4).
+	AcceptsLoss bool
+	// Timeout bounds the wait for every shard to commit.
+	Timeout time.Duration
+	// OnRound, unless nil, receives the progress after each attempt.
+	OnRound func(recovery.Progress)
+}
+
+// DeclareLost recovers every group that has no leader (S27), and succeeds once all groups
+// commit. It needs no quorum. Placement then replaces the declared servers without delay.
+func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progress, error)) {
+	finish := func(progress recovery.Progress, err error) {
+		if err != nil || len(progress.Named) == 0 {
+			done(progress, err)
+			return
+		}
+		// Without this hint, placement only waits for DeadNodeDelay.
+		c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) { done(progress, nil) })
+	}
+	c.loop.Post(func() {
+		c.runSurvey(func(result survey) {
+			membership, err := result.getMembership()
+			if err == nil && len(result.servers) == 0 {
+				err = fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent)
+			}
+			if err != nil {
+				done(recovery.Progress{}, err)
+				return
+			}
+			if membership.ClusterID != 0 {
+				c.locator.setCluster(membership.ClusterID)
+			}
+			run := &recovery.Declaration{
+				Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c},
+				Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: declaration.OnRound,
+			}
+			for _, server := range result.servers {
+				run.Seeds = append(run.Seeds, server.Node.Address)
+			}
+			run.Execute(finish)
+		})
+	})
+}
+
+func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
+	s.host.HandleRecovery(step, func(response recovery.Response) {
+		if membership := s.getMembership(); step.Survey != nil {
+			response.Server.HasJoined = membership.ClusterID != 0
+			response.Server.MetadataEpoch = max(membership.JoinEpoch, s.client.locator.getHint().Epoch)
+		} else {
+			s.NotifyChange()
+		}
+		respond(reply{Recovery: response})
+	})
+}
+
+// markDead lets placement replace the given identities, until they send a heartbeat again.
+func (l *leader) markDead(identities []recovery.Identity) {
+	for _, identity := range identities {
+		if s := l.sessions[identity.Address]; s != nil && s.proposedNode.ID == identity.NodeID {
+			s.isDeclaredDead = true
+		}
+	}
+	l.requestPlan()
+}

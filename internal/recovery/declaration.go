@@ -1,0 +1,169 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
+)
+
+const (
+	// roundInterval lets a forced group elect its leader before the next survey.
+	roundInterval = 300 * time.Millisecond
+	// maxBlockedRounds is the number of rounds in a row without progress that end a declaration.
+	maxBlockedRounds = 3
+)
+
+// The errors of a Declaration. Each may be wrapped.
+var (
+	// ErrInvalidDeclaration reports an address that is unknown, or whose server is in working order.
+	ErrInvalidDeclaration = errors.New("nothing was changed")
+	// ErrIncomplete reports groups that still do not commit.
+	ErrIncomplete = errors.New("not every shard commits")
+)
+
+// Declaration is an operator's command to run S27 for every group without a
+// leader. It exists only while it runs (R3). Its callbacks run on Loop.
+type Declaration struct {
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Cluster Cluster
+	// Seeds should be every server that is known.
+	Seeds []keyspace.Address
+	// Addresses are those of the servers that are declared lost.
+	Addresses   []keyspace.Address
+	AcceptsLoss bool
+	// Timeout bounds the wait for the groups to commit.
+	Timeout time.Duration
+	// OnRound, unless nil, receives the progress after each attempt.
+	OnRound func(Progress)
+
+	progress     Progress
+	run          Run
+	deadline     time.Duration
+	blockedCount int
+	// hasCommitted holds the groups that have had a leader since the command began.
+	// The operator has not seen their later states, so it leaves them alone.
+	hasCommitted map[keyspace.ShardID]bool
+}
+
+// Progress is the state of a Declaration.
+type Progress struct {
+	// Named holds the identities that the addresses resolved to.
+	Named []Identity
+	// Survey is the latest.
+	Survey *Survey
+	// Results holds the groups that had no leader in Survey.
+	Results []Result
+}
+
+// Execute runs on Loop, and succeeds once every group has a confirmed leader.
+func (d *Declaration) Execute(done func(Progress, error)) {
+	d.deadline, d.hasCommitted = d.Runtime.Now()+d.Timeout, map[keyspace.ShardID]bool{}
+	d.run = Run{Loop: d.Loop, Cluster: d.Cluster, Seeds: d.Seeds, Authority: Authority{IsOperator: true, AcceptsLoss: d.AcceptsLoss}}
+	d.run.SurveyAll(func(survey *Survey) {
+		if err := d.resolveAddresses(survey); err != nil {
+			done(Progress{Survey: survey}, err)
+			return
+		}
+		d.runRound(survey, done)
+	})
+}
+
+func (d *Declaration) resolveAddresses(survey *Survey) error {
+	if len(survey.Servers) == 0 {
+		return fmt.Errorf("%w: no server answers: %w", ErrIncomplete, survey.Failures[slices.Min(d.Seeds)])
+	}
+	for _, address := range d.Addresses {
+		identities, isAwaited := listIdentities(survey, address)
+		server := survey.findServer(address)
+		if server != nil {
+			identities = slices.DeleteFunc(identities, func(id keyspace.NodeID) bool { return id == server.NodeID })
+		}
+		switch {
+		case len(identities) > 0:
+			d.run.Authority.Named = append(d.run.Authority.Named, identities...)
+		case server != nil && isAwaited:
+			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
+		case server != nil:
+			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
+		default:
+			return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v",
+				ErrInvalidDeclaration, address, slices.Sorted(maps.Keys(survey.Failures)))
+		}
+		for _, id := range identities {
+			d.progress.Named = append(d.progress.Named, Identity{address, id})
+		}
+	}
+	return nil
+}
+
+// listIdentities returns the identities that the groups or the directory list at
+// address, and whether one of those groups has no leader.
+func listIdentities(survey *Survey, address keyspace.Address) (identities []keyspace.NodeID, isAwaited bool) {
+	for _, shard := range survey.ListShards() {
+		for _, member := range slices.Concat(survey.FindMembership(shard).Replicas, survey.findNewestDescriptor(shard).Replicas) {
+			if member.Address == address {
+				identities, isAwaited = append(identities, member.NodeID), isAwaited || !survey.HasLeader(shard)
+			}
+		}
+	}
+	if survey.Directory != nil {
+		for _, server := range survey.Directory.Servers {
+			if server.Address == address {
+				identities = append(identities, server.NodeID)
+			}
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities), isAwaited
+}
+
+func (d *Declaration) runRound(survey *Survey, done func(Progress, error)) {
+	attempt := d.run
+	attempt.ID = d.Runtime.Uint64()
+	var skipped []Result
+	for _, shard := range survey.ListShards() {
+		switch {
+		case survey.HasLeader(shard):
+			d.hasCommitted[shard] = true
+		case d.hasCommitted[shard]:
+			skipped = append(skipped, Result{Shard: shard, Err: ErrLeaderLost})
+		default:
+			attempt.Shards = append(attempt.Shards, shard)
+		}
+	}
+	finishRound := func(results []Result) {
+		d.progress.Survey, d.progress.Results = survey, append(results, skipped...)
+		d.finishRound(done)
+	}
+	if len(attempt.Shards) == 0 {
+		finishRound(nil)
+	} else {
+		attempt.Recover(survey, finishRound)
+	}
+}
+
+func (d *Declaration) finishRound(done func(Progress, error)) {
+	if d.OnRound != nil {
+		d.OnRound(d.progress)
+	}
+	results := d.progress.Results
+	if d.blockedCount++; len(results) == 0 || slices.ContainsFunc(results, func(result Result) bool { return GetRemedy(result.Err) == "" }) {
+		d.blockedCount = 0
+	}
+	switch {
+	case len(results) == 0 && d.progress.Survey.Directory != nil:
+		done(d.progress, nil)
+	case d.blockedCount < maxBlockedRounds && d.Runtime.Now() < d.deadline:
+		d.Loop.After(roundInterval, func() { d.run.SurveyAll(func(survey *Survey) { d.runRound(survey, done) }) })
+	case len(results) == 0:
+		done(d.progress, fmt.Errorf("%w: the metadata group does not list the shards", ErrIncomplete))
+	default:
+		done(d.progress, fmt.Errorf("%w: %d have no leader", ErrIncomplete, len(results)))
+	}
+}

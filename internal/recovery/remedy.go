@@ -1,0 +1,25 @@
+package recovery
+
+import "errors"
+
+// GetRemedy returns what an operator can do about the error of a Result, or
+// nothing if the group needs only time.
+func GetRemedy(err error) string {
+	silence, isSilence := errors.AsType[*SilenceError](err)
+	switch {
+	case isSilence && silence.Cause != nil:
+		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address"
+	case errors.Is(err, ErrNeedsDirectory):
+		return "bring back the metadata group first"
+	case errors.Is(err, ErrNeedsOperator):
+		return "if their disks cannot be brought back, run `jorvik node declare-lost` with their addresses"
+	case errors.Is(err, ErrCommitsMissing):
+		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
+	case errors.Is(err, ErrNoSurvivor):
+		return "no file has been deleted: repair a server's files and restart it, or restore a backup into a new cluster"
+	case errors.Is(err, ErrNoSpareServer):
+		return "start another server, which may have an empty disk"
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// pendingForce is a plan that the survivor is carrying out (S27 step 4).
+type pendingForce struct {
+	recovery.ForceRequest
+	// copied holds the damaged replica's entries after CommonIndex. They stay in memory
+	// until all have arrived, because a part of that log could be older than this one.
+	copied    []*raftpb.Entry
+	isWriting bool
+}
+
+func (f *pendingForce) getNextIndex() uint64 { return f.CommonIndex + uint64(len(f.copied)) + 1 }
+
+// beginForce reports whether the replica is still stopped as the plan requires.
+func (r *replica) beginForce(request recovery.ForceRequest) (isAccepted bool) {
+	if !r.isStoppedWith(request.Token) {
+		pathStalePlan.Record()
+		return false
+	}
+	if r.stop.force == nil {
+		if request.Source.ID == 0 {
+			request.CommonIndex = r.log.getLastIndex()
+		}
+		r.stop.force = &pendingForce{ForceRequest: request}
+		r.advanceForce()
+	}
+	return true
+}
+
+func (r *replica) advanceForce() {
+	stop, force := r.stop, r.stop.force
+	if force.getNextIndex() < force.Membership.Entry.Index {
+		r.host.send(force.Source, appendLogChunk(r.newMessage(kindLogRequest, force.Source.ID, 0), logChunk{token: force.SourceToken, firstIndex: force.getNextIndex()}))
+		return
+	}
+	if force.isWriting {
+		return
+	}
+	force.isWriting = true
+	r.operations.enqueue(func(finish func()) {
+		if r.stop == stop {
+			r.writeForcedEntry(force, finish)
+		} else {
+			finish()
+		}
+	})
+}
+
+// receiveLogRequest serves the log of a damaged replica that a recovery has stopped.
+func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
+	stop, endIndex := r.stop, r.log.getLastIndex()+1
+	if r.phase != phaseLost || stop == nil || stop.token != request.token || request.firstIndex <= r.log.getTruncatedIndex() || request.firstIndex >= endIndex {
+		return
+	}
+	r.runInBackground(func() (err error) {
+		request.entries, err = r.log.Group.Entries(request.firstIndex, endIndex, maxMessageBytes)
+		return err
+	}, func(err error) {
+		if err != nil {
+			r.handleLogFailure(err)
+		} else if r.stop == stop {
+			r.host.send(sender, appendLogChunk(r.newMessage(kindLogChunk, sender.ID, 0), request))
+		}
+	})
+}
+
+func (r *replica) receiveLogChunk(chunk logChunk) {
+	if r.phase != phaseStopped || r.stop.force == nil {
+		return
+	}
+	if force := r.stop.force; chunk.token == force.SourceToken && chunk.firstIndex == force.getNextIndex() {
+		pathLogCopied.Record()
+		force.copied, r.stop.deadline = append(force.copied, chunk.entries...), r.config.Runtime.Now()+r.config.ChangeTimeout
+		r.advanceForce()
+	}
+}
+
+// writeForcedEntry appends and commits the plan in one write, and restarts the replica. No
+// peer hears of the new membership before that write is durable.
+func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
+	next, former := force.Membership, r.membership
+	// A message without required fields always marshals.
+	data, _ := proto.Marshal(newConfChange(command{kind: commandForceMembers, membership: next}, raftpb.ConfChangeUpdateNode, 0))
+	write := raftlog.Write{
+		Entries:   append(force.copied, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &next.Entry.Term, Index: &next.Entry.Index, Data: data}),
+		HardState: &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
+	}
+	pathMembershipForced.Record()
+	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)
+	r.resume()
+	r.awaitLog(write, func(isDurable bool) {
+		defer finish()
+		if !isDurable {
+			return
+		}
+		r.rejoin.MissingCommit = entryID{}
+		r.observeMembership(next)
+		for _, member := range slices.Concat(next.Replicas, former.Replicas) {
+			if member.ID != r.id {
+				r.sendMembership(member)
+			}
+		}
+	})
+}
+
+// restartRaft adopts an applied forced membership. That may change several voters at
+// once, which RawNode.ApplyConfChange cannot do.
+func (r *replica) restartRaft() {
+	if r.processReady(); r.node != nil {
+		r.log.Append(raftlog.Write{HardState: r.getHardState()}, nil)
+		r.stopRaft(phaseLoaded)
+		r.startRaft()
+		r.observeMembership(r.appliedMembership)
+	}
+}

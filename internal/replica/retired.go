@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+)
+
+// fullVoterCount is the number of voters from which a corrupt replica counts as replaced.
+// A forced membership adds a voter that has no data yet, but only as the second one.
+const fullVoterCount = 3
+
+// deleteStore blocks on the disk. It keeps the files of a corrupt replica, which may be the
+// last copy of some block, until a replacement has caught up (S14). After a failure the
+// next process tries again.
+func (h *Host) deleteStore(id raftlog.GroupID, isCorrupt bool) {
+	remove := h.config.Engine.Destroy
+	if isCorrupt {
+		remove = h.config.Engine.Retire
+	}
+	if err := remove(h.getStoreDirectory(id.Shard, id.Replica)); err != nil {
+		h.config.Logger.Warn("cannot delete the store of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
+	}
+	if isCorrupt {
+		h.loadRetiredStores()
+	}
+}
+
+// loadRetiredStores blocks on the disk.
+func (h *Host) loadRetiredStores() {
+	directories, err := h.config.Engine.ListRetired(h.getStoresDirectory())
+	if err != nil {
+		h.config.Logger.Warn("cannot list the retired stores", "error", err)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, directory := range directories {
+		var id raftlog.GroupID
+		if _, err := fmt.Sscanf(h.config.FS.PathBase(directory), storeNameFormat, &id.Shard, &id.Replica); err == nil && !slices.Contains(h.retired, id) {
+			h.retired = append(h.retired, id)
+		}
+	}
+}
+
+// ListRetiredShards returns the shards whose descriptors ObserveDescriptor needs, in
+// order to delete the files of their corrupt replicas.
+func (h *Host) ListRetiredShards() (shards []keyspace.ShardID) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, id := range h.retired {
+		shards = append(shards, id.Shard)
+	}
+	return shards
+}
+
+// destroyReplacedStores deletes the retired stores whose replacements descriptor shows to have caught up.
+func (h *Host) destroyReplacedStores(descriptor keyspace.Descriptor) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.retired = slices.DeleteFunc(h.retired, func(id raftlog.GroupID) bool {
+		if h.isClosed || id.Shard != descriptor.ID || !descriptor.HasRemoved(id.Replica) || len(descriptor.ListVoters()) < fullVoterCount {
+			return false
+		}
+		h.loop.Background(func() {
+			pathRetiredStoreDeleted.Record()
+			if err := h.config.Engine.DestroyRetired(h.getStoreDirectory(id.Shard, id.Replica)); err != nil {
+				h.config.Logger.Warn("cannot delete a retired store", "shard", id.Shard, "replica", id.Replica, "error", err)
+			}
+		}, func() {})
+		return true
+	})
+}

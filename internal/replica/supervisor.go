@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// recoveryStaggerTicks separates the first attempts of a group's servers, whose stops would void each other.
+const recoveryStaggerTicks = 3
+
+// supervisor runs S27 for the local groups that have no leader. The host loop owns it.
+type supervisor struct {
+	cluster   recovery.Cluster
+	isRunning bool
+	nextTick  int64
+}
+
+// StartRecovery lets the host recover groups by itself, through cluster.
+func (h *Host) StartRecovery(cluster recovery.Cluster) {
+	h.runCallback(func() { h.supervisor.cluster = cluster })
+}
+
+// superviseGroups runs on every tick. Once one group is due, the attempt covers all
+// that have no leader: an empty disk joins as soon as the metadata group has recovered,
+// and from then on the other groups need every server in the directory.
+func (h *Host) superviseGroups() {
+	run := &recovery.Run{Loop: h.loop, Cluster: h.supervisor.cluster}
+	isDue := false
+	for _, r := range h.listReplicas() {
+		state := r.getPublishedState()
+		if state.hasLeader {
+			r.leaderlessTicks.Store(0)
+			r.obstacle.Store(nil)
+			continue
+		}
+		run.Shards = append(run.Shards, r.shard)
+		isDue = r.leaderlessTicks.Add(1) > h.countTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
+	}
+	if s := &h.supervisor; isDue && s.cluster != nil && !s.isRunning && h.tickCount.Load() >= s.nextTick {
+		s.isRunning, run.ID, run.Seeds = true, h.config.Runtime.Uint64(), []keyspace.Address{h.config.Network.LocalAddress()}
+		run.Execute(h.finishRecovery)
+	}
+}
+
+// countPrecedingNodes returns the number of live members whose attempt precedes this node's.
+func (h *Host) countPrecedingNodes(descriptor keyspace.Descriptor) (count int64) {
+	for _, member := range descriptor.Replicas {
+		if member.NodeID < h.config.NodeID && h.getPeerStatus(member).isLive {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Host) finishRecovery(results []recovery.Result) {
+	h.supervisor.isRunning, h.supervisor.nextTick = false, h.tickCount.Load()+h.countTicks(h.drawDuration(h.config.RecoveryDelay/2))
+	for _, r := range h.listReplicas() {
+		index := slices.IndexFunc(results, func(result recovery.Result) bool { return result.Shard == r.shard })
+		if index < 0 {
+			continue
+		}
+		err := results[index].Err
+		if recovery.GetRemedy(err) == "" {
+			r.obstacle.Store(nil)
+		} else if former := r.obstacle.Swap(&err); former == nil || !errors.Is(*former, getSentinel(err)) {
+			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
+		}
+	}
+}
+
+// getSentinel returns the kind of a recovery's error, without its details.
+func getSentinel(err error) error {
+	if wrapped := errors.Unwrap(err); wrapped != nil {
+		return wrapped
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// HandleRecovery carries out one step of S27. The caller fills in what the metadata
+// group knows of this server. If the replica is deleted meanwhile, done may not be called.
+func (h *Host) HandleRecovery(request recovery.Request, done func(recovery.Response)) {
+	isPosted := false
+	switch {
+	case request.Survey != nil:
+		h.surveyReplicas(request.Survey.Shards, func(report recovery.ServerReport) { done(recovery.Response{Server: report}) })
+		return
+	case request.Stop != nil:
+		isPosted = h.postToReplica(request.Stop.Shard, func(r *replica) {
+			r.stopForRecovery(*request.Stop, func(token uint64) { done(recovery.Response{Token: token}) })
+		})
+	case request.Force != nil:
+		isPosted = h.postToReplica(request.Force.Shard, func(r *replica) { done(recovery.Response{IsForced: r.beginForce(*request.Force)}) })
+	case request.Resume != nil:
+		h.postToReplica(request.Resume.Shard, func(r *replica) {
+			if r.isStoppedWith(request.Resume.Token) {
+				r.resume()
+			}
+		})
+	}
+	if !isPosted {
+		h.runCallback(func() { done(recovery.Response{}) })
+	}
+}
+
+// surveyReplicas holds the mutex throughout, so that a split's child is either listed
+// or still within its parent's held range.
+func (h *Host) surveyReplicas(shards []keyspace.ShardID, done func(recovery.ServerReport)) {
+	isSelected := func(shard keyspace.ShardID) bool { return len(shards) == 0 || slices.Contains(shards, shard) }
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.isClosed {
+		return
+	}
+	server := recovery.ServerReport{
+		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation,
+		HasDiskFault: h.hasDiskFault.Load(), HeldRanges: h.listHeldRangesLocked(),
+	}
+	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {
+		if removed := h.tombstones[shard]; isSelected(shard) && h.replicas[shard] == nil {
+			server.Replicas = append(server.Replicas, recovery.ReplicaReport{
+				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.membership},
+			})
+		}
+	}
+	selected := slices.DeleteFunc(slices.Clone(h.sortedReplicas), func(r *replica) bool { return !isSelected(r.shard) })
+	expectedCount := len(server.Replicas) + len(selected)
+	finishIfComplete := func() {
+		if len(server.Replicas) == expectedCount {
+			done(server)
+		}
+	}
+	if len(selected) == 0 {
+		h.loop.Post(finishIfComplete)
+	}
+	for _, r := range selected {
+		r.loop.Post(func() {
+			r.confirmLeadership(func(isLeading bool) {
+				report := r.buildReport()
+				report.IsLeading = isLeading
+				h.loop.Post(func() {
+					server.Replicas = append(server.Replicas, report)
+					finishIfComplete()
+				})
+			})
+		})
+	}
+}
+
+// confirmLeadership reports whether this replica leads and a quorum confirms that soon.
+func (r *replica) confirmLeadership(done func(isLeading bool)) {
+	if r.leadership == nil {
+		done(false)
+		return
+	}
+	isPending := true
+	finish := func(isLeading bool) {
+		if isPending {
+			isPending = false
+			done(isLeading)
+		}
+	}
+	if r.leadership.isServing {
+		// Confirmations are released in the middle of a flush, which the report must not reenter.
+		r.machineGroup.Confirm(func() { r.loop.Post(func() { finish(true) }) })
+	}
+	r.loop.After(r.config.FailureTimeout/2, func() { finish(false) })
+}
+
+func (r *replica) buildReport() recovery.ReplicaReport {
+	defer r.scheduleFlush()
+	report := recovery.ReplicaReport{ID: r.id}
+	if r.getCondition() == recovery.ConditionIntact || r.getCondition() == recovery.ConditionDamaged {
+		var err error
+		if report.State, err = r.readState(); err != nil {
+			r.handleLogFailure(err)
+		}
+	}
+	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
+	if r.stop != nil {
+		report.Token = r.stop.token
+	}
+	return report
+}
+
+func (r *replica) getCondition() recovery.Condition {
+	switch {
+	case r.phase == phaseLoaded || r.phase == phaseStopped:
+		return recovery.ConditionIntact
+	case r.phase == phaseLost && r.isLogReadable:
+		return recovery.ConditionDamaged
+	case r.phase == phaseLost || r.phase == phaseRemoved:
+		return recovery.ConditionLost
+	default:
+		return recovery.ConditionUnavailable
+	}
+}
