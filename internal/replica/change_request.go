@@ -69,7 +69,7 @@ func (r *replica) advanceChange() {
 		r.finishChange(nil)
 	case c.Epoch != r.appliedMembership.Epoch:
 		r.finishChange(fmt.Errorf("%w: shard %d is at epoch %d, not %d", ErrStaleEpoch, r.shard, r.appliedMembership.Epoch, c.Epoch))
-	case c.Kind != TransferLeadership && r.findUnconfirmedChild() != nil:
+	case c.Kind != TransferLeadership && r.hasUnconfirmedChild():
 	default:
 		r.refreshFollowers()
 		if err := r.executeChange(c); err != nil {

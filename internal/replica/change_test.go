@@ -130,22 +130,29 @@ func TestChildWaitsForLaggingParent(t *testing.T) {
 	require.Zero(t, getInstallCount())
 }
 
-func TestChildIsLostAndRebuiltAfterParentSkipsSplitBySnapshot(t *testing.T) {
-	c := newCluster(t, clusterOptions{tune: useSmallLimits})
-	c.partition(c.nodes[2])
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
-	stopLoad := c.startLoad(4*time.Millisecond, 2000)
-	c.RunFor(4 * time.Second)
-	stopLoad()
-	getInstallCount := watchPath("replica_snapshot_installed")
-	c.Heal()
-	c.waitUntil("the loss of the child", func() bool { return c.findFollowerStatus(4, c.nodes[2]).IsLost })
-	require.EqualValues(t, 1, getInstallCount())
-	for _, kind := range []ChangeKind{Remove, AddLearner} {
-		require.NoError(t, c.tryChange(c.waitForLeader(4).node, Change{Kind: kind, ShardID: 3, NodeID: c.nodes[2].id, Address: c.nodes[2].Address()}))
+func TestParentSnapshotThatSkipsSplit(t *testing.T) {
+	for name, isAnnounced := range map[string]bool{"yields the child": true, "loses the child if it is not announced": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{tune: useSmallLimits})
+			n := c.nodes[2]
+			c.partition(n)
+			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+			stopLoad := c.startLoad(4*time.Millisecond, 2000)
+			c.RunFor(4 * time.Second)
+			stopLoad()
+			getInstallCount := watchPath("replica_snapshot_installed")
+			c.Intercept(func(message simenv.Message) bool { return isAnnounced || getKind(message) != kindSplitChild })
+			c.Heal()
+			if !isAnnounced {
+				c.waitUntil("the loss of the child", func() bool { return c.findFollowerStatus(4, n).IsLost })
+				for _, kind := range []ChangeKind{Remove, AddLearner} {
+					require.NoError(t, c.tryChange(c.waitForLeader(4).node, Change{Kind: kind, ShardID: 3, NodeID: n.id, Address: n.Address()}))
+				}
+			}
+			c.waitForConvergence()
+			require.EqualValues(t, 2, getInstallCount())
+		})
 	}
-	c.waitForConvergence()
-	require.EqualValues(t, 2, getInstallCount())
 }
 
 func TestSingleVoterGrowsAndRestarts(t *testing.T) {

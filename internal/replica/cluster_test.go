@@ -346,7 +346,13 @@ func decodeRaftMessage(message simenv.Message) *raftpb.Message {
 	return nil
 }
 
-func getKind(message simenv.Message) messageKind { return messageKind(message.Data[sessionHeaderSize]) }
+// getKind returns kindHeartbeat for the harness's own messages.
+func getKind(message simenv.Message) messageKind {
+	if message.Channel > transport.ChannelSnapshot {
+		return kindHeartbeat
+	}
+	return messageKind(message.Data[sessionHeaderSize])
+}
 
 // watchPath returns a function that counts the executions of a coverage path from now on.
 func watchPath(name string) (getCount func() uint64) {

@@ -47,7 +47,7 @@ type replica struct {
 	// isLogReadable tells a damaged replica from the others in phaseLost.
 	isLogReadable bool
 	readFailures  readFailures
-	// registration.membership never changes, so other loops may read it.
+	// Other loops may read registration.parent and registration.membership, which never change.
 	registration registration
 	operations   operationQueue
 	// store belongs to the running operation.

@@ -90,13 +90,12 @@ func (r *replica) superviseSnapshot(f *follower) {
 
 // offerSnapshot starts a snapshot for f, which the log cannot bring up to date.
 func (r *replica) offerSnapshot(f *follower) {
-	switch child := r.findUnconfirmedChild(); {
-	case f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID):
-		// S26 withholds snapshots like entries.
-	case child != nil:
-		// The child may need this follower in order to commit.
-		r.host.send(f.Replica, appendMembership(r.newMessage(kindSplitChild, f.ID, 0), child.registration.membership))
-	case r.host.snapshotLimiter.tryAcquire():
+	// S26 withholds snapshots like entries.
+	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID) {
+		return
+	}
+	r.announceChildren(f)
+	if !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
 		r.startSnapshot(f)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -101,6 +102,19 @@ func (r *replica) startChildRejoin(splitEntry entryID) recovery.Rejoin {
 	return rejoin
 }
 
+// announceChildren tells f of the splits that a snapshot may skip. Its replicas of those
+// children would otherwise be lost, although no disk has failed (S14).
+func (r *replica) announceChildren(f *follower) {
+	for _, other := range r.host.listReplicas() {
+		if other.registration.parent != r.shard {
+			continue
+		}
+		if _, isMember := other.registration.membership.FindMember(f.ID); isMember {
+			r.host.send(f.Replica, appendMembership(r.newMessage(kindSplitChild, f.ID, 0), other.registration.membership))
+		}
+	}
+}
+
 // createChildWithoutStore creates the child of a committed split that this replica can pass only
 // by a snapshot. The child gets its rows from its own leader.
 func (r *replica) createChildWithoutStore(child membership) {
@@ -123,17 +137,12 @@ func (r *replica) getHeldRange() keyspace.Range {
 	return r.registration.membership.Range
 }
 
-// findUnconfirmedChild returns a child that has not committed an entry yet, so that a majority of
+// hasUnconfirmedChild reports a child that has not committed an entry yet, so that a majority of
 // its voters may have its rows only in their replicas of this shard. A snapshot or a removal would
 // discard those rows. Every leader either has applied the split, and so has the child, or has
 // passed it by a snapshot that its sender withheld until the child had committed.
-func (r *replica) findUnconfirmedChild() *replica {
-	for _, other := range r.host.listReplicas() {
-		if other.getPublishedState().unconfirmedParent == r.shard {
-			return other
-		}
-	}
-	return nil
+func (r *replica) hasUnconfirmedChild() bool {
+	return slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool { return other.getPublishedState().unconfirmedParent == r.shard })
 }
 
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
