@@ -55,9 +55,9 @@ func decodeIdentity(encoded []byte) (identity, error) {
 	err := json.Unmarshal(encoded, &decoded)
 	switch {
 	case decoded.FormatVersion > formatVersion:
-		return identity{}, fmt.Errorf("it has format version %d, but this binary reads only up to %d; use a newer binary", decoded.FormatVersion, formatVersion)
+		return identity{}, fmt.Errorf("%w: %s has format version %d, but this binary reads only up to %d", errNewerFormat, identityFile, decoded.FormatVersion, formatVersion)
 	case err != nil || decoded.NodeID == 0 || decoded.Checksum != decoded.computeChecksum():
-		return identity{}, fmt.Errorf("%s is corrupt; empty the directory to rebuild the node from its peers", identityFile)
+		return identity{}, fmt.Errorf("%s is corrupt", identityFile)
 	}
 	return decoded, nil
 }
@@ -74,7 +74,7 @@ func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFile))
 	if _, isPathError := errors.AsType[*fs.PathError](err); err != nil && !isPathError {
-		return nil, fmt.Errorf("it is in use by another process: %w", err)
+		return nil, fmt.Errorf("%w, which holds %s: %w", errInUse, lockFile, err)
 	}
 	return lock, err
 }
@@ -86,12 +86,12 @@ func loadIdentity(config *Config) (identity, error) {
 	encoded, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := config.FS.Stat(config.FS.PathJoin(config.Directory, hostDirectory)); err == nil {
-			return identity{}, fmt.Errorf("it holds %s but no %s; empty the directory to rebuild the node from its peers", hostDirectory, identityFile)
+			return identity{}, fmt.Errorf("it holds %s but no %s", hostDirectory, identityFile)
 		}
 		return createIdentity(config)
 	}
 	if err != nil {
-		return identity{}, err
+		return identity{}, fmt.Errorf("read %s: %w", identityFile, err)
 	}
 	loaded, err := decodeIdentity(encoded)
 	if err != nil {
@@ -102,8 +102,8 @@ func loadIdentity(config *Config) (identity, error) {
 			// The directory may be a copy, as in a machine image, and no two nodes may share an ID.
 			return createIdentity(config)
 		}
-		return identity{}, fmt.Errorf("it belongs to the node at %s of cluster %s, but this process advertises %s; correct --data-dir or --advertise",
-			loaded.Address, loaded.ClusterID, address)
+		return identity{}, fmt.Errorf("%w: %s belongs to the node at %s of cluster %s, but this process advertises %s",
+			errWrongAddress, identityFile, loaded.Address, loaded.ClusterID, address)
 	}
 	if loaded.FormatVersion == formatVersion {
 		return loaded, nil

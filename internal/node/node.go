@@ -4,7 +4,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -60,7 +59,8 @@ type Node struct {
 }
 
 // Open starts the node in config.Directory, and blocks while it reads the Raft
-// log. An empty directory joins the seeds' cluster and never creates one.
+// log. An empty directory joins the seeds' cluster and never creates one. An error
+// names the file and the remedy.
 func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
@@ -69,12 +69,12 @@ func Open(config Config) (*Node, error) {
 	}
 	lock, err := lockDirectory(config.FS, config.Directory)
 	if err != nil {
-		return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
+		return nil, explainRefusal(config.Directory, err)
 	}
 	n := &Node{lock: lock}
 	if err := n.start(&config); err != nil {
 		_ = lock.Close()
-		return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
+		return nil, explainRefusal(config.Directory, err)
 	}
 	return n, nil
 }

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+)
+
+var (
+	errInUse        = errors.New("it is in use by another process")
+	errNewerFormat  = errors.New("unsupported format")
+	errWrongAddress = errors.New("wrong address")
+)
+
+// rebuildRemedy is the last resort, because the directory may hold the only copy of a commit.
+const rebuildRemedy = "check with `jorvik status` that the other servers are healthy and that every shard has a leader, " +
+	"and only then empty the directory to rebuild this server from them. If they are not, or there are none, keep the directory and restore a backup to a new cluster"
+
+// explainRefusal adds the directory and the remedy to an error of Open, which names the file.
+func explainRefusal(directory string, err error) error {
+	return fmt.Errorf("data directory %s: %w; %s", directory, err, getRemedy(err))
+}
+
+func getRemedy(err error) string {
+	isAny := func(targets ...error) bool {
+		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+	}
+	switch {
+	case isAny(errInUse):
+		return "stop that process, or correct --data-dir"
+	case isAny(errWrongAddress):
+		return "correct --data-dir or --advertise"
+	case isAny(errNewerFormat, raftlog.ErrFormat):
+		return "use a newer binary. If none has used the directory, the file is corrupt: " + rebuildRemedy
+	case isAny(fs.ErrPermission, syscall.EROFS):
+		return "make the directory and its files readable and writable for the server's user"
+	case isAny(syscall.ENOSPC, syscall.EDQUOT):
+		return "free space on that disk without deleting files of the directory"
+	case isAny(syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM):
+		return "raise the process's limit on open files or memory"
+	}
+	return "if --data-dir is wrong, a disk is not mounted or files were moved, correct that. Otherwise " + rebuildRemedy
+}
