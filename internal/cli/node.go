@@ -3,17 +3,17 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
-	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 func newNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "Take storage nodes out of the cluster", newDecommissionCommand(), newDeclareLostCommand())
+	return newGroupCommand("node", "Stop, remove or give up storage nodes", newCheckStopCommand(), newDecommissionCommand(), newDeclareLostCommand())
 }
 
 func newDecommissionCommand() *cobra.Command {
@@ -70,23 +70,11 @@ func waitUntilDrained(cmd *cobra.Command, metadata *meta.Client, address keyspac
 	}
 }
 
-func newDeclareLostCommand() *cobra.Command {
-	return newMetaCommand(&cobra.Command{
-		Use:   "declare-lost NODE_ADDRESS",
-		Short: "Stop waiting for a node that will not return",
-		Long: `Stop waiting for a node that will not return.
-
-A restarted replica waits for every other voter, in case its own disk is an old copy. This command
-ends the wait for one node. It trusts the remaining disks: if one of them is an old copy, committed
-orders can be lost. It needs neither gateways nor a metadata quorum.`,
-		Example: "  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402",
-		Args:    cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, metadata *meta.Client, args []string) error {
-		declaration := meta.Declaration{Addresses: []keyspace.Address{keyspace.Address(args[0])}, Timeout: time.Minute}
-		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { metadata.DeclareLost(declaration, done) })
-		for _, result := range progress.Results {
-			fmt.Fprintf(cmd.OutOrStdout(), "shard %d: %v; %s\n", result.Shard, result.Err, recovery.GetRemedy(result.Err))
+func validateNodeAddresses(_ *cobra.Command, addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newUsageError("NODE_ADDRESS: %v", err)
 		}
-		return err
-	})
+	}
+	return nil
 }

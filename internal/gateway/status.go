@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
@@ -54,7 +56,12 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 	}()
 	response := buildStatus(cluster)
 	g.collectLockStatistics(cluster.Shards, response)
-	response.Warnings = listWarnings(response)
+	for index, shard := range cluster.Shards {
+		if message := response.Shards[index]; message.Error != "" && shard.Obstacle != "" {
+			message.Error = shard.Obstacle
+		}
+	}
+	response.Warnings = append(listRepairWarnings(cluster), listWarnings(response)...)
 	if <-isRestoring {
 		response.Warnings = append(response.Warnings, restoreNotice)
 	}
@@ -131,6 +138,31 @@ func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jor
 			response.OldestLockAgeMs = max(response.OldestLockAgeMs, r.shard.OldestLockAgeMs)
 		}
 	}
+}
+
+// listRepairWarnings reports the shards that cannot recover by themselves, corrupt replicas and demoted voters.
+func listRepairWarnings(cluster meta.Status) (warnings []string) {
+	demotedCounts := map[keyspace.Address]int{}
+	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
+		if shard.Obstacle != "" {
+			warnings = append(warnings, fmt.Sprintf("shard %d has no leader: %s", shard.ID, shard.Obstacle))
+		}
+		for _, member := range shard.Replicas {
+			if member.IsLearner && len(shard.ListVoters()) < placement.ReplicationFactor {
+				demotedCounts[member.Address]++
+			}
+		}
+	}
+	for _, node := range cluster.Nodes {
+		if len(node.CorruptShards) > 0 {
+			warnings = append(warnings, fmt.Sprintf("node %s has damaged replicas of the shards %v; read its log and check its disk", node.Address, node.CorruptShards))
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(demotedCounts)) {
+		warnings = append(warnings, fmt.Sprintf("node %s does not vote in %d shards, which have fewer than three voters until it has caught up or is replaced; stop no other node",
+			address, demotedCounts[address]))
+	}
+	return warnings
 }
 
 func listWarnings(response *jorvikv1.GetStatusResponse) []string {

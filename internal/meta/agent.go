@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
@@ -179,7 +180,10 @@ func (a *agent) buildReport() nodeReport {
 	host := a.server.host
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	for _, status := range host.GetReplicas() {
-		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID}
+		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
+		if status.Obstacle != nil {
+			hosted.Obstacle = fmt.Sprintf("%v; %s", status.Obstacle, recovery.GetRemedy(status.Obstacle))
+		}
 		if status.IsLeader {
 			hosted.Leadership = newLeadershipReport(status)
 		}

@@ -37,6 +37,7 @@ type request struct {
 	// Any server answers these.
 	Locate    *locateRequest    `json:",omitzero"`
 	Probe     bool              `json:",omitzero"`
+	Inspect   bool              `json:",omitzero"`
 	Bootstrap *Membership       `json:",omitzero"`
 	Recovery  *recovery.Request `json:",omitzero"`
 	Change    *replica.Change   `json:",omitzero"`
@@ -61,6 +62,7 @@ type reply struct {
 	AnnouncedTo keyspace.NodeID `json:",omitzero"`
 
 	Probe              probeReply        `json:",omitzero"`
+	Inspection         inspection        `json:",omitzero"`
 	Heartbeat          heartbeatReply    `json:",omitzero"`
 	Directory          directoryReply    `json:",omitzero"`
 	Status             Status            `json:",omitzero"`
@@ -90,6 +92,8 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
+	// AnswersSurveys is false from a version that lacks the Recovery and Inspect requests.
+	AnswersSurveys bool `json:",omitzero"`
 }
 
 type heartbeat struct {
@@ -118,6 +122,9 @@ type replicaReport struct {
 	ShardID    keyspace.ShardID
 	ReplicaID  keyspace.ReplicaID
 	Leadership *leadershipReport `json:",omitzero"`
+	IsCorrupt  bool              `json:",omitzero"`
+	// Obstacle says why the shard cannot recover by itself, and what helps.
+	Obstacle string `json:",omitzero"`
 }
 
 type leadershipReport struct {

@@ -17,7 +17,7 @@ const (
 )
 
 // ErrOldServer reports a server that cannot take part in a recovery.
-var ErrOldServer = errors.New("its version cannot take part in a recovery; upgrade it first")
+var ErrOldServer = errors.New("its version cannot report its replicas' state; upgrade it first")
 
 // recoveryCluster implements recovery.Cluster with calls that any server answers.
 type recoveryCluster struct{ client *Client }
@@ -44,16 +44,20 @@ func (r recoveryCluster) Call(address keyspace.Address, step recovery.Request, d
 func (r recoveryCluster) GetDirectory(done func(recovery.Directory, error)) {
 	r.client.loop.Post(func() {
 		r.client.startCall("", request{Status: true}, recoverySurveyTimeout, func(answer reply, err error) {
-			directory := recovery.Directory{Shards: []keyspace.Descriptor{answer.Status.Meta.Descriptor}}
-			for _, node := range answer.Status.Nodes {
-				directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
-			}
-			for _, shard := range answer.Status.Shards {
-				directory.Shards = append(directory.Shards, shard.Descriptor)
-			}
-			done(directory, err)
+			done(newDirectory(answer.Status), err)
 		})
 	})
+}
+
+func newDirectory(status Status) recovery.Directory {
+	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}}
+	for _, node := range status.Nodes {
+		directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
+	}
+	for _, shard := range status.Shards {
+		directory.Shards = append(directory.Shards, shard.Descriptor)
+	}
+	return directory
 }
 
 // Declaration is an operator's statement that servers will not return.
@@ -78,27 +82,43 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 		// Without this hint, placement only waits for DeadNodeDelay.
 		c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) { done(progress, nil) })
 	}
+	c.discoverServers(func(seeds []keyspace.Address, err error) {
+		if err != nil {
+			done(recovery.Progress{}, err)
+			return
+		}
+		run := &recovery.Declaration{
+			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds,
+			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: declaration.OnRound,
+		}
+		run.Execute(finish)
+	})
+}
+
+// discoverServers returns the running servers of the seeds' cluster. It fails if one has an
+// older version, which a survey would take for a dead server although it may lead shards.
+func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
-			membership, err := result.getMembership()
-			if err == nil && len(result.servers) == 0 {
-				err = fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent)
-			}
-			if err != nil {
-				done(recovery.Progress{}, err)
-				return
-			}
-			if membership.ClusterID != 0 {
-				c.locator.setCluster(membership.ClusterID)
-			}
-			run := &recovery.Declaration{
-				Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c},
-				Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: declaration.OnRound,
-			}
+			var addresses, oldAddresses []keyspace.Address
 			for _, server := range result.servers {
-				run.Seeds = append(run.Seeds, server.Node.Address)
+				if addresses = append(addresses, server.Node.Address); !server.AnswersSurveys {
+					oldAddresses = append(oldAddresses, server.Node.Address)
+				}
 			}
-			run.Execute(finish)
+			switch membership, err := result.getMembership(); {
+			case err != nil:
+				done(nil, err)
+			case len(addresses) == 0:
+				done(nil, fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent))
+			case len(oldAddresses) > 0:
+				done(nil, fmt.Errorf("each server of %v: %w", oldAddresses, ErrOldServer))
+			default:
+				if membership.ClusterID != 0 {
+					c.locator.setCluster(membership.ClusterID)
+				}
+				done(addresses, nil)
+			}
 		})
 	})
 }

@@ -125,6 +125,8 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		s.bootstrap(*r.Bootstrap, respond)
 	case r.Recovery != nil:
 		s.handleRecovery(*r.Recovery, respond)
+	case r.Inspect:
+		respond(reply{Inspection: s.inspect()})
 	case r.Change != nil:
 		s.applyChange(*r.Change)
 	case m != nil:
@@ -171,7 +173,7 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	slices.Sort(peers)
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
 	}}
 }
 

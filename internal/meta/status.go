@@ -31,6 +31,8 @@ type NodeStatus struct {
 	ReplicaCount, LeaderCount int
 	// Awaited lists the nodes that this node's replicas wait for (S15).
 	Awaited []keyspace.Address
+	// CorruptShards lists the shards whose replica on this node has unusable data.
+	CorruptShards []keyspace.ShardID `json:",omitzero"`
 }
 
 // ShardStatus describes one data shard. Its Leader is empty while that is not live.
@@ -38,6 +40,8 @@ type ShardStatus struct {
 	keyspace.Route
 	// SizeBytes is the leader's size, rounded down by at most an eighth.
 	SizeBytes int64
+	// Obstacle says why a shard without a leader cannot recover by itself, and what helps.
+	Obstacle string `json:",omitzero"`
 }
 
 // CountMemberships returns the number of groups, including the metadata group,
@@ -69,6 +73,8 @@ func (l *leader) getStatus() Status {
 		}
 		if led := l.findLeadership(record); led != nil {
 			shard.SizeBytes = led.SizeBytes
+		} else {
+			shard.Obstacle = l.findObstacle(record.Descriptor)
 		}
 		for _, member := range shard.Replicas {
 			replicaCounts[member.NodeID]++
@@ -85,10 +91,27 @@ func (l *leader) getStatus() Status {
 		}
 		if node.IsLive {
 			node.Awaited = s.report.Awaited
+			for _, hosted := range s.report.Replicas {
+				if hosted.IsCorrupt {
+					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)
+				}
+			}
 		}
 		if node.IsLive || !node.IsDecommissioning || node.ReplicaCount > 0 {
 			status.Nodes = append(status.Nodes, node)
 		}
 	}
 	return status
+}
+
+// findObstacle returns the first obstacle that a live member reports, or an empty string.
+func (l *leader) findObstacle(shard keyspace.Descriptor) string {
+	for _, member := range shard.Replicas {
+		if s := l.sessions[member.Address]; l.isLive(s) {
+			if hosted := s.findReplica(shard.ID); hosted != nil && hosted.Obstacle != "" {
+				return hosted.Obstacle
+			}
+		}
+	}
+	return ""
 }
