@@ -12,7 +12,7 @@ One log per node, one frame and one fsync per round, in files that are overwritt
 
 - **Writes that need no fsync are not written** until the next round that does. At most one frame is
   then unsynced, which makes the rule for recovery exact: an invalid frame before a valid one is
-  corruption. Frames are padded to 4 KiB, so no write touches a block that holds synced data.
+  damage ([log-damage.md](log-damage.md)). Frames are padded to 4 KiB, so no write touches a block that holds synced data.
 - **The sequence number is in the frame, not in the file name.** Recycling needs no rename and no
   directory fsync.
 - **A failed write or fsync ends the segment**, and the round is written again from memory into
@@ -106,8 +106,11 @@ After 300,000 orders/s with 13 replicas each, the restart took 2.2, 1.8, 2.3 s a
 
 The cost is a sixteenth of the memory budget, at most 256 MiB, for one minute. Buffered reads would also have shared the blocks, but
 would mix the page cache with direct writes to recycled files; they were not tried. A leader that serves a follower from beyond its caches
-still reads the other groups' bytes. A second restart soon after the first can replay more than the cache holds, because a
-loading replica's log offset is reset ([fault-tests.md](fault-tests.md#commit-e8f1cca)); that is not fixed.
+still reads the other groups' bytes. A second restart soon after the first could replay more than the cache holds, because a
+loading replica's log offset was moved to the end of the log ([fault-tests.md](fault-tests.md#commit-e8f1cca)). The offset is now the position
+of the first entry after the checkpoint. With a bound of 4 MiB, `TestRepeatedRestartsKeepTheReplayBounded` found 6.5 MiB after two restarts
+without the fix. Deriving the offset from the log at every tick, with no stored value, was rejected unmeasured: a replica whose applied
+index trails its log by more than the bound would checkpoint without pause.
 
 The order path is unchanged. `zipf` at 300,000 orders/s, alternating, p99 in ms:
 

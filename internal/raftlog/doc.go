@@ -6,26 +6,40 @@
 // A group's writes are encoded as records. The writer loop takes all pending
 // records, writes them as one checksummed, block-aligned frame and syncs it.
 // Frames fill a segment, and a segment lives in a file that is overwritten by a
-// later segment once no retained entry is in it. The first frame of a segment
-// ends with the state of every group, so only entries pin old segments.
+// later segment once no retained entry is in it. A summary restates everything
+// about every group but its entries, so only entries pin old segments. One ends a
+// segment's first frame, the frames of Close and Probe, and one frame per second.
 //
 // # Invariants
 //
 //   - A crash keeps a prefix of the writes, which includes every write whose
 //     callback ran and that needed an fsync.
 //   - At most one frame is unsynced, and no synced block of a retained segment
-//     changes. An invalid frame that is followed by a valid one is therefore
-//     corruption, and one that is not is a torn write.
+//     changes. An invalid frame that is followed by a valid header is therefore
+//     damage, and one that is not is a torn write.
 //   - After a failed write or fsync the segment ends at its last synced frame.
 //     The records are written again, from memory, into another segment.
 //   - Each segment names its predecessor, the predecessor's length and the
 //     oldest segment still needed. A file is reused only after a durable segment
-//     has excluded it.
+//     has excluded it. A file that had an I/O error is deleted instead.
 //   - Entries stay in memory until they are durable.
 //
-// Damage to the very last frame cannot be told from a torn write. The node then
-// has an old disk, which S15 handles. Close and Probe append a frame, after
-// which such damage is detected.
+// # Damage
+//
+// Recovery skips damaged, unreadable and missing frames. Such a gap may have held
+// any records, and the next summary decides what each group has lost:
+//
+//   - A group whose digest matches has lost nothing.
+//   - Any other keeps only the entries after the gap, and looks truncated.
+//     CheckRecoverable says whether a checkpoint covers the rest.
+//   - If no summary follows, every group is corrupt, as CheckIntegrity reports.
+//
+// Later summaries repeat these verdicts until the group is reset or dropped.
+//
+// Damage to the very last frame, or an end of the newest segment that was zeroed or
+// cut off, cannot be told from a torn write. The node then has an old disk, which
+// S15 handles. The loss of that whole segment is a gap, because its predecessor gets
+// a seal soon after its second frame. journal/log-damage.md has the alternatives.
 //
 // # Locks
 //
