@@ -17,7 +17,7 @@ const (
 )
 
 // ErrOldServer reports a server that cannot take part in a recovery.
-var ErrOldServer = errors.New("its version cannot report its replicas' state; upgrade it first")
+var ErrOldServer = errors.New("it cannot report its replicas' state; upgrade it first")
 
 // recoveryCluster implements recovery.Cluster with calls that any server answers.
 type recoveryCluster struct{ client *Client }
@@ -112,7 +112,7 @@ func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 			case len(addresses) == 0:
 				done(nil, fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent))
 			case len(oldAddresses) > 0:
-				done(nil, fmt.Errorf("each server of %v: %w", oldAddresses, ErrOldServer))
+				done(nil, fmt.Errorf("a server has an older version (%v): %w", oldAddresses, ErrOldServer))
 			default:
 				if membership.ClusterID != 0 {
 					c.locator.setCluster(membership.ClusterID)

@@ -60,24 +60,32 @@ func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 		}
 		return reasons
 	}
+	led := c.inspections[address].Report.findLeadership(shard)
+	if led == nil || led.Term != confirmed.Term {
+		return []string{fmt.Sprintf("the leadership of %s has just ended", address)}
+	}
+	// A change that the survey shows may have been applied since.
+	unapplied := slices.DeleteFunc(append([]keyspace.Descriptor{membership.Descriptor}, confirmed.Pending...), func(d keyspace.Descriptor) bool {
+		return d.Epoch <= led.Descriptor.Epoch
+	})
 	// A stopping learner counts too, since it may be promoted before it stops.
 	isAffected := func(d keyspace.Descriptor) bool { return slices.ContainsFunc(d.Replicas, c.isStopping) }
-	if !isAffected(membership.Descriptor) && !slices.ContainsFunc(confirmed.Pending, isAffected) {
+	if !isAffected(led.Descriptor) && !slices.ContainsFunc(unapplied, isAffected) {
 		return nil
 	}
-	led := c.inspections[address].Report.findLeadership(shard)
-	switch {
-	case led == nil || led.Term != confirmed.Term:
-		return []string{fmt.Sprintf("the leadership of %s has just ended", address)}
-	case len(confirmed.Pending) > 0 || led.Descriptor.Epoch != membership.Epoch:
+	if len(unapplied) > 0 {
 		// An uncommitted demotion needs both other voters (S26).
-		return []string{fmt.Sprintf("the leader at %s is changing the members", address)}
+		reasons = append(reasons, fmt.Sprintf("the leader at %s is changing the members", address))
 	}
-	voters := membership.ListVoters()
+	return append(reasons, c.checkVoters(led)...)
+}
+
+func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
+	voters := led.Descriptor.ListVoters()
 	remaining := slices.DeleteFunc(slices.Clone(voters), c.isStopping)
 	if len(remaining) < len(voters) && 2*len(remaining) <= len(voters) {
 		reason := fmt.Sprintf("%d of %d voters would remain", len(remaining), len(voters))
-		if learners := slices.DeleteFunc(slices.Clone(membership.Replicas), func(r keyspace.Replica) bool { return !r.IsLearner }); len(learners) > 0 {
+		if learners := slices.DeleteFunc(slices.Clone(led.Descriptor.Replicas), func(r keyspace.Replica) bool { return !r.IsLearner }); len(learners) > 0 {
 			reason += fmt.Sprintf(", and the replicas at %v do not vote yet", keyspace.ListAddresses(learners))
 		}
 		reasons = append(reasons, reason)

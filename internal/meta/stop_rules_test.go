@@ -136,8 +136,17 @@ func TestListStopObstacles(t *testing.T) {
 			},
 			expected: []string{"the leader at s1 is changing the members"},
 		},
-		"after a change during the survey": {
-			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.led.Descriptor.Epoch++ },
+		"after a demotion during the survey": {
+			voterCount: 3, stopping: []int{2},
+			injectFault: func(f *stopFixture) {
+				f.led.Descriptor.Epoch, f.led.Descriptor.Replicas = 5, slices.Clone(f.led.Descriptor.Replicas)
+				f.led.Descriptor.Replicas[2].IsLearner = true
+				f.leader.Pending = []keyspace.Descriptor{f.led.Descriptor}
+			},
+			expected: []string{"1 of 2 voters would remain, and the replicas at [s3] do not vote yet"},
+		},
+		"with a committed change that the leader has not applied": {
+			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.led.Descriptor.Epoch-- },
 			expected: []string{"the leader at s1 is changing the members"},
 		},
 		"after the leader died during the survey": {
