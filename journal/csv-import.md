@@ -35,4 +35,53 @@ The first version accepted only plain integers. Of 161 generated spreadsheet var
 misread one: a closing Markdown fence in a one-column file became a coupon code. That is now an error, and
 `5.0` and the Unicode minus sign, which have one reading, are accepted. `1.000`, `1,000`, `12.00` and exponents
 stay errors: the first two differ between locales, the third is probably major currency units, and the last
-has usually been rounded.
+has usually been rounded. (The next section relaxes the rule for exponents.)
+
+## Imports that exited 0 with the wrong rows
+
+A review of 71cff9e found six such files. "Never guess" had been applied to cells, but not to rows or to the store.
+
+| File | Chosen | Rejected, and why |
+|---|---|---|
+| One ID and value, two locations | An error. Each staged row carries a hash of its ignored cells. | Adding the values: a repeated row with another note would oversell. |
+| `Total units,12` | Summary wording, on the last row or with the sum of the rows above. Without such wording, the sum of three or more rows under a label of another form. | Wording alone refuses `Total Recall` anywhere. The sum alone refuses stocks of 1, 2 and 3. Form alone refuses a last coupon with a space. |
+| `'7700123` | The marker is removed before a number or a date. Before other text it is an error, and exports double a leading apostrophe. | Always removing it changes `'tis` silently. |
+| A row exists with another value | It is compared with the current value and the total. | Reading before any write makes every first import pay for a million reads. The starting value would be the exact test, but the API does not return it. |
+| A redeemed coupon | An error unless the cluster agrees, or `--skip-redeemed`. | Skipping by default hides a coupon that is spendable in the cluster. Creating it as redeemed needs an order, or the audit fails. |
+| Truncated UTF-16 | U+FFFD anywhere in decoded UTF-16 is an error. | Checking only IDs misses a cut in an ignored column. |
+
+A footer in unknown words whose value is not the sum still becomes a row.
+
+An exponent is accepted if its digits reach the units: `4.0E+01`, but not `1E+03`. Of 206 generated variants of four
+files, 71cff9e misread one (a no-break space inside an ID, now an error) and refused three ordinary ones (exponents).
+Now none is misread, and each refusal names its cause.
+
+### Cost
+
+Old and new alternately, on 32 cores with a load average of 20 to 30 from other work. `import KIND FILE --dry-run` on a
+million rows; median and range of five runs, in seconds:
+
+| File | 71cff9e | First version (71cff9e in that series) | Final |
+|---|---|---|---|
+| Accounts | 0.87 (0.73-0.99) | 1.12 (0.84) | 0.83 (0.77-0.91) |
+| Items with two ignored columns | 1.00 (0.99-1.17) | 1.10 (0.88) | 0.99 (0.94-1.08) |
+| Coupons without digits | 1.06 (0.91-1.10) | 1.65 (1.05) | 0.79 (0.73-0.88) |
+| Five items (21 runs) | 0.034 | 0.035 (0.036) | 0.035 |
+
+The first version ran a second regular expression on every ID without a digit. Byte checks before both expressions,
+and faster trimming and newline conversion, paid for the new checks. They were not measured separately.
+
+`import accounts` of a million rows into three local 71cff9e servers, in seconds, with every run:
+
+| Series | Version | New rows | Repeated |
+|---|---|---|---|
+| 1 | 71cff9e | 2.8, 2.6 | 2.0, 2.7 |
+| 1 | Write, then read the rows that exist | 2.5, 2.4 | 3.6, 3.2 |
+| 2 | 71cff9e | 3.8, 5.0, 6.0, 2.6 | 4.3, 6.7, 4.9, 4.0 |
+| 2 | Final: read first if most of the last batch existed | 4.1, 6.5, 4.0, 4.5 | 5.4, 9.0, 4.2, 5.2 |
+| 3 | 71cff9e | 4.9, 5.3, 4.6, 3.9 | 5.6, 5.5, 4.4, 2.7 |
+| 3 | Final | 4.5, 4.9, 4.7, 3.0 | 4.5, 5.2, 4.6, 4.7 |
+
+The load average reached 110 in series 3, so only large differences show. Its median CPU time, of the command and the
+cluster together, was 17.0 s before and 15.9 s after for new rows, and 19.0 s and 18.4 s for repeated ones. A file of two
+rows took 0.05 to 0.08 s with both versions.

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/csvimport"
 )
@@ -29,9 +28,9 @@ type importFunc func(context.Context, *client.Client, *csvimport.StagedFile, *im
 
 func newImportCommand() *cobra.Command {
 	return newGroupCommand("import", "Load items, accounts, coupons or adjustments from a CSV file",
-		newImportFileCommand("items", "Create items", newRowImporter(createItems), csvimport.Items),
-		newImportFileCommand("accounts", "Create accounts", newRowImporter(createAccounts), csvimport.Accounts),
-		newImportFileCommand("coupons", "Create coupons", newRowImporter(createCoupons), csvimport.Coupons),
+		(&ledgerImporter{schema: csvimport.Items, createRows: createItems}).newCommand("items"),
+		(&ledgerImporter{schema: csvimport.Accounts, createRows: createAccounts}).newCommand("accounts"),
+		new(couponImporter).newCommand(),
 		newImportFileCommand("adjustments", "Adjust stock or balances", importAdjustments,
 			csvimport.StockAdjustments, csvimport.BalanceAdjustments),
 	)
@@ -62,6 +61,10 @@ so repeating an import is safe.
 		defer staged.Close()
 		report := &importReport{RowCount: staged.RowCount, DuplicateCount: staged.DuplicateCount, ExistingIDs: []string{}}
 		if *isDryRun {
+			if staged.HasRedeemedRows {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s: the columns %q mark coupons as redeemed; unless the cluster agrees, the import needs --skip-redeemed\n",
+					args[0], staged.RedemptionColumns)
+			}
 			return flags.writeResult(cmd, report, fmt.Sprintf("%d %s are valid; %d duplicate rows", report.RowCount, name, report.DuplicateCount))
 		}
 		store, err := flags.connect(cmd)
@@ -116,6 +119,10 @@ type importReport struct {
 	ExistingCount  int64    `json:"existing_count"`
 	DuplicateCount int64    `json:"duplicate_count"`
 	ExistingIDs    []string `json:"existing_ids"` // The lowest few.
+	// ReducedCount is of existing rows whose total equals the file's value, and from which orders have taken.
+	ReducedCount int64 `json:"reduced_count,omitempty"`
+	// SkippedCount is of redeemed coupons that --skip-redeemed left out.
+	SkippedCount int64 `json:"skipped_count,omitempty"`
 
 	mutex sync.Mutex
 	bar   *progressbar.ProgressBar
@@ -136,6 +143,19 @@ func (r *importReport) addRows(rowCount int, existingIDs ...string) {
 	_ = r.bar.Add(rowCount)
 }
 
+func (r *importReport) addReducedRows(rowCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.ReducedCount += rowCount
+}
+
+func (r *importReport) addSkippedRows(rowCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.SkippedCount += int64(rowCount)
+	_ = r.bar.Add(rowCount)
+}
+
 func (r *importReport) format(name string) string {
 	text := fmt.Sprintf("imported %d of %d %s", r.CreatedCount, r.RowCount, name)
 	if r.ExistingCount > 0 {
@@ -143,9 +163,15 @@ func (r *importReport) format(name string) string {
 		if r.ExistingCount > int64(len(r.ExistingIDs)) {
 			text += " and others"
 		}
+		if r.ReducedCount > 0 {
+			text += fmt.Sprintf("\n%d of them now hold less than the file says, because of orders", r.ReducedCount)
+		}
 		if name == "items" || name == "accounts" {
 			text += "\nTo add to existing rows, use `jorvik import adjustments`."
 		}
+	}
+	if r.SkippedCount > 0 {
+		text += fmt.Sprintf("\n%d redeemed coupons were skipped", r.SkippedCount)
 	}
 	if r.DuplicateCount > 0 {
 		text += fmt.Sprintf("\n%d duplicate rows were skipped", r.DuplicateCount)
@@ -153,47 +179,15 @@ func (r *importReport) format(name string) string {
 	return text
 }
 
-// newRowImporter returns an importFunc that calls create concurrently for batches of rows.
-func newRowImporter(create func(context.Context, *client.Client, []csvimport.Row) (existingIDs []string, err error)) importFunc {
-	return func(ctx context.Context, store *client.Client, staged *csvimport.StagedFile, report *importReport) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(bulkConcurrency)
-		for rows, err := range staged.ReadBatches(bulkBatchSize) {
-			if err := cmp.Or(err, ctx.Err()); err != nil {
-				return cmp.Or(group.Wait(), err)
-			}
-			group.Go(func() error {
-				existingIDs, err := create(ctx, store, rows)
-				if err == nil {
-					report.addRows(len(rows), existingIDs...)
-				}
-				return err
-			})
+// processBatches calls process concurrently for the batches of staged, and stops at the first error.
+func processBatches(ctx context.Context, staged *csvimport.StagedFile, process func(context.Context, []csvimport.Row) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkConcurrency)
+	for rows, err := range staged.ReadBatches(bulkBatchSize) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return cmp.Or(group.Wait(), err)
 		}
-		return group.Wait()
+		group.Go(func() error { return process(ctx, rows) })
 	}
-}
-
-func createItems(ctx context.Context, store *client.Client, rows []csvimport.Row) ([]string, error) {
-	items := make([]*jorvikv1.Item, len(rows))
-	for index, row := range rows {
-		items[index] = &jorvikv1.Item{ItemId: row.ID, Stock: row.Value}
-	}
-	return store.CreateItems(ctx, items)
-}
-
-func createAccounts(ctx context.Context, store *client.Client, rows []csvimport.Row) ([]string, error) {
-	accounts := make([]*jorvikv1.Account, len(rows))
-	for index, row := range rows {
-		accounts[index] = &jorvikv1.Account{ShopperId: row.ID, Balance: row.Value}
-	}
-	return store.CreateAccounts(ctx, accounts)
-}
-
-func createCoupons(ctx context.Context, store *client.Client, rows []csvimport.Row) ([]string, error) {
-	couponCodes := make([]string, len(rows))
-	for index, row := range rows {
-		couponCodes[index] = row.ID
-	}
-	return store.CreateCoupons(ctx, couponCodes)
+	return group.Wait()
 }

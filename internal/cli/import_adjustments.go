@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -89,12 +90,17 @@ func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimp
 		if err != nil {
 			return err
 		}
-		exists, err := readTargets(ctx, store, staged.Schema, rows)
+		targets := make([]string, len(rows))
+		for index, row := range rows {
+			targets[index] = row.Target
+		}
+		slices.Sort(targets)
+		ledgers, err := readLedgers(ctx, store, staged.Schema.TargetColumn, slices.Compact(targets))
 		if err != nil {
 			return err
 		}
 		for _, row := range rows {
-			if !exists[row.Target] {
+			if _, exists := ledgers[row.Target]; !exists {
 				problems.Add(&csvimport.LineError{Line: row.Line, Cause: fmt.Errorf("%s %q does not exist", staged.Schema.TargetColumn, row.Target)})
 			}
 		}
@@ -103,27 +109,4 @@ func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimp
 		return fmt.Errorf("nothing was imported:\n%w", problems)
 	}
 	return nil
-}
-
-func readTargets(ctx context.Context, store *client.Client, schema csvimport.Schema, rows []csvimport.Row) (exists map[string]bool, err error) {
-	request := &jorvikv1.ReadSnapshotRequest{}
-	targets := &request.ShopperIds
-	if schema == csvimport.StockAdjustments {
-		targets = &request.ItemIds
-	}
-	exists = make(map[string]bool)
-	for _, row := range rows {
-		if _, isListed := exists[row.Target]; !isListed {
-			exists[row.Target] = false
-			*targets = append(*targets, row.Target)
-		}
-	}
-	snapshot, err := store.ReadSnapshot(ctx, request)
-	for _, item := range snapshot.GetItems() {
-		exists[item.ItemId] = true
-	}
-	for _, account := range snapshot.GetAccounts() {
-		exists[account.ShopperId] = true
-	}
-	return exists, err
 }

@@ -16,6 +16,8 @@ import (
 type importCounts struct {
 	CreatedCount  int `json:"created_count"`
 	ExistingCount int `json:"existing_count"`
+	ReducedCount  int `json:"reduced_count"`
+	SkippedCount  int `json:"skipped_count"`
 }
 
 func TestImportWritesNothingFromInvalidFile(t *testing.T) {
@@ -31,6 +33,50 @@ func TestImportWritesNothingFromInvalidFile(t *testing.T) {
 	assert.Equal(t, importCounts{CreatedCount: 5001}, decodeJSON[importCounts](t, s.runWithInput(0, file, "import coupons - --json")))
 	assert.Equal(t, importCounts{CreatedCount: 1, ExistingCount: 5001},
 		decodeJSON[importCounts](t, s.runWithInput(0, file+"@new,\n", "import coupons - --json")))
+}
+
+func TestImportReportsRowThatExistsWithAnotherValue(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "order place --order-id @1 --shopper-id @alice --item @rug --amount 300")
+	const accounts = "shopper_id,balance\n@alice,1000000\n@bob,10\n"
+	assert.Equal(t, importCounts{ExistingCount: 2, ReducedCount: 1}, decodeJSON[importCounts](t, s.runWithInput(0, accounts, "import accounts - --json")))
+	assert.Contains(t, s.runWithInput(1, "shopper_id,balance\n@bob,11\n", "import accounts -").stderr, "exists with balance 10 and total_funded 10")
+
+	const items = "item_id,stock\n@vase,3\n@rug,7\n"
+	assert.Contains(t, s.runWithInput(1, items, "import items -").stderr,
+		s.expand(`line 3: item_id "@rug" has stock 7 here, but exists with stock 0 and total_supplied 1`))
+	assert.Equal(t, "3", s.getField("item get --item-id @vase", "stock"))
+	assert.Equal(t, importCounts{ExistingCount: 2}, decodeJSON[importCounts](t, s.runWithInput(0, items, "import items - --json --skip-existing")))
+	assert.Equal(t, "0", s.getField("item get --item-id @rug", "stock"))
+}
+
+func TestImportNeverCreatesRedeemedCoupon(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	const file = "coupon_code,redeemed_by_order_id\n@FRESH,\n@SPENT,@1\n@WELCOME,@2\n"
+	assert.Contains(t, s.runWithInput(0, file, "import coupons - --dry-run").stderr, "--skip-redeemed")
+	assert.Regexp(t, `\nline 3: .*SPENT" is redeemed in the file.*\nline 4: .*WELCOME" is redeemed`, s.runWithInput(1, file, "import coupons -").stderr)
+	s.run(1, "coupon get --coupon-code @FRESH")
+
+	assert.Equal(t, importCounts{CreatedCount: 1, SkippedCount: 2}, decodeJSON[importCounts](t, s.runWithInput(0, file, "import coupons - --json --skip-redeemed")))
+	s.run(0, "coupon get --coupon-code @FRESH")
+	s.run(1, "coupon get --coupon-code @SPENT")
+}
+
+func TestExportsAfterSaleImportAsExistingRows(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "order place --order-id @1 --shopper-id @alice --item @rug --amount 300 --coupon-code @WELCOME")
+	s.run(0, "item adjust --request-id @restock --item-id @rug --delta 5")
+	for _, table := range []string{"items", "accounts", "coupons"} {
+		path := filepath.Join(t.TempDir(), table+".csv")
+		s.run(0, "export "+table+" --output", path)
+		exported, err := os.ReadFile(path)
+		require.NoError(t, err)
+		expected := importCounts{ExistingCount: strings.Count(string(exported), "\n") - 1}
+		assert.Equal(t, expected, decodeJSON[importCounts](t, s.run(0, "import "+table+" --json", path)), table)
+	}
 }
 
 func TestImportAppliesAdjustmentsInFileOrder(t *testing.T) {

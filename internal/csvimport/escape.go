@@ -1,16 +1,25 @@
 package csvimport
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-const formulaCharacters = "=+-@＝＋－＠"
+const (
+	formulaCharacters = "=+-@＝＋－＠"
+	// These get into a cell by copying or by a failed conversion, and no caller would type them in an ID.
+	strayCharacters = "\u00a0\u00ad\u2007\u2009\u200b\u200e\u200f\u202f\ufeff\ufffd"
+)
+
+var errAmbiguousApostrophe = errors.New("starts with an apostrophe, which may be a spreadsheet's text marker; remove it, or double it if it is part of the identifier")
 
 var (
 	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)|(grand |sub)?totals?:?|coupon[_ ]?code|\x60{3})$`)
+	// Shops write these as '007, so that a spreadsheet does not convert them to numbers or dates.
+	numericText = regexp.MustCompile(`^\d[\d .,:/Ee+-]*$`)
 	// In many locales a spreadsheet also starts a new cell after a semicolon.
 	embeddedFormula        = regexp.MustCompile(`;(['" ]*[=+\-@＝＋－＠])`)
 	escapedEmbeddedFormula = regexp.MustCompile(`;'(['" ]*[=+\-@＝＋－＠])`)
@@ -23,19 +32,27 @@ func EscapeText(text string) string {
 		text = embeddedFormula.ReplaceAllString(text, ";'$1")
 	}
 	prefix, suffix := getEscapes(text)
+	if strings.HasPrefix(text, "'") {
+		prefix = "'"
+	}
 	return prefix + text + suffix
 }
 
-// unescapeText removes only the apostrophes that EscapeText would add, so 'tis stays 'tis.
-func unescapeText(cell string) string {
-	if strings.HasPrefix(cell, "'") {
+// unescapeText removes the apostrophes of EscapeText, and the text markers of other programs' exports.
+func unescapeText(cell string) (string, error) {
+	if text, hasApostrophe := strings.CutPrefix(cell, "'"); hasApostrophe {
 		prefix, suffix := getEscapes(cell)
-		cell = strings.TrimSuffix(strings.TrimPrefix(cell, prefix), suffix)
+		if prefix == "" && !strings.HasPrefix(text, "'") && !numericText.MatchString(text) {
+			return "", errAmbiguousApostrophe
+		}
+		cell = strings.TrimSuffix(text, suffix)
+	} else if text, isFormula := strings.CutPrefix(cell, `="`); isFormula && strings.Count(text, `"`) == 1 && strings.HasSuffix(text, `"`) {
+		return strings.TrimSuffix(text, `"`), nil
 	}
 	if strings.Contains(cell, ";") {
 		cell = escapedEmbeddedFormula.ReplaceAllString(cell, ";$1")
 	}
-	return cell
+	return cell, nil
 }
 
 // getEscapes ignores the apostrophes around text, so it gives the same result before and after escaping.
@@ -46,7 +63,8 @@ func getEscapes(text string) (prefix, suffix string) {
 	switch {
 	case isPadding(last):
 		return "'", "'"
-	case isPadding(first) || strings.ContainsRune(formulaCharacters, first) || isSpreadsheetArtifact(text):
+	case isPadding(first) || strings.ContainsRune(formulaCharacters, first) ||
+		isSpreadsheetArtifact(text) || isFooterLabel(text) || findStrayCharacter(text) != 0:
 		return "'", ""
 	}
 	return "", ""
@@ -60,7 +78,20 @@ func isPadding(r rune) bool {
 
 // isSpreadsheetArtifact reports whether cell is more likely written by a spreadsheet than an identifier.
 func isSpreadsheetArtifact(cell string) bool {
-	// The first two conditions spare nearly every identifier the regular expression.
-	return len(cell) <= 24 && (strings.ContainsAny(cell, "+#") || !strings.ContainsFunc(cell, unicode.IsDigit)) &&
-		spreadsheetArtifact.MatchString(cell)
+	if cell == "" || len(cell) > 24 {
+		return false
+	}
+	// This spares nearly every identifier the regular expression.
+	isCandidate := cell[0] == '#' || strings.Contains(cell, "+") || (strings.Contains("cgstCGST`", cell[:1]) && !hasDigit(cell))
+	return isCandidate && spreadsheetArtifact.MatchString(cell)
+}
+
+// findStrayCharacter returns the first of strayCharacters in text, or 0.
+func findStrayCharacter(text string) rune {
+	for _, r := range text {
+		if r >= utf8.RuneSelf && strings.ContainsRune(strayCharacters, r) {
+			return r
+		}
+	}
+	return 0
 }

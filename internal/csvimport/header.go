@@ -18,10 +18,13 @@ type Header struct {
 	Schema         Schema
 	Line           int64 // The lines above it are skipped.
 	IgnoredColumns []string
+	// RedemptionColumns are those that can mark a coupon as redeemed.
+	RedemptionColumns []string
 
 	delimiter                        rune
 	columnCount                      int
 	idIndex, targetIndex, valueIndex int // -1 if the schema has no such column.
+	redemptionColumns                []redemptionColumn
 }
 
 // findHeader returns the first line of prefix that has every column of one of schemas, and the offset
@@ -88,6 +91,9 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 		return Header{}, false, nil
 	}
 	usedIndexes := []int{header.idIndex, header.targetIndex, header.valueIndex}
+	if header.Schema == Coupons {
+		header.redemptionColumns = findRedemptionColumns(names)
+	}
 	for index, name := range names {
 		if name == "" {
 			continue
@@ -99,7 +105,11 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 		if slices.Contains(usedIndexes, slices.Index(names, name)) {
 			return Header{}, false, fmt.Errorf("column %q appears twice", cells[index])
 		}
-		header.IgnoredColumns = append(header.IgnoredColumns, strings.TrimSpace(cells[index]))
+		if slices.ContainsFunc(header.redemptionColumns, func(column redemptionColumn) bool { return column.index == index }) {
+			header.RedemptionColumns = append(header.RedemptionColumns, strings.TrimSpace(cells[index]))
+		} else {
+			header.IgnoredColumns = append(header.IgnoredColumns, strings.TrimSpace(cells[index]))
+		}
 	}
 	return header, true, nil
 }

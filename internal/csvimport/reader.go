@@ -2,9 +2,11 @@ package csvimport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"strings"
@@ -17,9 +19,14 @@ const (
 	readBufferBytes = 256 << 10
 	// maxRecordBytes bounds memory when an unclosed quote makes the rest of the file one cell.
 	maxRecordBytes = 1 << 20
+	// The UTF-16 decoder reports invalid input only by this substitute.
+	replacementCharacter = "\ufffd"
 )
 
-var errRecordTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRecordBytes)
+var (
+	errRecordTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRecordBytes)
+	errInvalidUTF16  = errors.New("the text is not valid UTF-16: the file is truncated, or has an unpaired surrogate or U+FFFD")
+)
 
 // LineError is a problem with one line of a file.
 type LineError struct {
@@ -36,10 +43,19 @@ type rowReader struct {
 	source   *recordLimiter
 	records  *csv.Reader
 	lastLine int64
+	isUTF16  bool
+	footer   footerDetector
+	hashSeed maphash.Seed
 }
 
 func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
-	text := transform.NewReader(source, transform.Chain(unicode.BOMOverride(transform.Nop), newlineNormalizer{}))
+	encoded := bufio.NewReader(source)
+	byteOrderMark, err := encoded.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	isUTF16 := string(byteOrderMark) == "\xff\xfe" || string(byteOrderMark) == "\xfe\xff"
+	text := transform.NewReader(encoded, transform.Chain(unicode.BOMOverride(transform.Nop), newlineNormalizer{}))
 	buffered := bufio.NewReaderSize(text, readBufferBytes)
 	prefix, err := buffered.Peek(readBufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -49,11 +65,17 @@ func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if before, _, isInvalid := bytes.Cut(prefix[:dataOffset], []byte(replacementCharacter)); isUTF16 && isInvalid {
+		return nil, &LineError{Line: 1 + int64(bytes.Count(before, []byte("\n"))), Cause: errInvalidUTF16}
+	}
 	if _, err := buffered.Discard(dataOffset); err != nil {
 		return nil, err
 	}
 	limiter := &recordLimiter{source: buffered}
-	return &rowReader{header: header, source: limiter, records: newCSVReader(limiter, header.delimiter), lastLine: header.Line}, nil
+	return &rowReader{
+		header: header, source: limiter, records: newCSVReader(limiter, header.delimiter), lastLine: header.Line,
+		isUTF16: isUTF16, footer: footerDetector{header: &header}, hashSeed: maphash.MakeSeed(),
+	}, nil
 }
 
 // readRow returns the next row that is not empty, a *LineError after which reading may continue,
@@ -62,20 +84,13 @@ func (r *rowReader) readRow() (Row, error) {
 	for {
 		r.source.byteCount = 0
 		cells, err := r.records.Read()
-		if parseError, ok := errors.AsType[*csv.ParseError](err); ok && r.source.byteCount <= maxRecordBytes {
-			cause := fmt.Errorf(`%w; enclose a cell that contains a quote in quotes, and double that quote: "12"" pizza"`, parseError.Err)
-			return Row{}, &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: cause}
-		}
 		if err != nil {
-			if r.source.byteCount > maxRecordBytes {
-				err = errRecordTooLong
-			}
-			return Row{}, fmt.Errorf("after line %d: %w", r.lastLine, err)
+			return Row{}, r.convertReadError(err)
 		}
 		line, _ := r.records.FieldPos(0)
 		r.lastLine = r.header.Line + int64(line)
 		for index, cell := range cells {
-			cells[index] = strings.TrimFunc(cell, isPadding)
+			cells[index] = trimPadding(cell)
 		}
 		if !slices.ContainsFunc(cells, isNotEmpty) {
 			continue
@@ -84,6 +99,9 @@ func (r *rowReader) readRow() (Row, error) {
 		if err == nil {
 			err = r.checkNoRowIsQuoted(cells)
 		}
+		if err == nil {
+			err = r.footer.addRow(row, cells[r.header.idIndex])
+		}
 		if err != nil {
 			return Row{}, &LineError{Line: r.lastLine, Cause: err}
 		}
@@ -91,8 +109,25 @@ func (r *rowReader) readRow() (Row, error) {
 	}
 }
 
+func (r *rowReader) convertReadError(err error) error {
+	if r.source.byteCount > maxRecordBytes {
+		err = errRecordTooLong
+	} else if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+		cause := fmt.Errorf(`%w; enclose a cell that contains a quote in quotes, and double that quote: "12"" pizza"`, parseError.Err)
+		return &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: cause}
+	} else if errors.Is(err, io.EOF) {
+		if cause := r.footer.checkLastRow(); cause != nil {
+			return &LineError{Line: r.footer.last.Line, Cause: cause}
+		}
+	}
+	return fmt.Errorf("after line %d: %w", r.lastLine, err)
+}
+
 func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 	header, schema := &r.header, &r.header.Schema
+	if r.isUTF16 && slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, replacementCharacter) }) {
+		return Row{}, errInvalidUTF16
+	}
 	if len(cells) > header.columnCount && slices.ContainsFunc(cells[header.columnCount:], isNotEmpty) {
 		return Row{}, fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q",
 			len(cells), header.columnCount, header.delimiter)
@@ -112,7 +147,22 @@ func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 	if header.valueIndex >= 0 {
 		row.Value, err = schema.parseValue(cells[header.valueIndex])
 	}
+	row.IsRedeemed = isMarkedRedeemed(header.redemptionColumns, cells)
+	// Without a value, adding duplicate rows and keeping one of them have the same result.
+	if row.Value != 0 {
+		row.ignoredCellsHash = r.hashIgnoredCells(cells)
+	}
 	return row, err
+}
+
+// hashIgnoredCells returns 0 if they are all empty.
+func (r *rowReader) hashIgnoredCells(cells []string) (sum uint64) {
+	for index, cell := range cells {
+		if cell != "" && index != r.header.idIndex && index != r.header.targetIndex && index != r.header.valueIndex {
+			sum += maphash.String(r.hashSeed, cell) * uint64(2*index+1) // The odd factor distinguishes columns.
+		}
+	}
+	return sum
 }
 
 // checkNoRowIsQuoted detects a stray pair of quotes, which makes the rows between them part of one cell.
@@ -127,6 +177,14 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 		}
 	}
 	return nil
+}
+
+func trimPadding(cell string) string {
+	isVisibleASCII := func(character byte) bool { return ' ' < character && character <= '~' }
+	if cell == "" || (isVisibleASCII(cell[0]) && isVisibleASCII(cell[len(cell)-1])) {
+		return cell
+	}
+	return strings.TrimFunc(cell, isPadding)
 }
 
 func isNotEmpty(cell string) bool { return cell != "" }
@@ -156,8 +214,12 @@ func (newlineNormalizer) Transform(destination, source []byte, atEOF bool) (writ
 	} else if !atEOF && count > 0 && source[count-1] == '\r' {
 		count, err = count-1, transform.ErrShortSrc
 	}
-	for index, character := range source[:count] {
-		if character == '\r' && (index+1 == len(source) || source[index+1] != '\n') {
+	for index := 0; ; index++ {
+		offset := bytes.IndexByte(source[index:count], '\r')
+		if offset < 0 {
+			break
+		}
+		if index += offset; index+1 == len(source) || source[index+1] != '\n' {
 			destination[index] = '\n'
 		}
 	}

@@ -3,13 +3,16 @@ package csvimport
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"io"
 	"iter"
 	"os"
+
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// rowHeaderBytes is the line, the value and the lengths of the two identifiers.
-const rowHeaderBytes = 8 + 8 + 1 + 1
+// maxRowBytes is three varints, the redemption flag, and two identifiers with their lengths.
+const maxRowBytes = 3*binary.MaxVarintLen64 + 1 + 2*256
 
 // rowFile is a temporary file of rows, which is first written and then read.
 type rowFile struct {
@@ -27,10 +30,15 @@ func createRowFile(directory string) (*rowFile, error) {
 }
 
 func (f *rowFile) appendRow(row Row) error {
-	buffer := binary.LittleEndian.AppendUint64(f.writer.AvailableBuffer(), uint64(row.Line))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(row.Value))
-	buffer = append(buffer, byte(len(row.ID)), byte(len(row.Target)))
-	buffer = append(append(buffer, row.ID...), row.Target...)
+	buffer := binary.AppendUvarint(f.writer.AvailableBuffer(), uint64(row.Line))
+	buffer = binary.AppendUvarint(buffer, uint64(row.Value))
+	buffer = binary.AppendUvarint(buffer, row.ignoredCellsHash)
+	isRedeemed := byte(0)
+	if row.IsRedeemed {
+		isRedeemed = 1
+	}
+	buffer = append(buffer, isRedeemed)
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, row.ID), row.Target)
 	f.rowCount++
 	_, err := f.writer.Write(buffer)
 	return err
@@ -48,9 +56,8 @@ func (f *rowFile) readRows() iter.Seq2[Row, error] {
 			return
 		}
 		reader := bufio.NewReaderSize(f.file, 64<<10)
-		buffer := make([]byte, 2*256)
 		for range f.rowCount {
-			row, err := decodeRow(reader, buffer)
+			row, err := decodeRow(reader)
 			if !yield(row, err) || err != nil {
 				return
 			}
@@ -58,18 +65,21 @@ func (f *rowFile) readRows() iter.Seq2[Row, error] {
 	}
 }
 
-func decodeRow(reader io.Reader, buffer []byte) (Row, error) {
-	if _, err := io.ReadFull(reader, buffer[:rowHeaderBytes]); err != nil {
+func decodeRow(source *bufio.Reader) (Row, error) {
+	buffer, err := source.Peek(maxRowBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return Row{}, err
 	}
-	row := Row{Line: int64(binary.LittleEndian.Uint64(buffer)), Value: int64(binary.LittleEndian.Uint64(buffer[8:]))}
-	idLength, textLength := int(buffer[16]), int(buffer[16])+int(buffer[17])
-	if _, err := io.ReadFull(reader, buffer[:textLength]); err != nil {
+	reader := wire.NewReader(buffer)
+	row := Row{
+		Line: int64(reader.Uvarint()), Value: int64(reader.Uvarint()), ignoredCellsHash: reader.Uvarint(),
+		IsRedeemed: reader.Byte() != 0, ID: string(reader.Bytes()), Target: string(reader.Bytes()),
+	}
+	if err := reader.Err(); err != nil {
 		return Row{}, err
 	}
-	text := string(buffer[:textLength])
-	row.ID, row.Target = text[:idLength], text[idLength:]
-	return row, nil
+	_, err = source.Discard(len(buffer) - len(reader.Rest()))
+	return row, err
 }
 
 // close discards the file, so its errors do not matter.

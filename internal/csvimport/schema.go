@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -18,14 +17,15 @@ type Schema struct {
 	IDColumn        string // Unique within a file.
 	TargetColumn    string // A second identifier.
 	ValueColumn     string // An integer.
+	ExportColumn    string // The further column of an export, which an import does not write.
 	AllowsNegatives bool
 	IsMoney         bool
 }
 
 // The kinds of file.
 var (
-	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock"}
-	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance", IsMoney: true}
+	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock", ExportColumn: "total_supplied"}
+	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance", ExportColumn: "total_funded", IsMoney: true}
 	Coupons            = Schema{IDColumn: "coupon_code"}
 	StockAdjustments   = Schema{IDColumn: "request_id", TargetColumn: "item_id", ValueColumn: "delta", AllowsNegatives: true}
 	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true, IsMoney: true}
@@ -44,10 +44,17 @@ type Row struct {
 	ID     string
 	Target string
 	Value  int64
+	// IsRedeemed means that the file marks the coupon as redeemed.
+	IsRedeemed bool
+
+	ignoredCellsHash uint64
 }
 
 func parseIdentifier(column, cell string) (string, error) {
-	identifier := unescapeText(cell)
+	identifier, err := unescapeText(cell)
+	if err != nil {
+		return "", fmt.Errorf("%s %.140q %w", column, cell, err)
+	}
 	if err := order.ValidateIdentifier(column, identifier); err != nil {
 		message := status.Convert(err).Message()
 		if !utf8.ValidString(identifier) {
@@ -59,24 +66,20 @@ func parseIdentifier(column, cell string) (string, error) {
 		return "", fmt.Errorf("%s %q looks like a rounded number, an error value, a total or a repeated header; if it is the identifier, write it as '%s",
 			column, cell, cell)
 	}
+	if stray := findStrayCharacter(cell); stray != 0 && cell[0] != '\'' {
+		return "", fmt.Errorf("%s %+q contains the invisible or replacement character %U; retype it, or if it is the identifier, put an apostrophe first",
+			column, cell, stray)
+	}
 	return identifier, nil
 }
 
 func (s Schema) parseValue(cell string) (int64, error) {
-	// Data frames write 5 as 5.0. More zeros could be a thousands group, and money could be in major units.
-	digits := cell
-	if !s.IsMoney {
-		digits = strings.TrimSuffix(cell, ".0")
-	}
-	value, err := strconv.ParseInt(strings.Replace(digits, "\u2212", "-", 1), 10, 64)
+	value, err := parseInteger(cell, s.IsMoney)
 	switch {
 	case cell == "":
 		return 0, fmt.Errorf("%s is required", s.ValueColumn)
-	case errors.Is(err, strconv.ErrRange):
-		return 0, fmt.Errorf("%s %.40s does not fit in 64 bits", s.ValueColumn, cell)
 	case err != nil:
-		return 0, fmt.Errorf("%s %.40q is not a plain integer; remove separators, decimals and units, and write money in minor units (1999 for 19.99)",
-			s.ValueColumn, cell)
+		return 0, fmt.Errorf("%s %.40q %w", s.ValueColumn, cell, err)
 	case value < 0 && !s.AllowsNegatives:
 		return 0, fmt.Errorf("%s is %d, and must not be negative", s.ValueColumn, value)
 	}

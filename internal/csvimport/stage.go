@@ -57,8 +57,9 @@ func (e *ValidationError) Error() string {
 // StagedFile holds the rows of a valid file.
 type StagedFile struct {
 	Header
-	RowCount       int64 // Of distinct rows.
-	DuplicateCount int64 // Of rows that are equal to an earlier row, and are skipped.
+	RowCount        int64 // Of distinct rows.
+	DuplicateCount  int64 // Of rows that are equal to an earlier row, and are skipped.
+	HasRedeemedRows bool
 
 	directory      string
 	rows           *rowFile
@@ -129,6 +130,7 @@ func (s *StagedFile) copyRows(ctx context.Context, reader *rowReader, partitions
 		if err != nil {
 			return err
 		}
+		s.HasRedeemedRows = s.HasRedeemedRows || row.IsRedeemed
 		index := maphash.String(seed, row.ID) % partitionCount
 		if partitions[index] == nil {
 			if partitions[index], err = createRowFile(s.directory); err != nil {
@@ -171,17 +173,27 @@ func (s *StagedFile) findDuplicates(partition *rowFile, firstRows map[string]Row
 		switch {
 		case !isDuplicate:
 			firstRows[row.ID] = row
-		case first.Target == row.Target && first.Value == row.Value:
-			s.duplicateLines[row.Line/64].Or(1 << (row.Line % 64))
-		default:
+		case first.Target != row.Target || first.Value != row.Value || first.IsRedeemed != row.IsRedeemed:
 			problems.Add(&LineError{Line: row.Line, Cause: fmt.Errorf("duplicate %s %q has %s here, but %s on line %d",
 				s.Schema.IDColumn, row.ID, s.describeValues(row), s.describeValues(first), first.Line)})
+		case first.ignoredCellsHash != row.ignoredCellsHash:
+			problems.Add(&LineError{Line: row.Line, Cause: fmt.Errorf(
+				"duplicate %s %q differs from line %d in another column, so its %s may be a repeat or an addition; keep one row with the whole %[4]s",
+				s.Schema.IDColumn, row.ID, first.Line, s.Schema.ValueColumn)})
+		default:
+			s.duplicateLines[row.Line/64].Or(1 << (row.Line % 64))
 		}
 	}
 	return nil
 }
 
 func (s *StagedFile) describeValues(row Row) string {
+	switch {
+	case row.IsRedeemed:
+		return "a redemption"
+	case s.Schema == Coupons:
+		return "no redemption"
+	}
 	description := fmt.Sprintf("%s %d", s.Schema.ValueColumn, row.Value)
 	if row.Target != "" {
 		description += fmt.Sprintf(" for %s %q", s.Schema.TargetColumn, row.Target)
