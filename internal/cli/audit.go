@@ -19,7 +19,7 @@ func newAuditCommand() *cobra.Command {
   - balance plus held and captured amounts equals total_funded;
   - nothing is negative;
   - each order has its hold and its coupon, and the reverse.
-It is safe during a sale. The exit status is 1 if there is a violation.`,
+It is safe during a sale, and needs the admin role. The exit status is 1 if there is a violation.`,
 		Args:    cobra.NoArgs,
 		Example: "  jorvik audit\n  jorvik audit --concurrency 2 --json",
 	}, func(cmd *cobra.Command, _ *client.Client, flags *clientFlags) (err error) {
