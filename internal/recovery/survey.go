@@ -182,7 +182,10 @@ func (s *Survey) findNewestDescriptor(shard keyspace.ShardID) (newest keyspace.D
 		if report := server.findReplica(shard); report != nil && report.Membership.Epoch > newest.Epoch {
 			newest = report.Membership.Descriptor
 		}
-		if shard == keyspace.MetaShardID {
+	}
+	// This comes last, or the bare epoch would hide the descriptor that a later server reports.
+	if shard == keyspace.MetaShardID {
+		for _, server := range s.Servers {
 			newest.Epoch = max(newest.Epoch, server.MetadataEpoch)
 		}
 	}
