@@ -1,0 +1,68 @@
+# Damage in the Raft log
+
+## Problem
+
+One bad bit in any retained frame stopped a server, although checkpoints usually cover most of the log. With such a bit on two of three
+servers, the cluster stayed down even after the documented remedy. One unwritable file was retried forever, and so was a relocation's
+read of a bad sector. Most refusals to start named neither the file nor a remedy.
+
+All groups share each frame, and a damaged frame's contents are unknown. It may have held a vote, a tombstone, or entries that replaced
+earlier ones. So skipping it is safe only with evidence from later frames.
+
+## Options
+
+None of the rejected options was built, so they have no measurements.
+
+| Option | Verdict |
+|---|---|
+| Keep only the entries after the gap, for every group | Safe, but an idle group with one uncheckpointed entry is lost to a bit in another group's frame. |
+| Restate each group's last entry, and join by Raft's log matching | It proves idle groups whole. It cannot prove a busy group that was absent from the damaged frame. |
+| Restate a counter of each group's entry records | A group that is dropped and created again within a gap can reach the same count. |
+| **Restate a digest of each group's entries and resets** | Equal digests prove that the gap held none of them. It costs three multiplications per entry. |
+| List the groups of the previous frame in every frame | It would confine damage to a single frame in the last second too, at a cost in every round. |
+
+A summary with the digests ends a segment's first frame, the frames of `Close` and `Probe`, and one frame per second. At about 200 bytes
+per group, 80 groups add 16 KB a second to a busy log (calculated). Damage after the last summary makes every group corrupt. That needs a
+crash, and damage to the last second's frames, or the last five seconds' on a server that has just become idle.
+
+Three smaller decisions:
+
+- **An entry stores the previous entry's term**, in one more byte. A gap often ends exactly at an idle group's checkpoint, and a truncation
+  point needs that term. Version 1 lacks it, and gives up one more entry.
+- **A seal reveals a missing newest segment.** Without it, a deleted newest file looks like an old disk, and an unreadable free file cannot
+  be told from an unreadable newest one. The seal is written in the background after the successor's second frame, so a torn first frame
+  stays a torn write. A zeroed or cut end of the newest file remains undetectable.
+- **A relocation gives up after three failed reads.** It then copies only the entries after the damage. Marking the whole group corrupt
+  would have been simpler, but wrong where a checkpoint covers the bad entry.
+
+The log refuses to open only if it is another node's, if its ID cannot be determined, or if damage took a registration whose store or
+later records exist.
+
+## Unwritable files
+
+A file with an I/O error is not reused, and is deleted once it is free. A new file whose first write fails is deleted at once, and failing
+rounds rotate through three names, so a disk that cannot delete either gains at most three files. Every other retry uses a failed file,
+because a full disk has no room for a new one. `Open` rewrites the last frame; if that fails, it copies the frame to a new file.
+
+## What the property test found
+
+`TestDamageGivesTheTrueStateOrAnError` applies one to three faults to a random history, and then restarts and recycles. Its first 3,000
+seeds found two defects:
+
+- **A proof depended on a segment that was then released** (2 seeds). With a segment's first frame damaged, the digest's starting value came
+  from the segment before. After that was recycled, the next start could no longer prove a group whole, and dropped entries that the first
+  had kept. The earlier segment now stays.
+- **A damaged copy of the newest file won over the original** (1 seed). The file with more valid frames now wins.
+
+Four earlier failures came from the test's disk, whose bad sectors stayed unreadable after new frames were written to them. That is new damage
+in every restart, so the model now remaps a written sector. Afterwards 4,500 seeds passed (`-seeds 1500`).
+
+## Cost
+
+`go test ./internal/raftlog -run '^$' -bench Append/logs=1/direct/recycling`, alternating with 71cff9e, on 32 vCPUs with a virtio disk. Other
+work kept the load average at 120 to 150, so these runs can show only a large change.
+
+| Runs | 71cff9e p50, ms | New p50 | 71cff9e p99 | New p99 |
+|---|---|---|---|---|
+| `-benchtime 2500x`, old first | 1.6, 1.6, 1.6, 1.7 | 2.1, 2.9, 1.8, 1.8 | 9.9, 11, 9.9, 16 | 12, 17, 11, 8.5 |
+| `-benchtime 4000x`, new first | 1.3, 1.6, 1.8, 2.0, 2.0 | 1.6, 1.5, 1.6, 1.9, 2.4 | 8.2, 11, 11, 10, 10 | 13, 9.3, 10, 9.8, 18 |
