@@ -47,6 +47,7 @@ var (
 	pathAbsentReplicaLost    = coverage.NewPath("rejoin_absent_replica_lost")
 	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks")
 	pathChildWithoutStore    = coverage.NewPath("rejoin_split_child_without_store")
+	pathUnverifiedCommit     = coverage.NewPath("rejoin_unverified_commit")
 	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
 	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")
 

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,11 +20,21 @@ type raftNode struct {
 	onStep func()
 }
 
+func newRaftConfig(id keyspace.ReplicaID, storage raft.Storage, appliedIndex uint64, maxUncommittedBytes int, logger *slog.Logger) *raft.Config {
+	return &raft.Config{
+		ID: uint64(id), Storage: storage, Applied: appliedIndex, Logger: raftLogger{logger},
+		ElectionTick: 2, HeartbeatTick: 1, // unused, but validated
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyBytes, MaxUncommittedEntriesSize: uint64(maxUncommittedBytes),
+	}
+}
+
 // step passes Raft a message. Raft refuses only a response from a replica that is no
 // longer a member, which needs no handling.
 func (n *raftNode) step(message *raftpb.Message) {
-	if err := n.Step(message); err != nil && err != raft.ErrStepPeerNotFound { //nolint:errorlint // Raft returns the sentinel itself.
-		panic("replica: Raft refused " + message.GetType().String() + ": " + err.Error())
+	if err := n.Step(message); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
+		panic(fmt.Sprintf("replica: Raft refused %v: %v", message.GetType(), err))
 	}
 	n.onStep()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -91,6 +93,10 @@ func (r *faultRun) injectFaults() {
 	for range 14 {
 		r.injectFault(r.nodes[r.Random().IntN(len(r.nodes))])
 		r.RunFor(r.DrawDuration(0, []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[r.Random().IntN(3)]))
+		if r.DrawBool(0.08) {
+			// Leaders demote, and servers recover, while the faults last.
+			r.RunFor(r.DrawDuration(2*time.Second, 4*time.Second))
+		}
 	}
 }
 
@@ -181,6 +187,7 @@ func (r *faultRun) repair() {
 	}
 	r.heal()
 	r.SetNetworkConditions(simenv.NetworkConditions{})
+	defer r.repeat(5*time.Second, r.recoverFromTwoLostVoters)()
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
 		r.write(position)
@@ -189,6 +196,21 @@ func (r *faultRun) repair() {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
+}
+
+// recoverFromTwoLostVoters plays the operator in the one case that is not automatic. Beside
+// the faulty disk, a voter is lost if it has skipped a split, or restarted before creating
+// the replica that a recovery gave it.
+func (r *faultRun) recoverFromTwoLostVoters() {
+	for _, n := range r.nodes {
+		for _, status := range n.host.GetReplicas() {
+			if errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {
+				r.t.Log("the operator recovers from", status.Obstacle)
+				r.startDeclaration(false, nil, func(recovery.Progress, error) {})
+				return
+			}
+		}
+	}
 }
 
 // isFullyReplicated also requires that no removed replica remains.

@@ -34,13 +34,7 @@ func (r *replica) startRaft() {
 	r.appendToLog(raftlog.Write{HardState: state, Sync: true}, nil)
 
 	r.log.confState = newConfState(r.appliedMembership.Descriptor)
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(r.id), Storage: &r.log, Applied: r.applied.Index, Logger: raftLogger{r.logger},
-		ElectionTick: 2, HeartbeatTick: 1, // unused, but validated
-		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxApplyBytes, MaxUncommittedEntriesSize: uint64(r.config.MaxUncommittedBytes),
-	})
+	node, err := raft.NewRawNode(newRaftConfig(r.id, &r.log, r.applied.Index, r.config.MaxUncommittedBytes, r.logger))
 	if err != nil {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
@@ -100,6 +94,13 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 func (r *replica) receiveFromLeader(message *raftpb.Message) {
 	if message.GetTerm() >= r.term {
 		r.leaderContactTick.Store(r.host.tickCount.Load())
+	}
+	// Raft trusts a heartbeat's commit index without comparing logs. One that was delayed may rest on
+	// an acknowledgement that this disk has forgotten, and its sender may have stepped down before
+	// S15 asked it. An entry of the sender's term proves that the logs match up to there.
+	if commit := (entryID{Index: message.GetCommit(), Term: message.GetTerm()}); message.GetType() == raftpb.MsgHeartbeat && commit.Index > r.commitIndex && !r.log.hasEntry(commit) {
+		pathUnverifiedCommit.Record()
+		message.Commit = nil
 	}
 	isFull := r.host.isLogBacklogged.Load() || r.isApplyPaused && r.log.Size() > r.config.Log.SizeBudget/4
 	if isFull && len(message.Entries) > 0 {

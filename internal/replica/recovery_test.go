@@ -8,7 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 func (c *cluster) requireVoters(expected ...*testNode) {
@@ -108,4 +111,194 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	c.changeMember(Promote, c.nodes[0])
 	c.waitUntil("the old disk to rejoin", func() bool { return c.nodes[0].host.CheckReadiness() == nil })
 	require.Len(t, c.nodes[0].getStatus(firstShard).Descriptor.Replicas, 3)
+}
+
+// Node 2 is replaced while it is cut off. Node 0 is erased and rebuilt elsewhere. Only then is node 1 restored.
+func TestNewIdentityDoesNotCompleteObsoleteMembership(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	image := c.nodes[1].copyDisk()
+	c.partition(c.nodes[2])
+	c.addVoter(c.nodes[3])
+	c.changeMember(Remove, c.nodes[2])
+	c.changeMember(Remove, c.nodes[0])
+	c.nodes[0].eraseDisk()
+	c.nodes[0].start()
+	c.addVoter(c.nodes[4])
+	c.write(0)
+	c.nodes[1].restoreDisk(image)
+	c.Heal()
+	c.partition(c.nodes[:3]...)
+	c.nodes[1].start()
+	c.startLoad(10*time.Millisecond, 0)
+	c.RunFor(10 * time.Second)
+	require.Error(t, c.nodes[1].host.CheckReadiness())
+}
+
+// The copy of node 1's disk is taken while node 0 is declared lost. Node 0 is then rebuilt, and
+// node 1 must wait for it after it starts on that copy (R3).
+func TestOldDiskDoesNotRestoreADeclaration(t *testing.T) {
+	for seed := range uint64(40) {
+		c := newCluster(t, clusterOptions{seed: seed})
+		c.nodes[0].Kill()
+		c.nodes[1].Kill()
+		c.nodes[1].start()
+		c.declareLost(c.nodes[0])
+		image := c.nodes[1].copyDisk()
+		c.nodes[0].eraseDisk()
+		c.nodes[0].start()
+		c.addVoter(c.nodes[0])
+		c.waitForConvergence()
+
+		c.writeWithoutNode2(image)
+		isRebuiltNodeDown := seed%2 == 0
+		if isRebuiltNodeDown {
+			c.nodes[0].Kill()
+		}
+		c.RunFor(c.DrawDuration(0, 2*time.Second))
+		c.Heal()
+		c.nodes[1].start()
+		if isRebuiltNodeDown {
+			require.False(t, c.tryWrite(0, 10*time.Second), "nodes 1 and 2 commit without an acknowledged write")
+			c.nodes[0].start()
+		}
+		c.writeMany(positionCount)
+		c.waitForConvergence()
+	}
+}
+
+// Node 3 shares no group with node 0 when that is declared lost, and is copied much later.
+func TestBystandersDiskHoldsNoDeclaration(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.nodes[0].Kill()
+	c.nodes[1].Kill()
+	c.nodes[1].start()
+	c.declareLost(c.nodes[0])
+	c.nodes[0].eraseDisk()
+	c.nodes[0].start()
+	c.addVoter(c.nodes[0])
+	c.addVoter(c.nodes[3])
+	c.waitForConvergence()
+	image := c.nodes[3].copyDisk()
+
+	c.changeMember(Remove, c.nodes[1])
+	c.waitForConvergence()
+	c.partition(c.nodes[2])
+	c.write(0)
+	c.nodes[0].Kill()
+	c.nodes[3].restoreDisk(image)
+	c.nodes[3].start()
+	c.Heal()
+	require.False(t, c.tryWrite(0, 10*time.Second), "nodes 2 and 3 commit without an acknowledged write")
+	c.nodes[0].start()
+	c.waitForConvergence()
+}
+
+func TestOpenDeletesTheDeclarationsOfFormatVersion1(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	n, isDurable := c.nodes[1], false
+	n.host.log.OpenGroup(declarationsGroupID).Append(raftlog.Write{Metadata: []byte("\x01\x01\x06node-0")}, func() { isDurable = true })
+	c.waitUntil("the declaration", func() bool { return isDurable })
+	c.nodes[0].Kill()
+	n.Kill()
+	n.start()
+	require.False(t, c.tryWrite(0, 5*time.Second))
+	require.NotContains(t, n.host.log.ListGroups(), declarationsGroupID)
+}
+
+func TestSurvivorRecoversWhileDemotedLearnerIsDead(t *testing.T) {
+	for name, hasJoined := range map[string]bool{"by itself": false, "by a declaration once the empty disk has joined": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{})
+			c.nodes[2].Kill()
+			c.changeMember(Demote, c.nodes[2])
+			c.writeMany(positionCount)
+			c.nodes[1].eraseDisk()
+			c.nodes[1].start()
+			if hasJoined {
+				c.registerNodes()
+				require.False(t, c.tryWrite(0, 15*time.Second))
+				require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "the servers at [node-2] do not answer")
+				c.declareLost(c.nodes[2])
+			}
+			c.write(0)
+			c.requireVoters(c.nodes[:2]...)
+		})
+	}
+}
+
+func TestDeclarationFailsAfterMissingAPausedVoter(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.nodes[0].Kill()
+	c.nodes[1].Pause()
+	progress, err := c.tryDeclareLost(false, c.nodes[0])
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	require.ErrorContains(t, progress.Results[0].Err, "node-1")
+	c.nodes[1].Resume()
+	c.write(0)
+}
+
+// loseQuorumAndCommit leaves node 2 without an acknowledged write, of which it has heard.
+func (c *cluster) loseQuorumAndCommit(commit func()) {
+	c.partition(c.nodes[2])
+	commit()
+	c.blockRaft(c.nodes[2])
+	c.Heal()
+	c.nodes[2].Kill()
+	c.nodes[2].start()
+	c.RunFor(300 * time.Millisecond)
+	c.nodes[0].Kill()
+	c.nodes[1].Kill()
+	c.Intercept(nil)
+}
+
+func TestLossOfAReportedCommitNeedsTheOperatorsConsent(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	retained := c.history
+	c.loseQuorumAndCommit(func() { c.write(0) })
+	progress, err := c.tryDeclareLost(false, c.nodes[:2]...)
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrCommitsMissing)
+	require.False(t, c.tryWrite(0, 5*time.Second))
+
+	c.history = retained
+	_, err = c.tryDeclareLost(true, c.nodes[:2]...)
+	require.NoError(t, err)
+	c.write(0)
+	c.requireVoters(c.nodes[2:]...)
+}
+
+func TestAcceptedLossOfASplitLeavesTheKeysToTheChild(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+	c.loseQuorumAndCommit(func() {
+		require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	})
+	_, err := c.tryDeclareLost(true, c.nodes[:2]...)
+	require.NoError(t, err)
+	c.write(0)
+	require.Equal(t, keyspace.Range{End: 4}, c.waitForLeader(0).keys)
+}
+
+func TestStopEndsByItselfAndVoidsItsPlan(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.nodes[2].eraseDisk()
+	c.nodes[1].Kill()
+	var delayed []simenv.Message
+	c.Intercept(func(message simenv.Message) bool {
+		isForce := message.Channel == transport.ChannelMetaRequest && c.decodeCall(message.Data).Request.Force != nil
+		if isForce {
+			delayed = append(delayed, message)
+		}
+		return !isForce
+	})
+	getTimeoutCount, getStaleCount := watchPath("recovery_stop_timeout"), watchPath("recovery_stale_plan")
+	c.nodes[1].start()
+	c.nodes[2].start()
+	c.waitUntil("the stops to time out", func() bool { return getTimeoutCount() == 2 })
+	c.Intercept(nil)
+	c.Deliver(delayed[0])
+	c.RunFor(10 * time.Millisecond)
+	require.EqualValues(t, 1, getStaleCount())
+	c.write(0)
 }

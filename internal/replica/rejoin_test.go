@@ -283,6 +283,37 @@ func TestMessagesOfEarlierProcessAreDropped(t *testing.T) {
 	require.Equal(t, c.nodes[1].host.incarnation, c.nodes[0].host.peers[c.nodes[1].Address()].incarnation)
 }
 
+// The leader sends the new process a heartbeat for the old one's log, and steps down before it responds.
+func TestDelayedHeartbeatDoesNotCommitWhatAnOldDiskLacks(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	leader, restored := c.nodes[0], c.nodes[1]
+	image := restored.copyDisk()
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+	restored.restoreDisk(image)
+	var delayed []simenv.Message
+	c.Intercept(func(message simenv.Message) bool {
+		if message.From == leader.Address() && message.To == restored.Address() && getKind(message) == kindHeartbeat {
+			delayed = append(delayed, message)
+		}
+		return message.Channel != transport.ChannelRaft && (getKind(message) != kindRejoinRequest || leader.getStatus(firstShard).Leader == "")
+	})
+	restored.start()
+	c.RunFor(500 * time.Millisecond)
+	r := leader.host.replicas[firstShard]
+	r.loop.Post(func() { r.stepDown("test") })
+	c.waitUntil("the rejoin", func() bool { return restored.host.replicas[firstShard].node != nil })
+	getUnverifiedCount := watchPath("rejoin_unverified_commit")
+	for _, message := range delayed {
+		c.Deliver(message)
+	}
+	c.RunFor(10 * time.Millisecond)
+	require.NotZero(t, getUnverifiedCount())
+	c.Intercept(nil)
+	c.write(0)
+	c.waitForConvergence()
+}
+
 func TestCorruptReplicaIsRebuiltUnderNewID(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)

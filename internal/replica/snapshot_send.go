@@ -94,7 +94,7 @@ func (r *replica) offerSnapshot(f *follower) {
 	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID) {
 		return
 	}
-	r.announceChildren(f)
+	r.announceChildren(f.Replica)
 	if !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
 		r.startSnapshot(f)
 	}

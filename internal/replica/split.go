@@ -102,24 +102,25 @@ func (r *replica) startChildRejoin(splitEntry entryID) recovery.Rejoin {
 	return rejoin
 }
 
-// announceChildren tells f of the splits that a snapshot may skip. Its replicas of those
-// children would otherwise be lost, although no disk has failed (S14).
-func (r *replica) announceChildren(f *follower) {
+// announceChildren tells member of the splits that a snapshot or its removal may make it skip.
+// Its replicas of those children would otherwise be lost, although no disk has failed (S14).
+func (r *replica) announceChildren(member keyspace.Replica) {
 	for _, other := range r.host.listReplicas() {
 		if other.registration.parent != r.shard {
 			continue
 		}
-		if _, isMember := other.registration.membership.FindMember(f.ID); isMember {
-			r.host.send(f.Replica, appendMembership(r.newMessage(kindSplitChild, f.ID, 0), other.registration.membership))
+		if _, isMember := other.registration.membership.FindMember(member.ID); isMember {
+			r.host.send(member, appendMembership(r.newMessage(kindSplitChild, member.ID, 0), other.registration.membership))
 		}
 	}
 }
 
-// createChildWithoutStore creates the child of a committed split that this replica can pass only
-// by a snapshot. The child gets its rows from its own leader.
+// createChildWithoutStore creates the child of a committed split that this replica may never
+// apply. The child gets its rows from its own leader, unless the split applies first.
 func (r *replica) createChildWithoutStore(child membership) {
 	member, isMember := child.FindMember(r.id)
-	if r.phase != phaseLoaded || r.isSplitting || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
+	isRangeKnown := r.phase == phaseLoaded || r.isInitialized() && !r.isTerminated()
+	if !isRangeKnown || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
 	}
 	r.host.mutex.Lock()
