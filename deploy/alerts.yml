@@ -20,13 +20,19 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no leader, and orders that need them are refused. Run jorvik status."
+          summary: "{{ $value }} shards have no leader, and orders that need them are refused. jorvik status says what they wait for."
       - alert: JorvikShardsUnderReplicated
+        # Every restart raises the gauge until the node has caught up and votes again.
         expr: max(jorvik_meta_under_replicated_shards) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards have fewer than three live voters. Restart or replace the missing nodes."
+          summary: "{{ $value }} shards have fewer than three live voters. Restart or replace the missing nodes, and stop no other."
+      - alert: JorvikForcedRecovery
+        expr: increase(jorvik_rare_path_total{path="recovery_membership_forced"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} recovered a shard whose other voters were lost or damaged. Its log names them; check their disks."
       - alert: JorvikFrequentElections
         expr: increase(jorvik_replica_elections_won_total[5m]) > 20
         for: 10m
@@ -74,7 +80,7 @@ groups:
         annotations:
           summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and an order waits for two in sequence."
       - alert: JorvikStoreFailure
-        expr: increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
+        expr: increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_rare_path_total{path="replica_lost"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} met an I/O error or corrupt data. Read its log and check its disk."

@@ -48,6 +48,7 @@ type cluster struct {
 type server struct {
 	*simenv.Host
 	node     *Node
+	zone     string
 	fatalErr error
 }
 
@@ -84,7 +85,7 @@ func (c *cluster) start(s *server) {
 	var err error
 	s.node, err = Open(Config{
 		Runtime: process, Network: process, FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
-		Seeds: c.seeds, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config,
+		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config,
 		OnFatal: func(err error) { s.fatalErr = err },
 	})
 	require.NoError(c.t, err)
@@ -100,10 +101,14 @@ func (c *cluster) newClient(seeds ...keyspace.Address) (*meta.Client, *simenv.Ho
 // bootstrap starts and initializes serverCount servers, and writes some rows.
 func (c *cluster) bootstrap(serverCount int) {
 	c.addServers(serverCount)
+	c.bootstrapRunningServers()
+}
+
+func (c *cluster) bootstrapRunningServers() {
 	c.RunFor(2 * time.Second)
 	result, err := c.initialize(c.metadata)
 	require.NoError(c.t, err)
-	require.Equal(c.t, serverCount, result.NodeCount)
+	require.Len(c.t, c.servers, result.NodeCount)
 	c.waitUntilHealthy()
 	c.writeRows()
 }

@@ -226,12 +226,3 @@ func (c *testCluster) runCommand(args ...string) (string, int) {
 	require.NotNil(c.t, command.ProcessState, err)
 	return string(output), command.ProcessState.ExitCode()
 }
-
-func (c *testCluster) runNodeCommand(args ...string) {
-	var seeds []string
-	for _, server := range c.Servers() {
-		seeds = append(seeds, server.Address)
-	}
-	output, status := c.runCommand(slices.Concat([]string{"node"}, args, []string{"--join", strings.Join(seeds, ",")})...)
-	require.Zero(c.t, status, output)
-}

@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,6 +120,9 @@ func TestRollingRestartFailsNoOrder(t *testing.T) {
 		restartEach := func(names []string, config client.Config) {
 			defer s.requireCommits(config)()
 			for _, name := range names {
+				if slices.Contains(s.listServers(), name) {
+					s.waitUntilStoppable(name)
+				}
 				s.terminate(name)
 				s.restart(name)
 				s.waitUntilReady()

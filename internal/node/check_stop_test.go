@@ -1,0 +1,53 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+)
+
+func (c *cluster) checkStop(target meta.StopTarget) meta.StopReport {
+	report, err := awaitResult(c, func(done func(meta.StopReport, error)) { c.metadata.CheckStop(target, done) })
+	require.NoError(c.t, err)
+	return report
+}
+
+// Each zone stops as soon as CheckStop allows it, for a time that may or may not demote its voters.
+func TestZonesRestartWhenCheckStopAllows(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		zones := []string{"a", "b", "c"}
+		for index := range 9 {
+			added := &server{Host: c.AddHost(keyspace.Address(fmt.Sprint("server-", index))), zone: zones[index%len(zones)]}
+			c.servers = append(c.servers, added)
+			c.start(added)
+		}
+		c.bootstrapRunningServers()
+		for round := range 2 * len(zones) {
+			var report meta.StopReport
+			c.waitUntil(func() error {
+				if report = c.checkStop(meta.StopTarget{Zone: zones[round%len(zones)]}); len(report.Obstacles) > 0 {
+					return fmt.Errorf("the obstacles are %v", report.Obstacles)
+				}
+				return nil
+			})
+			require.Len(t, report.Servers, 3)
+			for _, address := range report.Servers {
+				c.findServer(address).Kill()
+			}
+			c.requireRows()
+			if c.DrawBool(0.5) {
+				require.NotEmpty(t, c.checkStop(meta.StopTarget{Zone: zones[(round+1)%len(zones)]}).Obstacles)
+			}
+			c.RunFor(c.DrawDuration(0, 3*time.Second))
+			for _, address := range report.Servers {
+				c.start(c.findServer(address))
+			}
+		}
+		c.requireRows()
+	})
+}
