@@ -29,7 +29,12 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	clusterSlots = make(chan struct{}, selectBySize(max(2, runtime.NumCPU()/8), max(1, runtime.NumCPU()/16)))
+	minSlotCount := 2
+	var buildFlags []string
+	if hasRaceDetector {
+		minSlotCount, buildFlags = 1, []string{"-race"}
+	}
+	clusterSlots = make(chan struct{}, selectBySize(max(minSlotCount, runtime.NumCPU()/8), max(1, runtime.NumCPU()/16)))
 	if *binaryPath == "" {
 		directory, err := os.MkdirTemp("", "jorvik-fault-")
 		if err != nil {
@@ -44,6 +49,17 @@ func runTests(m *testing.M) error {
 		return fmt.Errorf("the fault tests exited with status %d", status)
 	}
 	return nil
+}
+
+// getSessionRate returns the recorded sessions per second. They are open-loop, so a machine that is too
+// small for that rate with the race detector in every process would never work off its backlog.
+func getSessionRate() int {
+	const raceSessionsPerCore = 20
+	rate := selectBySize(200, 1500)
+	if hasRaceDetector {
+		return min(rate, raceSessionsPerCore*runtime.NumCPU())
+	}
+	return rate
 }
 
 func selectBySize[T any](short, long T) T {

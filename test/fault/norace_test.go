@@ -2,4 +2,4 @@
 
 package fault
 
-var buildFlags []string
+const hasRaceDetector = false

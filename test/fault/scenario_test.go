@@ -30,7 +30,7 @@ type scenario struct {
 // runScenario records traffic while injectFaults runs, and checks the history. injectFaults must
 // leave the cluster able to recover. With -long it is called longRoundCount times.
 func runScenario(t *testing.T, config localcluster.Config, longRoundCount int, injectFaults func(*scenario)) {
-	s := &scenario{testCluster: startCluster(t, config), rate: selectBySize(200, 1500)}
+	s := &scenario{testCluster: startCluster(t, config), rate: getSessionRate()}
 	var err error
 	s.recording, err = history.Start(t.Context(), history.Config{Connection: s.getConnection(), Rate: s.rate, Seed: *seed, ExpectedDuration: time.Minute})
 	require.NoError(t, err)
