@@ -113,7 +113,8 @@ func (r *replica) hasLeaderWork() bool {
 func (r *replica) retransmit() {
 	r.processReady()
 	l := r.leadership
-	if l == nil {
+	// A failed machine is about to stop Raft, and would do so in the middle of starting a snapshot.
+	if l == nil || r.machineGroup.failure != nil {
 		return
 	}
 	r.refreshFollowers()

@@ -62,7 +62,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 			config.MaxUncommittedBytes = 2000 << (seed % 11)
 			config.SnapshotChunkBytes = 512
 			if seed%4 == 3 {
-				config.Engine = storage.NewEngine(storage.Config{FS: config.FS, Logger: config.Logger, IsSynchronous: true})
+				config.Engine = storage.NewEngine(storage.Config{FS: config.FS, Logger: config.Logger, IsSynchronous: true, GenerateSalt: config.Runtime.Uint64})
 			}
 			config.IdleCheckpointDelay = time.Second
 			config.Log.SizeBudget, config.Log.CacheSize = 256<<10<<(seed%4), 1000<<(seed%13)
