@@ -29,8 +29,10 @@ func (l *Log) recover() error {
 		return err
 	}
 	l.logID, r.scanner.logID = format.logID, format.logID
-	if err := r.replayChain(r.findChain()); err != nil || r.scanner.err != nil {
-		return cmp.Or(r.scanner.err, err)
+	files := slices.Clone(l.free)
+	replayErr := r.replayChain(r.findChain())
+	if err := cmp.Or(r.scanner.checkReads(files), replayErr); err != nil {
+		return err
 	}
 	if err := r.checkOwner(format); err != nil {
 		return err

@@ -1,12 +1,18 @@
 package raftlog
 
 import (
+	"fmt"
 	"hash/crc32"
+	"maps"
+	"slices"
+	"syscall"
 )
 
 const (
 	// blockReadAttemptCount is the number of failed reads after which a block is unreadable.
 	blockReadAttemptCount = 3
+	// confirmingReadCount is the number of further reads of one unreadable block in each file.
+	confirmingReadCount = 12
 	// maxUnreadableRun is the number of consecutive unreadable blocks after which the
 	// rest of a read counts as unreadable too. A disk can take seconds for each failure.
 	maxUnreadableRun = 32
@@ -22,6 +28,8 @@ type scanner struct {
 	bufferOffset int64
 	// unreadable holds the offsets of each file's unreadable blocks.
 	unreadable map[*segmentFile]map[int64]bool
+	// transientErr is a read error that a second read of the same blocks did not repeat.
+	transientErr error
 	// err is the first failure that is not damage, such as a lack of memory. After
 	// it every read is empty, and recovery must fail.
 	err error
@@ -43,7 +51,10 @@ func (s *scanner) read(file *segmentFile, offset, size int64) []byte {
 		}
 		buffer, err := file.readBlocks(s.buffer, offset, readEnd)
 		if isMediaError(err) {
-			buffer, err = s.readEachBlock(file, offset, readEnd)
+			firstErr := err
+			if buffer, err = s.readEachBlock(file, offset, readEnd); err == nil && !s.hasUnreadableBlock(file, offset) {
+				s.transientErr = firstErr
+			}
 		}
 		s.file, s.buffer, s.bufferOffset, s.err = file, buffer, offset, err
 	}
@@ -59,12 +70,17 @@ func (s *scanner) readEachBlock(file *segmentFile, start, end int64) ([]byte, er
 	for offset, runLength := start, 0; offset < end; offset += blockSize {
 		block := buffer[offset-start:][:blockSize]
 		isRead := false
+		var lastErr error
 		for attempt := 0; !isRead && attempt < blockReadAttemptCount && runLength < maxUnreadableRun && !s.unreadable[file][offset]; attempt++ {
 			_, err := file.readBlocks(block, offset, offset+blockSize)
 			if err != nil && !isMediaError(err) {
 				return nil, err
 			}
-			isRead = err == nil
+			if isRead = err == nil; !isRead {
+				lastErr = err
+			} else if lastErr != nil {
+				s.transientErr = lastErr
+			}
 		}
 		if isRead {
 			runLength = 0
@@ -75,6 +91,26 @@ func (s *scanner) readEachBlock(file *segmentFile, start, end int64) ([]byte, er
 		runLength++
 	}
 	return buffer, nil
+}
+
+// checkReads fails if blocks seem unreadable on a disk whose errors come and go. The log
+// stores what damage has destroyed, so it must not take a transient error for a bad sector.
+func (s *scanner) checkReads(files []*segmentFile) error {
+	for _, file := range files {
+		if s.err != nil || !s.hasUnreadableBlock(file, 0) {
+			continue
+		}
+		offset := slices.Min(slices.Collect(maps.Keys(s.unreadable[file])))
+		for attempt := 0; attempt < confirmingReadCount && s.transientErr == nil; attempt++ {
+			if _, err := file.readBlocks(nil, offset, offset+blockSize); err == nil {
+				s.transientErr = fmt.Errorf("%w: earlier reads at offset %d of %s: %w", ErrUnreadable, offset, file.path, syscall.EIO)
+			}
+		}
+		if s.transientErr != nil {
+			return fmt.Errorf("read errors are intermittent, so a later start may succeed: %w", s.transientErr)
+		}
+	}
+	return s.err
 }
 
 // hasUnreadableBlock considers the blocks from start on that have been read.
