@@ -115,11 +115,21 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 	}
 }
 
+// announceToParent asks member's replica of the parent to create this shard, which has no leader.
+// That replica may be damaged, or about to be removed by a recovery, and never apply the split.
+func (r *replica) announceToParent(member keyspace.Replica) {
+	created := r.registration.membership
+	if _, isMember := created.FindMember(member.ID); isMember && r.registration.parent != 0 && r.isStalled(r.getPublishedState()) {
+		r.host.send(member, appendMembership(newMessage(kindSplitChild, route{r.registration.parent, r.id, member.ID}, 0), created))
+	}
+}
+
 // createChildWithoutStore creates the child of a committed split that this replica may never
 // apply. The child gets its rows from its own leader, unless the split applies first.
 func (r *replica) createChildWithoutStore(child membership) {
 	member, isMember := child.FindMember(r.id)
-	isRangeKnown := r.phase == phaseLoaded || r.isInitialized() && !r.isTerminated()
+	// A damaged replica may know only the range that it was created with. Its intact log would list the child.
+	isRangeKnown := r.phase == phaseLoaded || r.isInitialized() && !r.isTerminated() || r.getCondition() == recovery.ConditionDamaged
 	if !isRangeKnown || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
 	}
