@@ -1,5 +1,7 @@
 # Rejoining with a disk that may be old
 
+This is the design of release 71cff9e. recovery.md replaces it.
+
 ## Problem
 
 S15 has six rules. Rules 1 to 3 had been simulated on a bare Raft group; rules 4 to 6, which concern

@@ -157,7 +157,7 @@ func TestRestartedFollowerCannotCauseStaleRead(t *testing.T) {
 	c.Partition([]*simenv.Host{c.nodes[0].Host}, []*simenv.Host{c.nodes[1].Host})
 	c.nodes[2].Kill()
 	c.nodes[2].start()
-	c.waitUntil("the handshake", func() bool { return c.nodes[2].host.CheckReadiness() == nil })
+	c.waitUntil("the rejoin", func() bool { return c.nodes[2].host.CheckReadiness() == nil })
 	c.nodes[0].Pause()
 	c.partition(c.nodes[0])
 	c.write(0)

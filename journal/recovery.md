@@ -1,0 +1,85 @@
+# Recovery without stored declarations
+
+## Problem
+
+Release 71cff9e lost committed orders in five ways, all in code that had grown by patches (rejoin-handshake.md):
+
+| Reproduction | Cause |
+|---|---|
+| An old disk brought back a declaration that had ended, and the last unit sold twice. | Declarations were stored, by address. |
+| A commit rested on the leader and a removed voter. | Raft counts a voter until its removal *applies*, and the leader withheld entries only until it *committed*. |
+| An old disk and an erased one completed an obsolete membership. | A new identity counted as a voter's answer. |
+| A split's rows were left on one disk. | A snapshot or a removal discarded a follower's copy before the child had one. |
+| A damaged log end and a damaged manifest lost an order. | A corrupt replica's readable log was never consulted. |
+
+A group could also shrink to one voter, and the random test had been narrowed to take no disk copies of such groups.
+
+## Design
+
+The rules S14, S15, S26 and S27 (docs/recovery.md) came with a model check of one group. They left open where the code runs, splits,
+the metadata group, and the wire format beside 71cff9e. Those decisions follow. None of the rejected options was built unless it says so.
+
+**Decisions are functions of reported state**, in `internal/recovery`, so the model in `test/recoverymodel` calls the code that runs.
+`declare-lost` and a server's own recovery share one driver. Its calls use the metadata channel, which any server answers without a
+session or a quorum.
+
+**A stop ends wherever Raft stops.** `stopRaft` clears the token, so a snapshot, a split's clone or a store failure voids a plan without
+a rule for each. A stopped replica resumes by reloading its checkpoint. Resuming in place would be faster, but a split that was
+interrupted between its steps would leave the machine ahead of or behind its store.
+
+**A damaged log is copied into memory and written once.** Appending chunks as they arrive needs less memory, but a part of the newer log
+can be older than the survivor's own, and that state was never checked.
+
+**The commit travels in a new response.** Sending it as a second message would let the two be lost separately. The request cannot grow,
+because 71cff9e refuses trailing bytes, but it echoes any sequence, so a high bit there asks for the new form.
+
+**The forced term jumps by 2^20 when two voters are missing.** They may have elected leaders that no survey sees, and routes ignore a
+leader with a lower term.
+
+### Splits
+
+| Option | Verdict |
+|---|---|
+| Split only when every voter has caught up | Placement already does. A follower can still fall behind between the check and the entry. |
+| A follower with an unapplied split refuses snapshots and its removal | It cannot tell whether that entry committed, and would refuse forever. |
+| List past splits in the membership | State records must stay readable by 71cff9e. |
+| The parent's leader waits until its own replica of the child has committed | Chosen. It needs no replicated state: a leader has either applied the split, or passed it by a snapshot that waited. |
+
+The wait alone deadlocks if the child needs a follower that needs the parent's snapshot. So that follower creates the child without a store.
+This took four steps, each found by a test:
+
+1. Any child replica announced itself to any absent member. A follower that was merely 800 ms behind then created the child and could be sent a whole
+   snapshot that it did not need (`TestChildWaitsForLaggingParent`).
+2. Only a parent's leader announced, and only while it withheld a snapshot. 5 of 1,000 seeds then needed an operator: a follower that skipped the
+   split *later* was lost in the child with no disk fault, and one real fault made two.
+3. The leader announced before every snapshot: 2 of 3,000 seeds. In both, the parent's replica was removed before it applied the split.
+4. A removal announces too, and so does a child without a leader, also to a damaged parent. With longer faults added to the test, 6 of about 3,700 seeds
+   still lose two voters before the last of those changes. No commit is lost, and one command ends the wait.
+
+### The metadata group
+
+A recovery must survey every server in the directory if a member is damaged or the lost voter's server has rejoined. For the metadata group the directory is
+always silent then, so a power loss and one corrupt metadata store would need an operator, where 71cff9e needed none.
+
+| Option | Verdict |
+|---|---|
+| Wait for the operator | Safe, but a regression on a single fault. |
+| Use the node list in the surviving replicas | An old disk's list lacks exactly the servers to which the group has moved. |
+| Skip the wide survey if two intact voters answer and nothing is pending | An uncommitted removal on a disk that is later restored breaks it. |
+| Keep a forced membership on the members' servers, and record the epoch at which an empty disk joins | Chosen. Some server of the obsolete membership then always knows better. recovery-model.md has its check. |
+
+A server that starts on an empty disk joins as soon as the metadata group has recovered, and from then on every other group needs the wide survey. With the third of three servers
+dead, that would leave them waiting. So one attempt covers all of a server's groups without a leader.
+
+## Wrong guesses
+
+- **"Without declarations, every leader is asked, so the check of a heartbeat's commit index can go."** One of about 3,700 seeds panicked in Raft. A leader sent a heartbeat to
+  a restored disk, stepped down, and then responded without a match entry; the heartbeat arrived last. The model has no heartbeats. The old check tracked what each leader
+  might believe. The new one has no state: it accepts only an index whose entry has the sender's term.
+- **"A failed state machine stops Raft in a later task."** A checkpoint could stop it in the middle of the retry timer (1 of about 2,900 seeds).
+- Stuck locks in the cluster simulation looked like a routing fault. Its injected splits and the planner had drawn the same shard IDs.
+
+## What it removed
+
+Stored declarations and their expiry, the survivor-of-two path and its fabricated append, the quorum of replaced identities, asking learners, the withholding of
+entries from a leaving voter, placement's demotion, and the record of acknowledged entries. The messages that no peer sent are now built in `raft_node.go`, with a test each.
