@@ -112,16 +112,39 @@ func (g *group) isRecoveryNeeded() bool {
 // reports. An empty disk that has not joined is the one faulty disk that R1 allows,
 // so the other members are current. Once it has joined, one of them may be an old
 // copy. And an earlier recovery may have dropped a damaged member without telling it.
+// An operator vouches only for the voters that the command names.
 func (g *group) mayBeObsolete() bool {
-	return slices.ContainsFunc(g.members, Member.isDamaged) || !g.authority.IsOperator &&
-		slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return g.survey.findServer(voter.Address).HasJoined })
+	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool {
+		return !g.isNamed(voter) && g.survey.findServer(voter.Address).HasJoined
+	})
 }
 
-// listUnsurveyedServers returns the directory's servers that have not answered,
-// except those that the operator has named.
+// listWitnesses returns the servers of which one would report a newer membership: those of the
+// directory. The metadata group cannot ask the directory, so the servers of its members stand in,
+// learners and pending members included. A forced membership stays on them (buildMembership,
+// addSpare), and one that has an empty disk reports the epoch at which it joined.
+func (g *group) listWitnesses() (witnesses []Identity) {
+	if g.known.ID != keyspace.MetaShardID {
+		return g.survey.Directory.Servers
+	}
+	replicas := g.known.Replicas
+	for _, m := range g.members {
+		for _, pending := range m.Report.Pending {
+			if pending.Epoch > g.known.Epoch {
+				replicas = slices.Concat(replicas, pending.Replicas)
+			}
+		}
+	}
+	for _, replica := range replicas {
+		witnesses = append(witnesses, Identity{replica.Address, replica.NodeID})
+	}
+	return witnesses
+}
+
+// listUnsurveyedServers returns the witnesses that have not answered, except those that the operator has named.
 func (g *group) listUnsurveyedServers() (addresses []keyspace.Address) {
-	for _, server := range g.survey.Directory.Servers {
-		if g.survey.findServer(server.Address) == nil && !slices.Contains(g.authority.Named, server.NodeID) {
+	for _, server := range g.listWitnesses() {
+		if g.survey.findServer(server.Address) == nil && !slices.Contains(g.authority.Named, server.NodeID) && !slices.Contains(addresses, server.Address) {
 			addresses = append(addresses, server.Address)
 		}
 	}
@@ -134,6 +157,17 @@ func (g *group) getLoggedDescriptor(m Member) keyspace.Descriptor {
 		return pending[len(pending)-1]
 	}
 	return g.known.Descriptor
+}
+
+// findCopiedDescriptor is getLoggedDescriptor for the log that survivor takes from source. A damaged
+// replica does not report the descriptors that it has truncated. The survivor has those entries, but may
+// not know that they committed. It reports false if the survivor's pending descriptor may or may not be one.
+func (g *group) findCopiedDescriptor(survivor, source Member) (logged keyspace.Descriptor, isFound bool) {
+	logged, pending := g.getLoggedDescriptor(source), g.getLoggedDescriptor(survivor)
+	if logged.Epoch > g.known.Epoch || pending.Epoch == g.known.Epoch || source.Report.Log.Start.Index <= max(g.known.Entry.Index, survivor.Report.Commit.Index) {
+		return logged, true
+	}
+	return pending, source.Report.Log.Contains(survivor.getLastEntry())
 }
 
 // isLeavingIn reports whether the log of source has a pending descriptor in which id is no voter.

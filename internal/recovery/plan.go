@@ -68,7 +68,8 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	if !isFound {
 		return Plan{}, g.explainNoSurvivor()
 	}
-	plan := Plan{Members: g.members, Missing: g.missing, Survivor: survivor, LosesCommits: !g.isComplete(source, candidates)}
+	logged, _ := g.findCopiedDescriptor(survivor, source)
+	plan := Plan{Members: g.members, Missing: g.missing, Survivor: survivor, LosesCommits: !g.isComplete(source, logged, candidates)}
 	for _, m := range g.members {
 		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
 			plan.NewerLogs = append(plan.NewerLogs, m)
@@ -80,7 +81,7 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
-	plan.Force = ForceRequest{Stop: Stop{shard, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, plan.LosesCommits)}
+	plan.Force = ForceRequest{Stop: Stop{shard, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, logged, plan.LosesCommits)}
 	if source.ID != survivor.ID {
 		plan.Force.Source, plan.Force.SourceToken = source.Replica, source.Report.Token
 		plan.Force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
@@ -102,12 +103,9 @@ func (g *group) checkSurvey(shard keyspace.ShardID) error {
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && len(g.missing) > 1:
 		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
-	case !g.mayBeObsolete() || shard == keyspace.MetaShardID:
-		// The metadata group cannot ask the directory. Its voters' servers stand in
-		// for it: addSpare keeps a forced membership on them, and one that has an
-		// empty disk reports the epoch at which it joined.
+	case !g.mayBeObsolete():
 		return nil
-	case g.survey.Directory == nil:
+	case g.survey.Directory == nil && shard != keyspace.MetaShardID:
 		return ErrNeedsDirectory
 	}
 	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
@@ -165,7 +163,8 @@ func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, is
 // what it has committed, and remain a voter.
 func (g *group) canCopy(survivor, source Member) bool {
 	commonIndex, isFound := survivor.Report.Log.FindCommonIndex(source.Report.Log)
-	return isFound && commonIndex >= survivor.Report.Commit.Index && !g.isLeavingIn(source, survivor.ID)
+	_, hasDescriptor := g.findCopiedDescriptor(survivor, source)
+	return isFound && hasDescriptor && commonIndex >= survivor.Report.Commit.Index && !g.isLeavingIn(source, survivor.ID)
 }
 
 func (g *group) explainNoSurvivor() error {
@@ -179,20 +178,20 @@ func (g *group) explainNoSurvivor() error {
 
 // isComplete reports whether the log of source has every commit that is known to
 // exist (R4), and is as new as every log that may hold an unreported one (R6).
-func (g *group) isComplete(source Member, candidates []Member) bool {
+func (g *group) isComplete(source Member, logged keyspace.Descriptor, candidates []Member) bool {
 	log := source.Report.Log
 	lacksCommit := func(m Member) bool { return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) }
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
-	return log.Contains(g.known.Entry) && g.getLoggedDescriptor(source).Epoch >= g.survey.findNewestDescriptor(g.known.ID).Epoch &&
+	return log.Contains(g.known.Entry) && logged.Epoch >= g.survey.findNewestDescriptor(g.known.ID).Epoch && !g.survey.hasChild(logged.Range) &&
 		!slices.ContainsFunc(slices.Concat(g.members, g.overruled), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.overruled), isNewer)
 }
 
 // buildMembership returns the entry that follows the log of source, without a spare (S27 step 4).
-func (g *group) buildMembership(survivor, source Member, losesCommits bool) Membership {
-	logged, newest := g.getLoggedDescriptor(source), g.survey.findNewestDescriptor(g.known.ID)
+func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, losesCommits bool) Membership {
+	newest := g.survey.findNewestDescriptor(g.known.ID)
 	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID, Range: logged.Range}, Entry: source.getLastEntry()}
 	// A split that the log has lost has still given its keys to the child.
-	next.Range.End = min(next.Range.End, newest.Range.End)
+	next.Range.End = min(g.survey.excludeListedChildren(next.Range).End, newest.Range.End)
 	reported := []keyspace.Descriptor{newest}
 	for _, m := range slices.Concat(g.members, g.overruled) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)

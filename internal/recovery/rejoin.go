@@ -44,6 +44,8 @@ type Rejoin struct {
 	Term uint64
 	// MissingCommit is the newest reported commit that the log lacks, or zero (R4).
 	MissingCommit EntryID
+	// InitialCommit is the entry of the membership under which StageWaiting ended.
+	InitialCommit EntryID
 
 	// lastSequence numbers the requests. Those through obsoleteSequence preceded Restart.
 	lastSequence, obsoleteSequence uint64
@@ -135,6 +137,9 @@ func (r *Rejoin) Evaluate(self keyspace.ReplicaID, state State) {
 		for _, voter := range state.Membership.ListVoters() {
 			floor = chooseNewer(floor, r.findResponse(voter.ID, state).LastEntry)
 		}
+		if r.Stage == StageWaiting {
+			r.InitialCommit = state.Membership.Entry
+		}
 		// Each floor is valid by itself, so a busy leader's later entries need not raise it.
 		if r.Stage == StageWaiting || CompareEntries(floor, r.Floor) < 0 {
 			r.Stage, r.Floor = StageBelowFloor, floor
@@ -166,9 +171,10 @@ func (r *Rejoin) MayVoteFor(lastEntry EntryID) bool {
 
 // StartChild returns the state in which this replica's child of the split at
 // splitEntry starts. If no voter had that entry when this replica rejoined, no
-// earlier process can have had the child (S14).
+// earlier process can have had the child (S14). The floor alone does not show that,
+// because a voter that a recovery has added may have had an empty log.
 func (r *Rejoin) StartChild(splitEntry EntryID) Rejoin {
-	if r.Stage != StageWaiting && CompareEntries(splitEntry, r.Floor) > 0 {
+	if r.Stage != StageWaiting && CompareEntries(splitEntry, chooseNewer(r.Floor, r.InitialCommit)) > 0 {
 		return Rejoin{Stage: StageRejoined}
 	}
 	return Rejoin{}

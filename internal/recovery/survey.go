@@ -192,6 +192,32 @@ func (s *Survey) findNewestDescriptor(shard keyspace.ShardID) (newest keyspace.D
 	return newest
 }
 
+// isSplitFrom reports whether a split of keys has created child. Ranges never merge.
+func isSplitFrom(child, keys keyspace.Range) bool {
+	return keys.Start < child.Start && child.Start < keys.End
+}
+
+// hasChild reports whether a server or the directory shows that keys has been split.
+// A child may commit while the split entry of a forced log is on one disk only.
+func (s *Survey) hasChild(keys keyspace.Range) bool {
+	return s.excludeListedChildren(keys) != keys || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		return slices.ContainsFunc(server.HeldRanges, func(held keyspace.Range) bool { return isSplitFrom(held, keys) })
+	})
+}
+
+// excludeListedChildren returns the part of keys that the directory gives to no child. A
+// held range does not count here: its replica may have no store, and never get one.
+func (s *Survey) excludeListedChildren(keys keyspace.Range) keyspace.Range {
+	if s.Directory != nil {
+		for _, descriptor := range s.Directory.Shards {
+			if isSplitFrom(descriptor.Range, keys) {
+				keys.End = descriptor.Range.Start
+			}
+		}
+	}
+	return keys
+}
+
 // KeepStopped turns s into the second survey of S27. It drops the servers whose
 // process is not that of first, and the token of each replica that has not been
 // stopped throughout with one of stops.
