@@ -79,18 +79,16 @@ var mutations = []mutation{
 		{"mvcc/prewrite.go", "command.StartTS < e.safePoint", "false"},
 	}},
 	{"S13 collection drops fences", []edit{
-		{"mvcc/cell.go", "case cellFence:\n\t\t\treturn true", "case cellFence:\n\t\t\treturn false"},
+		{"mvcc/garbage.go", "case cellRollback:", "case cellFence: return cell.Value, false; case cellRollback:"},
 	}},
 	{"S15 no handshake", []edit{
-		{"replica/registry.go", "r.loop.Post(r.reopen)", "r.handshake.isComplete, r.handshake.hasReachedFloor = true, true; r.loop.Post(r.reopen)"},
+		{"replica/lifecycle.go", "func (r *replica) start() {", "func (r *replica) start() { r.rejoin.Stage = recovery.StageRejoined"},
 	}},
 	{"S15 votes below the floor", []edit{
-		{"replica/election.go", "if !r.handshake.hasReachedFloor &&", "if false &&"},
+		{"replica/election.go", "if !r.rejoin.MayVoteFor(candidateLog) {", "if !r.rejoin.MayVoteFor(candidateLog) && false {"},
 	}},
 	{"S15 leader keeps a forgotten acknowledgement", []edit{
-		{"replica/handshake.go", "term = max(term, a.term+1)", ""},
-		// Either check alone deposes that leader.
-		{"replica/ready.go", "&& !r.checkHeartbeatCommit(message)", "&& false"},
+		{"recovery/rejoin.go", "r.Term = max(r.Term, response.Term+1)", ""},
 	}},
 	{"escrow ignores locked decrements", []edit{
 		{"mvcc/escrow.go", "value-int64(r.decrements)", "value"},
@@ -99,7 +97,7 @@ var mutations = []mutation{
 		{"mvcc/prewrite.go", "case isFeasible:", "case isFeasible && false:"},
 	}},
 	{"a split's child starts without locks and floor", []edit{
-		{"replica/split.go", "entry: entry}, machineState: machineState}", "entry: entry}}"},
+		{"replica/split.go", "Entry: entry}, machineState: machineState}", "Entry: entry}}"},
 	}},
 	{"no fsync of the log", []edit{
 		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},
@@ -108,7 +106,7 @@ var mutations = []mutation{
 		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "error(nil)"},
 	}},
 	{"no fsync of a store's segment", []edit{
-		{"storage/writer.go", "file.SyncData(), ", ""},
+		{"storage/writer.go", "w.runSync(file.SyncData), ", ""},
 	}},
 	{"acknowledgement before the fsync", []edit{
 		{"replica/ready.go", "r.log.Append(write, func() { r.loop.Post(deliver) })", "r.log.Append(write, func() {}); r.loop.Post(deliver)"},
