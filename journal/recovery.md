@@ -83,3 +83,16 @@ dead, that would leave them waiting. So one attempt covers all of a server's gro
 
 Stored declarations and their expiry, the survivor-of-two path and its fabricated append, the quorum of replaced identities, asking learners, the withholding of
 entries from a leaving voter, placement's demotion, and the record of acknowledged entries. The messages that no peer sent are now built in `raft_node.go`, with a test each.
+
+## A second fault before the promotion
+
+`TestPauseLeaderWithGateway` failed once on a loaded machine. Its first pause lasted 5 s instead of the usual 2, so
+the server was demoted. The test paused a second server 1.1 s after the first had resumed. Placement had promoted the
+first in six shards by then, and not in four others, which stopped until the end of the test. No answer was wrong.
+
+That is the stated price of S26: a shard stops if a second server fails between a demotion and the promotion. The
+test meant one fault at a time, and took "orders commit" for the end of a fault. `forEachLeader` now requires that
+every server is ready after each fault, which it did not check before. `TestRandomFaults` still overlaps faults.
+
+Not tried: the leader could promote a returned voter itself, instead of waiting for a report to reach placement. That
+would shorten the interval from about 1 s to a retry interval, but not remove it.

@@ -106,9 +106,12 @@ func (s *scenario) findHotVoters() []string { return s.findVoters(s.recording.Ge
 func (s *scenario) findHotLeader() string { return s.findHotVoters()[0] }
 
 // forEachLeader calls inject with the leader of the hot item's shard, and then with the oracle's.
+// A fault lasts until the server is ready again, because its replicas may have been demoted (S26).
 func (s *scenario) forEachLeader(inject func(name string)) {
 	inject(s.findHotLeader())
+	s.waitUntilReady()
 	inject(s.findOracle())
+	s.waitUntilReady()
 }
 
 func (s *scenario) checkHistory() {
