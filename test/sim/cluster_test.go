@@ -12,7 +12,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/tso"
@@ -24,6 +23,7 @@ type cluster struct {
 	*simulation
 	// servers excludes those that are shut down for good.
 	servers          []*server
+	removedServers   []*server
 	addedServerCount int
 	// decommissioned is the one server that the operator is removing, or nil.
 	decommissioned *server
@@ -37,8 +37,16 @@ type server struct {
 	// node belongs to the latest process.
 	node *node.Node
 	// oldDisks are earlier copies of the disk.
-	oldDisks     []*simenv.Disk
-	wasCorrupted bool
+	oldDisks []*simenv.Disk
+	// fault is nil unless R1 counts the disk as faulty.
+	fault *diskFault
+	// declaredReplicas make the disk faulty until they are deleted.
+	declaredReplicas []storeID
+	// hasSecondFailure holds, for a removed server, the shards in which another voter failed too soon.
+	hasSecondFailure map[*shardHistory]bool
+	// isCutOff separates the server from all hosts but the gateways.
+	isCutOff, isBeingDeclared             bool
+	earliestStartTime, readFailureEndTime time.Duration
 	// drainingProcess is the last process that began a graceful shutdown.
 	drainingProcess *simenv.Process
 }
@@ -58,7 +66,7 @@ type gateway struct {
 func startCluster(s *simulation) *cluster {
 	c := &cluster{
 		simulation:     s,
-		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal)},
+		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal), shards: make(map[keyspace.ShardID]*shardHistory)},
 		oracleMonitor:  &oracleMonitor{simulation: s, issued: make(map[keyspace.Timestamp]bool)},
 	}
 	for range s.scenario.serverCount {
@@ -71,6 +79,7 @@ func startCluster(s *simulation) *cluster {
 		s.SetNetworkConditions(s.scenario.network)
 	}
 	c.startAll()
+	c.copySomeDisks()
 	var tables []meta.TableSpec
 	for _, table := range order.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: s.scenario.shardsPerNode})
@@ -79,7 +88,16 @@ func startCluster(s *simulation) *cluster {
 		_, err := waitForResult(s, func(done func(meta.InitResult, error)) { c.gateways[0].metaClient.Initialize(tables, done) })
 		return err
 	})
+	c.copySomeDisks()
 	return c
+}
+
+func (c *cluster) copySomeDisks() {
+	for _, each := range c.servers {
+		if c.DrawBool(0.15) {
+			c.copyDiskOf(each)
+		}
+	}
 }
 
 func (c *cluster) addServer() *server {
@@ -93,6 +111,15 @@ func (c *cluster) addServer() *server {
 func (c *cluster) removeServer(removed *server) {
 	removed.Kill()
 	c.servers = slices.DeleteFunc(c.servers, func(each *server) bool { return each == removed })
+	c.removedServers, removed.hasSecondFailure = append(c.removedServers, removed), make(map[*shardHistory]bool)
+}
+
+// findServer returns nil for a server that has been removed.
+func (c *cluster) findServer(address keyspace.Address) *server {
+	if index := slices.IndexFunc(c.servers, func(each *server) bool { return each.Address() == address }); index >= 0 {
+		return c.servers[index]
+	}
+	return nil
 }
 
 func (c *cluster) getSeeds() []keyspace.Address {
@@ -112,21 +139,22 @@ func (c *cluster) startAll() {
 	}
 }
 
-// startServer does nothing if the server is running or has been removed.
+// startServer does nothing if the server is running, removed or being kept down.
 func (c *cluster) startServer(s *server) { c.startServerWith(s, func() {}) }
 
 // startServerWith calls prepare between the start of the process and its first disk access.
 func (c *cluster) startServerWith(s *server, prepare func()) {
-	if s.Process() != nil || !slices.Contains(c.servers, s) {
+	if s.Process() != nil || !slices.Contains(c.servers, s) || c.Now() < s.earliestStartTime {
 		return
 	}
+	c.recordSecondFailures()
 	c.logger.Info("start", "host", s.Address())
 	process := s.Start()
 	prepare()
 	opened, err := node.Open(node.Config{
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
-		Directory:    "data",
+		Directory:    dataDirectory,
 		Seeds:        c.getSeeds(),
 		MemoryBudget: c.scenario.memoryBudget,
 		Meta:         c.scenario.meta,
@@ -143,8 +171,8 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	s.node = opened
 }
 
-// handleFatalError does what an operator would. It restarts a server whose disk
-// was full, and erases a disk that is refused after its corruption.
+// handleFatalError does what an operator would. It restarts a server after a
+// transient error, and erases a faulty disk if the message says so.
 func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error) {
 	if !process.IsAlive() {
 		return
@@ -152,9 +180,10 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	c.logger.Info("exit", "host", s.Address(), "error", err)
 	s.Kill()
 	switch {
-	case errors.Is(err, syscall.ENOSPC):
-	case s.wasCorrupted && (strings.Contains(err.Error(), "corrupt") || errors.Is(err, raftlog.ErrFormat)):
-		s.ReplaceDisk(simenv.NewDisk())
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EIO) && c.Now() <= s.readFailureEndTime:
+	case s.fault != nil && strings.Contains(err.Error(), "empty the directory"):
+		pathRefusedDisk.Record()
+		s.replaceDisk(simenv.NewDisk())
 	default:
 		c.failf("%s exits: %v", s.Address(), err)
 	}
@@ -197,12 +226,21 @@ func (c *cluster) restartAfterPowerLoss() {
 	c.startAll()
 }
 
-// getReplicas returns nothing for a server that is down.
+// getReplicas returns nothing for a server that is down or nil.
 func (s *server) getReplicas() []replica.Status {
-	if s.Process() == nil {
+	if s == nil || s.Process() == nil {
 		return nil
 	}
 	return s.node.Host().GetReplicas()
+}
+
+func (s *server) findReplica(shard keyspace.ShardID, id keyspace.ReplicaID) (replica.Status, bool) {
+	for _, status := range s.getReplicas() {
+		if status.Descriptor.ID == shard && status.ReplicaID == id {
+			return status, true
+		}
+	}
+	return replica.Status{}, false
 }
 
 // leadership is a replica that believes that it leads.

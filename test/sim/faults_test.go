@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -11,16 +12,26 @@ import (
 type injector struct {
 	*cluster
 	workload *workload
+	operator *operator
 	isActive bool
 
 	// messageFilters hold or drop the messages for which they return false.
 	messageFilters []*messageFilter
-	// isDataLost is true from the loss of one server's data until every shard has
-	// recovered from it. S14 and S15 tolerate no second loss in that time.
-	isDataLost bool
-	// hasLatentCorruption means that a damaged block may not have been read yet.
-	hasLatentCorruption bool
-	splitCount          int
+	deferredFaults []deferredFault
+	splitCount     int
+	// endTime is when the random faults end.
+	endTime, maxEndTime time.Duration
+}
+
+// maxFaultExtension bounds the cost of a run.
+const maxFaultExtension = 8 * time.Second
+
+func startInjector(c *cluster, w *workload) *injector {
+	f := &injector{cluster: c, workload: w, isActive: true}
+	f.operator = &operator{injector: f}
+	f.repeatWhile(func() bool { return f.isActive }, accountingInterval, f.injectDeferredFault)
+	f.repeatWhile(func() bool { return true }, 500*time.Millisecond, f.operator.superviseShards)
+	return f
 }
 
 func (f *injector) injectRandomFaults() {
@@ -44,27 +55,47 @@ func (f *injector) injectRandomFaults() {
 		{1, f.stallDisk},
 		{1, f.slowDisk},
 		{1, f.fillDisk},
-		{2, f.restoreOldDisk},
+		{2, f.newDiskFault(f.restoreOldDiskOf)},
 		{1, f.rollBackRecentAcknowledgements},
-		{1, f.eraseDisk},
-		{1, f.corruptDisk},
+		{1, f.newDiskFault(f.eraseDiskOf)},
+		{3, f.newDiskFault(f.damageFilesOf)},
+		{1, f.damageManyStores},
+		{1, f.damageCoveredFrames},
+		{1, f.failReads},
+
+		{1, f.restartBesideDeadServer},
+		{1, f.loseDiskBesideDemotedVoter},
+		{1, f.newDiskFault(f.declareCutOffServer)},
 
 		{2, f.splitShard},
 		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},
-		{1, f.replaceServer},
+		{1, f.newDiskFault(f.replaceServer)},
 	})
+	if f.scenario.damagesManyStores {
+		mix = append(mix, slices.Repeat([]func(){f.damageManyStores}, 1+len(mix)/6)...)
+	}
 	isActive := func() bool { return f.isActive }
 	f.SetNetworkConditions(f.scenario.network)
 	f.Intercept(f.filterMessage)
-	f.repeatWhile(isActive, f.scenario.faultDuration/6, f.copyDisk)
+	f.repeatWhile(isActive, f.scenario.faultDuration/6, func() { f.copyDiskOf(f.drawServer()) })
 	// A burst precedes each fault, so that the fault finds transactions at every step.
-	f.repeatWhile(isActive, f.scenario.faultDuration/time.Duration(f.scenario.faultCount), func() {
+	lastStartTime := f.Now() + f.scenario.faultDuration
+	f.repeatWhile(func() bool { return f.Now() < lastStartTime }, f.scenario.faultDuration/time.Duration(f.scenario.faultCount), func() {
 		f.workload.startBurst()
 		f.runWhileActive(f.drawShortDelay(), drawElement(f.Random(), mix...))
 	})
-	f.RunFor(f.scenario.faultDuration)
+	f.endTime = f.Now() + f.scenario.faultDuration
+	f.maxEndTime = f.endTime + maxFaultExtension
+	for f.Now() < f.endTime {
+		f.RunFor(f.endTime - f.Now())
+	}
+}
+
+// extendFaults leaves duration for the remaining steps of a fault.
+func (f *injector) extendFaults(duration time.Duration) {
+	f.endTime = min(max(f.endTime, f.Now()+duration), f.maxEndTime)
 }
 
 // heal ends every fault. Messages that are held or duplicated may still arrive.
@@ -77,6 +108,7 @@ func (f *injector) heal() {
 	for _, each := range f.servers {
 		each.SetDiskFull(false)
 		each.StallDisk(0)
+		each.earliestStartTime = 0
 		if each.Process() != nil {
 			each.CrashAtDiskOperation(0, simenv.CrashMode{}, nil)
 		}
@@ -89,8 +121,8 @@ func (f *injector) heal() {
 			each.Kill()
 		}
 	}
+	f.addMissingServers()
 	f.startAll()
-	f.declareLostServers()
 }
 
 func (f *injector) runWhileActive(delay time.Duration, action func()) {

@@ -6,7 +6,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
 const replicationFactor = 3
@@ -48,38 +47,15 @@ func (c *cluster) checkVoters(leader leadership, minimumIndex uint64) error {
 		if member.IsLearner {
 			continue
 		}
-		status, exists := c.findReplica(leader.Descriptor.ID, member)
+		status, exists := c.findServer(member.Address).findReplica(leader.Descriptor.ID, member.ID)
 		if !exists || status.Term != leader.Term || status.AppliedIndex < minimumIndex || len(status.AwaitedVoters) > 0 {
 			return fmt.Errorf("voter %d has not reached index %d in term %d: %+v", member.ID, minimumIndex, leader.Term, status)
 		}
 	}
-	if voterCount := countVoters(leader.Descriptor); voterCount < replicationFactor {
+	if voterCount := len(leader.Descriptor.ListVoters()); voterCount < replicationFactor {
 		return fmt.Errorf("%d voters, expected at least %d", voterCount, replicationFactor)
 	}
 	return nil
-}
-
-func countVoters(descriptor keyspace.Descriptor) (count int) {
-	for _, member := range descriptor.Replicas {
-		if !member.IsLearner {
-			count++
-		}
-	}
-	return count
-}
-
-func (c *cluster) findReplica(shardID keyspace.ShardID, member keyspace.Replica) (replica.Status, bool) {
-	for _, each := range c.servers {
-		if each.Address() != member.Address {
-			continue
-		}
-		for _, status := range each.getReplicas() {
-			if status.Descriptor.ID == shardID && status.ReplicaID == member.ID {
-				return status, true
-			}
-		}
-	}
-	return replica.Status{}, false
 }
 
 // newCatchUpCheck returns a check that passes once every voter has applied what

@@ -3,11 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/meta"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
 // maxAddedServerCount bounds the cost of a run.
@@ -52,48 +49,33 @@ func (c *cluster) finishDecommissioning() {
 }
 
 // replaceServer loses a server for good, and adds one at a new address.
-func (f *injector) replaceServer() {
-	if f.addedServerCount >= maxAddedServerCount || !f.beginDataLoss() {
-		return
+func (f *injector) replaceServer(s *server) {
+	if f.canLoseServer() {
+		f.loseServer(s)
+		f.startServer(f.addServer())
 	}
-	s := f.drawServer()
+}
+
+// canLoseServer keeps the two servers that R5 needs.
+func (f *injector) canLoseServer() bool {
+	return f.addedServerCount < maxAddedServerCount && len(f.servers) > 2
+}
+
+func (f *injector) loseServer(s *server) {
 	f.logFault("lose server", "host", s.Address())
 	s.Crash(f.drawCrashMode())
+	s.replaceDisk(simenv.NewDisk())
 	f.removeServer(s)
-	f.startServer(f.addServer())
+	f.recordSecondFailures()
 }
 
-// declareLostServers is the operator, who acts only in the documented cases, so
-// that every other recovery must be automatic.
-func (f *injector) declareLostServers() {
-	f.repeatWhile(func() bool { return true }, 3*time.Second, func() {
-		for _, address := range f.findAddressesToDeclare() {
-			f.logger.Info("declare lost", "host", address)
-			f.gateways[0].metaClient.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{address}, Timeout: 3 * time.Second}, func(_ recovery.Progress, err error) {
-				f.logger.Info("declared lost", "host", address, "error", err)
-			})
-		}
-	})
-}
-
-// findAddressesToDeclare returns the awaited voters (S15) whose server is gone,
-// or whose data is gone while the shard has only one other voter.
-func (f *injector) findAddressesToDeclare() (addresses []keyspace.Address) {
-	for _, each := range f.servers {
-		for _, status := range each.getReplicas() {
-			for _, awaited := range status.AwaitedVoters {
-				index := slices.IndexFunc(f.servers, func(s *server) bool { return s.Address() == awaited.Address })
-				voterCount := countVoters(f.replicaMonitor.findNewestDescriptor(status.Descriptor.ID))
-				if index < 0 || voterCount == 2 && f.servers[index].hasLostData(awaited) {
-					addresses = append(addresses, awaited.Address)
-				}
-			}
-		}
+// addMissingServers leaves enough servers for full replication.
+func (f *injector) addMissingServers() {
+	expectedCount := replicationFactor
+	if slices.Contains(f.servers, f.decommissioned) {
+		expectedCount++
 	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
-}
-
-func (s *server) hasLostData(member keyspace.Replica) bool {
-	return s.Process() != nil && (s.wasCorrupted || s.node.ID() != member.NodeID)
+	for len(f.servers) < expectedCount {
+		f.addServer()
+	}
 }

@@ -19,7 +19,7 @@ func (f *injector) filterMessage(message simenv.Message) bool {
 			return false
 		}
 	}
-	return true
+	return !f.isCutOff(message)
 }
 
 func (f *injector) addMessageFilter(duration time.Duration, shouldSend func(simenv.Message) bool) {

@@ -30,14 +30,14 @@ func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 				demoted.Kill()
 				f.waitUntil("the demotion", func() error {
 					for _, status := range survivor.getReplicas() {
-						if countVoters(status.Descriptor) != 2 {
+						if len(status.Descriptor.ListVoters()) != 2 {
 							return fmt.Errorf("shard %d has %+v", status.Descriptor.ID, status.Descriptor.Replicas)
 						}
 					}
 					return nil
 				})
 				erased.Kill()
-				erased.ReplaceDisk(simenv.NewDisk())
+				erased.replaceDisk(simenv.NewDisk())
 				if restartsSurvivor {
 					survivor.LosePower()
 				}
@@ -62,9 +62,7 @@ func TestServerLossWhileDemotionIsUncommitted(t *testing.T) {
 			f.RunFor(400 * time.Millisecond)
 			demoted.Resume()
 			f.RunFor(50 * time.Millisecond)
-			lost.Kill()
-			f.removeServer(lost)
-			f.startServer(f.addServer())
+			f.replaceServer(lost)
 		})
 		require.NoError(t, err, "delay=%v", delay)
 	}
@@ -78,7 +76,7 @@ func TestRepairContinuesAfterADroppedProposal(t *testing.T) {
 	settings.timing.MaxTaskDelay = 500 * time.Microsecond
 	_, err := runSimulation(1, settings, nil, func(f *injector) {
 		f.workload.stopTraffic()
-		f.replaceServer()
+		f.replaceServer(f.drawServer())
 	})
 	require.NoError(t, err)
 }

@@ -23,8 +23,9 @@ var (
 type replicaMonitor struct {
 	*simulation
 	applied map[logPosition]appliedProposal
-	// groups includes those of crashed processes.
-	groups []replica.Group
+	shards  map[keyspace.ShardID]*shardHistory
+	// machines holds those that were open at the last refreshShards, and newer ones.
+	machines []*monitoredMachine
 }
 
 type logPosition struct {
@@ -44,12 +45,16 @@ type monitoredMachine struct {
 	replica.StateMachine
 	monitor  *replicaMonitor
 	process  *simenv.Process
+	group    replica.Group
+	shard    *shardHistory
 	position logPosition
+	// checkpointIndex is that of this machine's last durable checkpoint, and frozenIndex that of the next.
+	checkpointIndex, frozenIndex uint64
+	isClosed                     bool
 }
 
 func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replica.MachineFactory) replica.MachineFactory {
 	return func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
-		m.groups = append(m.groups, group)
 		position := logPosition{shardID: group.Descriptor().ID}
 		if len(state) > 0 {
 			reader := wire.NewReader(state)
@@ -61,7 +66,11 @@ func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replic
 		if err != nil {
 			return nil, err
 		}
-		return &monitoredMachine{StateMachine: machine, monitor: m, process: process, position: position}, nil
+		monitored := &monitoredMachine{
+			StateMachine: machine, monitor: m, process: process, group: group, shard: m.observeDescriptor(group.Descriptor()), position: position,
+		}
+		m.machines = append(m.machines, monitored)
+		return monitored, nil
 	}
 }
 
@@ -83,14 +92,39 @@ func recordLocks(descriptor keyspace.Descriptor, writerID keyspace.ShardID, reco
 	}
 }
 
-// findNewestDescriptor returns the newest descriptor that any replica has ever applied.
-func (m *replicaMonitor) findNewestDescriptor(id keyspace.ShardID) (newest keyspace.Descriptor) {
-	for _, group := range m.groups {
-		if descriptor := group.Descriptor(); descriptor.ID == id && descriptor.Epoch > newest.Epoch {
-			newest = descriptor
+// getCheckpointIndex returns a lower bound on the index of a replica's durable checkpoint.
+func (m *replicaMonitor) getCheckpointIndex(process *simenv.Process, shard keyspace.ShardID) (index uint64) {
+	for _, machine := range m.machines {
+		if machine.process == process && machine.position.shardID == shard {
+			index = machine.checkpointIndex
 		}
 	}
-	return newest
+	return index
+}
+
+func (m *monitoredMachine) StartLeading() {
+	if _, term := m.group.Leader(); m.process.IsAlive() && term >= m.shard.leaderTerm {
+		m.shard.leader, m.shard.leaderTerm = m, term
+	}
+	m.StateMachine.StartLeading()
+}
+
+func (m *monitoredMachine) StopLeading() {
+	if m.shard.leader == m {
+		m.shard.leader = nil
+	}
+	m.StateMachine.StopLeading()
+}
+
+func (m *monitoredMachine) FinishCheckpoint(view storage.View) {
+	m.checkpointIndex = m.frozenIndex
+	m.StateMachine.FinishCheckpoint(view)
+}
+
+func (m *monitoredMachine) Close() {
+	m.monitor.observeDescriptor(m.group.Descriptor())
+	m.isClosed = true
+	m.StateMachine.Close()
 }
 
 func (m *monitoredMachine) Apply(data []byte) {
@@ -102,6 +136,7 @@ func (m *monitoredMachine) Apply(data []byte) {
 }
 
 func (m *monitoredMachine) BeginCheckpoint(index uint64) storage.Checkpoint {
+	m.frozenIndex = index
 	checkpoint := m.StateMachine.BeginCheckpoint(index)
 	prefix := wire.AppendUvarint(wire.AppendUvarint(nil, m.position.shardID), m.position.proposalCount)
 	checkpoint.State = append(prefix, checkpoint.State...)

@@ -68,7 +68,7 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	w := newWorkload(c)
 	w.loadCatalog()
 
-	faults := &injector{cluster: c, workload: w, isActive: true}
+	faults := startInjector(c, w)
 	w.startTraffic()
 	injectFaults(faults)
 	w.stopTraffic()

@@ -40,6 +40,8 @@ type scenario struct {
 
 	faultDuration time.Duration
 	faultCount    int
+	// damagesManyStores lets corrupt stores come on top of the faulty disk of R1 (R6).
+	damagesManyStores bool
 	// network applies while faults are injected.
 	network                                                  simenv.NetworkConditions
 	initializesUnderFaults, restartsAtEnd, readsEveryReplica bool
@@ -55,7 +57,7 @@ func drawScenario(seed uint64) scenario {
 			SlowTaskRate:       drawElement(random, 0, 0.002, 0.02),
 		},
 
-		serverCount:          drawElement(random, 3, 3, 3, 4, 4, 5, 6, 7),
+		serverCount:          drawElement(random, 2, 3, 3, 3, 3, 4, 4, 5, 6, 7),
 		gatewayCount:         2 + random.IntN(3),
 		shardsPerNode:        drawElement(random, 0.1, 0.1, 0.5),
 		coordinatorLoopCount: 1 + random.IntN(2),
@@ -63,7 +65,7 @@ func drawScenario(seed uint64) scenario {
 		abandonRate:          drawElement(random, 0, 0.02, 0.2),
 		meta:                 drawMetaConfig(random),
 
-		usesMemoryEngine:    random.IntN(2) == 0,
+		usesMemoryEngine:    random.IntN(3) == 0,
 		memoryBudget:        drawElement[int64](random, 8<<10, 1<<20),
 		maxUncommittedBytes: drawElement(random, 0, 0, 0, 2<<10),
 		checkpointBytes:     drawElement(random, 0, 512, 4<<10),
@@ -86,8 +88,9 @@ func drawScenario(seed uint64) scenario {
 		operationCount:      drawElement(random, 50, 200),
 		maxBurstSize:        drawElement(random, 10, 40),
 
-		faultDuration: drawElement(random, 3*second, 8*second, 20*second),
-		faultCount:    drawElement(random, 2, 6, 15),
+		faultDuration:     drawElement(random, 3*second, 8*second, 20*second),
+		faultCount:        drawElement(random, 2, 6, 15),
+		damagesManyStores: random.IntN(4) == 0,
 		network: simenv.NetworkConditions{
 			MaxDelay:          drawElement(random, 0, 0, 2*millisecond, 10*millisecond),
 			DropRate:          drawElement(random, 0, 0, 0.005, 0.05),

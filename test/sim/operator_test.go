@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+const (
+	// declarationDelay is how long a shard has been unavailable before the operator declares a server lost.
+	declarationDelay   = 3 * time.Second
+	declarationTimeout = 5 * time.Second
+	// restorationDelay is how long a shard without an intact store has had to give a wrong answer.
+	restorationDelay = 6 * time.Second
+)
+
+var (
+	pathDeclaration           = coverage.NewPath("sim_declare_lost")
+	pathConcurrentDeclaration = coverage.NewPath("sim_declare_lost_twice_at_once")
+	pathDamageUndone          = coverage.NewPath("sim_shard_without_intact_store")
+)
+
+// operator acts only in the cases that docs/replication.md lists, which it tells from the
+// injected faults. Every other recovery must be automatic. It never accepts a loss.
+type operator struct {
+	*injector
+	commandCount, runningCount int
+}
+
+func (o *operator) superviseShards() {
+	if len(o.removedServers) == 0 && !o.scenario.damagesManyStores {
+		for _, shard := range o.replicaMonitor.refreshShards() {
+			shard.confirmTime = o.Now()
+		}
+		return
+	}
+	o.updateDiskFaults()
+	var lost []*server
+	for _, shard := range o.replicaMonitor.refreshShards() {
+		shard.confirmLeader(func() {})
+		if downtime := o.Now() - shard.confirmTime; downtime > restorationDelay && !o.isActive && o.scenario.damagesManyStores && !o.hasSurvivor(shard) {
+			o.undoStoreDamage(shard)
+			return
+		} else if downtime <= declarationDelay {
+			continue
+		}
+		for _, s := range o.removedServers {
+			if !slices.Contains(lost, s) && o.mayWaitFor(shard, s) && o.isReportedAsAwaited(shard.newest.ID, s) {
+				lost = append(lost, s)
+			}
+		}
+	}
+	if len(lost) > 0 && o.runningCount == 0 {
+		o.declareLost(lost, func() {})
+	}
+}
+
+// mayWaitFor reports whether a shard may need the declaration of a server that is gone: if a
+// second server failed before the shard had committed without it, or if a replica is lost or damaged.
+func (o *operator) mayWaitFor(shard *shardHistory, gone *server) bool {
+	return shard != nil && (gone.hasSecondFailure[shard] || o.mayWaitFor(shard.parent, gone) ||
+		slices.ContainsFunc(o.servers, func(s *server) bool { return s.isFaultyFor(shard) || s.hasDamagedStore(shard) }))
+}
+
+// recordSecondFailures notes the shards in which a voter fails or restarts while they depend on a server that is gone.
+func (c *cluster) recordSecondFailures() {
+	for _, gone := range c.removedServers {
+		for _, shard := range c.replicaMonitor.refreshShards() {
+			if gone.isFaultyFor(shard) && !gone.hasSecondFailure[shard] && c.hasFailingVoter(shard, gone) {
+				gone.hasSecondFailure[shard] = true
+			}
+		}
+	}
+}
+
+func (c *cluster) hasFailingVoter(shard *shardHistory, gone *server) bool {
+	leader, _ := c.findLeaderStatus(shard)
+	others := slices.DeleteFunc(shard.newest.ListVoters(), func(voter keyspace.Replica) bool { return voter.Address == gone.Address() })
+	return len(others) < replicationFactor-1 || slices.ContainsFunc(others, func(voter keyspace.Replica) bool {
+		status, exists := c.findServer(voter.Address).findReplica(shard.newest.ID, voter.ID)
+		return !exists || status.Term == 0 || slices.ContainsFunc(leader.Followers, func(follower replica.FollowerStatus) bool {
+			return follower.ID == voter.ID && !follower.IsLive
+		})
+	})
+}
+
+// isReportedAsAwaited reports whether a replica says that it waits for the server, as R5 requires.
+func (o *operator) isReportedAsAwaited(shard keyspace.ShardID, awaited *server) bool {
+	for _, s := range o.servers {
+		for _, status := range s.getReplicas() {
+			addresses := keyspace.ListAddresses(status.AwaitedVoters)
+			if silence, isSilence := errors.AsType[*recovery.SilenceError](status.Obstacle); isSilence {
+				addresses = append(addresses, silence.Addresses...)
+			}
+			if s != awaited && status.Descriptor.ID == shard && slices.Contains(addresses, awaited.Address()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// declareLost sometimes runs two commands at once. It calls done after the last has ended.
+func (o *operator) declareLost(servers []*server, done func()) {
+	declaration := meta.Declaration{Timeout: declarationTimeout}
+	for _, s := range servers {
+		declaration.Addresses = append(declaration.Addresses, s.Address())
+	}
+	pathDeclaration.Record()
+	remainingCount := drawElement(o.Random(), 1, 1, 2)
+	if remainingCount > 1 {
+		pathConcurrentDeclaration.Record()
+	}
+	for range remainingCount {
+		o.runningCount++
+		o.After(drawElement(o.Random(), o.drawShortDelay(), o.DrawDuration(0, time.Second)), func() {
+			o.runCommand(declaration, func() {
+				o.runningCount--
+				if remainingCount--; remainingCount == 0 {
+					done()
+				}
+			})
+		})
+	}
+}
+
+// runCommand is one process of `jorvik node declare-lost`.
+func (o *operator) runCommand(declaration meta.Declaration, done func()) {
+	o.commandCount++
+	host := o.AddHost(keyspace.Address(formatID("operator", o.commandCount)))
+	process := host.Start()
+	o.logger.Info("declare lost", "host", host.Address(), "addresses", declaration.Addresses)
+	declaration.OnRound = func(progress recovery.Progress) {
+		for _, result := range progress.Results {
+			o.logger.Debug("declaration round", "host", host.Address(), "shard", result.Shard, "error", result.Err)
+		}
+	}
+	client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true})
+	client.DeclareLost(declaration, func(_ recovery.Progress, err error) {
+		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
+		o.After(0, func() {
+			host.Kill()
+			done()
+		})
+	})
+}
+
+// hasSurvivor reports whether a voter has an intact store that the other voters' logs can bring up to date.
+func (o *operator) hasSurvivor(shard *shardHistory) bool {
+	var logs, candidates []*raftlog.Group
+	for _, voter := range shard.newest.ListVoters() {
+		s, store := o.findServer(voter.Address), storeID{shard.newest.ID, voter.ID}
+		status, exists := s.findReplica(store.shard, voter.ID)
+		if !exists {
+			continue
+		}
+		log, err := s.openLogCopy()
+		if err != nil {
+			continue
+		}
+		group := log.OpenGroup(raftlog.GroupID{Shard: store.shard, Replica: voter.ID})
+		if group.CheckIntegrity() != nil || requireValue(group.LastIndex()) == 0 {
+			continue
+		}
+		logs = append(logs, group)
+		// Only the replica can tell whether its checkpoint covers the damage of a faulty disk's log.
+		if !s.Disk().IsDamaged(store.getPath()) && (!s.isFaultyFor(shard) || !status.IsCorrupt) {
+			candidates = append(candidates, group)
+		}
+	}
+	return slices.ContainsFunc(candidates, func(candidate *raftlog.Group) bool {
+		return !slices.ContainsFunc(logs, func(source *raftlog.Group) bool { return !canContinue(candidate, source) })
+	})
+}
+
+// canContinue reports whether source adds no gap to log, and no membership change, which could demote its replica.
+func canContinue(log, source *raftlog.Group) bool {
+	start := requireValue(source.FirstIndex()) - 1
+	term, err := log.Term(start)
+	hasNoGap := start < requireValue(log.FirstIndex()) || err == nil && term == requireValue(source.Term(start))
+	return log == source || hasNoGap && len(source.ListConfChanges(log.HardState().GetCommit())) == 0
+}
+
+// undoStoreDamage ends an outage that the rules allow. The checker then learns every
+// outcome, and the run shows that no server has deleted what it could not read.
+func (o *operator) undoStoreDamage(cause *shardHistory) {
+	pathDamageUndone.Record()
+	o.logger.Info("undo the damage of every store", "shard", cause.newest.ID, "members", fmt.Sprint(cause.newest.Replicas))
+	for _, s := range o.servers {
+		isRestored := false
+		for _, store := range listStores(s.Disk()) {
+			if s.Disk().IsDamaged(store.getPath()) {
+				s.Disk().UndoDamage(store.getPath())
+				isRestored = true
+			}
+		}
+		if isRestored {
+			s.Kill()
+			o.startServer(s)
+		}
+	}
+	for _, shard := range o.replicaMonitor.refreshShards() {
+		shard.confirmTime = o.Now()
+	}
+}
