@@ -69,6 +69,7 @@ func startCluster(s *simulation) *cluster {
 		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal), shards: make(map[keyspace.ShardID]*shardHistory)},
 		oracleMonitor:  &oracleMonitor{simulation: s, issued: make(map[keyspace.Timestamp]bool)},
 	}
+	s.logState = c.logReplicas
 	for range s.scenario.serverCount {
 		c.addServer()
 	}
@@ -181,7 +182,8 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	s.Kill()
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EIO) && c.Now() <= s.readFailureEndTime:
-	case s.fault != nil && strings.Contains(err.Error(), "empty the directory"):
+	// The flags are right, so a wrong address means that the identity file is another server's.
+	case s.fault != nil && (strings.Contains(err.Error(), "empty the directory") || strings.Contains(err.Error(), "wrong address")):
 		pathRefusedDisk.Record()
 		s.replaceDisk(simenv.NewDisk())
 	default:

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 const replicationFactor = 3
@@ -56,6 +58,19 @@ func (c *cluster) checkVoters(leader leadership, minimumIndex uint64) error {
 		return fmt.Errorf("%d voters, expected at least %d", voterCount, replicationFactor)
 	}
 	return nil
+}
+
+// logReplicas logs the status of every replica, and its answer to a survey (S27).
+func (c *cluster) logReplicas() {
+	for _, s := range c.servers {
+		for _, status := range s.getReplicas() {
+			s.node.Host().HandleRecovery(recovery.Request{Survey: &recovery.SurveyRequest{Shards: []keyspace.ShardID{status.Descriptor.ID}}}, func(response recovery.Response) {
+				c.logger.Info("replica", "shard", status.Descriptor.ID, "host", s.Address(), "leader", status.Leader, "applied", status.AppliedIndex,
+					"obstacle", status.Obstacle, "followers", fmt.Sprintf("%+v", status.Followers), "report", fmt.Sprintf("%+v", response.Server.Replicas))
+			})
+		}
+	}
+	c.RunFor(time.Second)
 }
 
 // newCatchUpCheck returns a check that passes once every voter has applied what

@@ -26,6 +26,8 @@ type simulation struct {
 	scenario scenario
 	logger   *slog.Logger
 	exports  []io.Closer
+	// logState runs before a liveness failure.
+	logState func()
 }
 
 // failure is the panic value that ends a run.
@@ -78,6 +80,7 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	// Resolving orders would settle their locks, so this tests the sweep.
 	c.waitForNoLocks()
 	w.resolveEverything()
+	faults.operator.restartServersWithoutDirectory()
 	c.waitForConvergence()
 	if s.scenario.readsEveryReplica {
 		w.listOnEveryReplica()
@@ -85,6 +88,8 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	if s.scenario.restartsAtEnd {
 		c.restartAfterPowerLoss()
 		w.resolveEverything()
+		// A start may find damage that a running server had not read.
+		c.waitForConvergence()
 	}
 	c.waitForNoLocks()
 	s.checkHistory(&w.history)
@@ -105,6 +110,7 @@ func (s *simulation) waitUntil(goal string, check func() error) {
 	deadline := s.Now() + recoveryTimeout
 	for err := check(); err != nil; err = check() {
 		if s.Now() > deadline {
+			s.logState()
 			s.failf("liveness: waited %v for %s: %v", recoveryTimeout, goal, err)
 		}
 		s.RunFor(pollInterval)
