@@ -11,8 +11,12 @@ import (
 // The planner splits and moves when sizes and the node count ask for it, which is
 // mostly between bursts. These faults do the same in the middle of one.
 
-// firstInjectedShardID is above every ID that the metadata group allocates in a run.
-const firstInjectedShardID = 1 << 20
+// The metadata group allocates IDs above the highest that it has seen, so
+// injected ones descend, and leave room for those.
+const (
+	firstInjectedShardID = 10_000_000
+	injectedShardIDStep  = 1000
+)
 
 // splitShard splits some shards, at a hot key if they have one.
 func (f *injector) splitShard() {
@@ -32,7 +36,7 @@ func (f *injector) splitShard() {
 
 func (f *injector) requestSplit(leader leadership, position keyspace.Position, onSuccess func(keyspace.Descriptor)) {
 	f.splitCount++
-	childID := keyspace.ShardID(firstInjectedShardID + f.splitCount)
+	childID := keyspace.ShardID(firstInjectedShardID - f.splitCount*injectedShardIDStep)
 	f.logFault("split", "shard", leader.Descriptor.ID, "child", childID, "position", position)
 	leader.requestChange(replica.Change{Kind: replica.Split, SplitPosition: position, ChildID: childID}, onSuccess)
 }
