@@ -60,13 +60,25 @@ func (c *cluster) checkVoters(leader leadership, minimumIndex uint64) error {
 	return nil
 }
 
+// surveyReplica calls handle later, if the server runs and has a replica or a tombstone of shard.
+func (s *server) surveyReplica(shard keyspace.ShardID, handle func(recovery.ReplicaReport)) {
+	if s.Process() == nil {
+		return
+	}
+	s.node.Host().HandleRecovery(recovery.Request{Survey: &recovery.SurveyRequest{Shards: []keyspace.ShardID{shard}}}, func(response recovery.Response) {
+		for _, report := range response.Server.Replicas {
+			handle(report)
+		}
+	})
+}
+
 // logReplicas logs the status of every replica, and its answer to a survey (S27).
 func (c *cluster) logReplicas() {
 	for _, s := range c.servers {
 		for _, status := range s.getReplicas() {
-			s.node.Host().HandleRecovery(recovery.Request{Survey: &recovery.SurveyRequest{Shards: []keyspace.ShardID{status.Descriptor.ID}}}, func(response recovery.Response) {
+			s.surveyReplica(status.Descriptor.ID, func(report recovery.ReplicaReport) {
 				c.logger.Info("replica", "shard", status.Descriptor.ID, "host", s.Address(), "leader", status.Leader, "applied", status.AppliedIndex,
-					"obstacle", status.Obstacle, "followers", fmt.Sprintf("%+v", status.Followers), "report", fmt.Sprintf("%+v", response.Server.Replicas))
+					"obstacle", status.Obstacle, "followers", fmt.Sprintf("%+v", status.Followers), "report", fmt.Sprintf("%+v", report))
 			})
 		}
 	}

@@ -28,11 +28,13 @@ var (
 	pathDamageUndone          = coverage.NewPath("sim_shard_without_intact_store")
 )
 
-// operator acts only in the cases that docs/replication.md lists, which it tells from the
+// operator acts only in the cases that docs/recovery.md lists, which it tells from the
 // injected faults. Every other recovery must be automatic. It never accepts a loss.
 type operator struct {
 	*injector
 	commandCount, runningCount int
+	// silentAddresses holds the servers that a command has asked the operator to start or declare.
+	silentAddresses []keyspace.Address
 }
 
 func (o *operator) superviseShards() {
@@ -52,14 +54,62 @@ func (o *operator) superviseShards() {
 		} else if downtime <= declarationDelay {
 			continue
 		}
-		for _, s := range o.removedServers {
-			if !slices.Contains(lost, s) && o.mayWaitFor(shard, s) && o.isReportedAsAwaited(shard.newest.ID, s) {
+		o.recordPendingDepartures(shard)
+		for _, s := range o.listServersToDeclare(shard) {
+			if !slices.Contains(lost, s) {
 				lost = append(lost, s)
 			}
 		}
 	}
 	if len(lost) > 0 && o.runningCount == 0 {
 		o.declareLost(lost, func() {})
+	}
+}
+
+// listServersToDeclare returns the servers that an unavailable shard may wait for, and says that it does.
+func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server) {
+	for _, s := range o.removedServers {
+		if o.mayWaitFor(shard, s) && (o.isReportedAsAwaited(shard.newest.ID, s) || slices.Contains(o.silentAddresses, s.Address())) {
+			servers = append(servers, s)
+		}
+	}
+	// A damaged parent never applies a split, so its replica of the child can be lost beside R1's faulty disk.
+	if !o.scenario.damagesManyStores {
+		return servers
+	}
+	var lost []*server
+	isReported := false
+	for _, voter := range shard.newest.ListVoters() {
+		s := o.findServer(voter.Address)
+		status, exists := s.findReplica(shard.newest.ID, voter.ID)
+		if isReported = isReported || errors.Is(status.Obstacle, recovery.ErrNeedsOperator); !exists && s != nil && s.Process() != nil {
+			lost = append(lost, s)
+		}
+	}
+	if isReported && !o.isActive {
+		return append(servers, lost...)
+	}
+	return servers
+}
+
+// recordPendingDepartures notes a server that is gone while another voter's demotion or removal is uncommitted.
+func (o *operator) recordPendingDepartures(shard *shardHistory) {
+	recordDeparture := func(pending keyspace.Descriptor) {
+		for _, gone := range o.removedServers {
+			isLeaving := func(voter keyspace.Replica) bool {
+				return voter.Address != gone.Address() && !pending.HasVoter(voter.ID)
+			}
+			if pending.Epoch > shard.newest.Epoch && slices.ContainsFunc(shard.newest.ListVoters(), isLeaving) {
+				gone.hasSecondFailure[shard] = true
+			}
+		}
+	}
+	for _, s := range o.servers {
+		s.surveyReplica(shard.newest.ID, func(report recovery.ReplicaReport) {
+			for _, pending := range report.Pending {
+				recordDeparture(pending)
+			}
+		})
 	}
 }
 
@@ -141,6 +191,9 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 	declaration.OnRound = func(progress recovery.Progress) {
 		for _, result := range progress.Results {
 			o.logger.Debug("declaration round", "host", host.Address(), "shard", result.Shard, "error", result.Err)
+			if silence, isSilence := errors.AsType[*recovery.SilenceError](result.Err); isSilence {
+				o.silentAddresses = append(o.silentAddresses, silence.Addresses...)
+			}
 		}
 	}
 	client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,14 +19,14 @@ import (
 // reach rarely is kept as a script.
 
 // TestDiskLossWhileThirdVoterIsDemoted covers a loss that left every shard
-// without a leader for good. A survivor that has restarted needs declare-lost.
+// without a leader for good. The demoted server never returns, and no operator may act.
 func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 	for _, restartsSurvivor := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restartsSurvivor=%t", restartsSurvivor), func(t *testing.T) {
 			const seed = 1
 			settings := drawScenario(seed)
 			settings.serverCount, settings.meta.DeadNodeDelay = 3, 2*time.Second
-			_, err := runSimulation(seed, settings, nil, func(f *injector) {
+			_, err := runSimulation(seed, settings, getLogWriter(), func(f *injector) {
 				survivor, erased, demoted := f.servers[0], f.servers[1], f.servers[2]
 				demoted.Kill()
 				f.waitUntil("the demotion", func() error {
@@ -41,10 +42,28 @@ func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 				if restartsSurvivor {
 					survivor.LosePower()
 				}
+				f.removeServer(demoted)
+				f.startAll()
+				f.waitForCommitsWithout(demoted)
+				require.Zero(t, f.operator.commandCount, "declare-lost commands")
 			})
 			require.NoError(t, err)
 		})
 	}
+}
+
+// waitForCommitsWithout waits until a quorum has confirmed each shard's leader, and dead is not a voter.
+func (f *injector) waitForCommitsWithout(dead *server) {
+	startTime := f.Now()
+	f.waitUntil("a confirmed leader of every shard", func() error {
+		for _, shard := range f.replicaMonitor.refreshShards() {
+			shard.confirmLeader(func() {})
+			if shard.confirmTime <= startTime || slices.Contains(keyspace.ListAddresses(shard.newest.ListVoters()), dead.Address()) {
+				return fmt.Errorf("shard %d has %+v, and was last confirmed at %v", shard.newest.ID, shard.newest.Replicas, shard.confirmTime)
+			}
+		}
+		return nil
+	})
 }
 
 // TestServerLossWhileDemotionIsUncommitted covers leaders that waited for a dead
@@ -53,7 +72,7 @@ func TestServerLossWhileDemotionIsUncommitted(t *testing.T) {
 	settings := quietScenario
 	settings.meta.DeadNodeDelay = 2 * time.Second
 	for delay := 2400 * time.Millisecond; delay <= 3100*time.Millisecond; delay += 100 * time.Millisecond {
-		_, err := runSimulation(1, settings, nil, func(f *injector) {
+		_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
 			f.workload.stopTraffic()
 			lost, demoted := f.servers[1], f.servers[0]
 			demoted.Pause()
@@ -74,7 +93,7 @@ func TestRepairContinuesAfterADroppedProposal(t *testing.T) {
 	settings := quietScenario
 	settings.shardsPerNode, settings.maxUncommittedBytes, settings.meta.DeadNodeDelay = 2, 2048, 40*time.Second
 	settings.timing.MaxTaskDelay = 500 * time.Microsecond
-	_, err := runSimulation(1, settings, nil, func(f *injector) {
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
 		f.workload.stopTraffic()
 		f.replaceServer(f.drawServer())
 	})
@@ -92,7 +111,7 @@ var quietScenario = scenario{
 // retried without pause until the sweep removed those locks after 3 s.
 func TestTransitionSettlesTheLocksOfItsOrder(t *testing.T) {
 	for _, isCapture := range []bool{false, true} {
-		_, err := runSimulation(1, quietScenario, nil, func(f *injector) {
+		_, err := runSimulation(1, quietScenario, getLogWriter(), func(f *injector) {
 			f.workload.stopTraffic()
 			orderID := f.commitOnlyPrimary()
 			startTime := f.Now()
@@ -118,7 +137,7 @@ func TestCollectionSettlesALockThatASplitMoves(t *testing.T) {
 			t.Parallel()
 			settings := quietScenario
 			settings.meta = meta.Config{GCInterval: 700 * time.Millisecond, Retention: 300 * time.Millisecond}
-			_, err := runSimulation(1, settings, nil, func(f *injector) {
+			_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
 				f.workload.stopTraffic()
 				f.RunFor(2 * time.Second) // The collector caches the directory.
 				orderID := f.commitOnlyPrimary()

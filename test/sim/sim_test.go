@@ -38,6 +38,19 @@ var requiredPaths = []string{
 	"replica_voter_added", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",
 	"sim_order_committed", "sim_order_rejected", "sim_order_aborted", "sim_order_unknown",
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
+	"replica_lost", "recovery_voter_demoted", "recovery_leaving_voter_muted", "recovery_damaged_stop", "recovery_retired_store_deleted",
+	"sim_old_disk", "sim_empty_disk", "sim_declare_lost", "sim_restart_beside_dead_server",
+	"sim_damage_flipped_bit", "sim_damage_zeroed_block", "sim_damage_truncation", "sim_damage_deletion", "sim_damage_misplacement",
+	"sim_damage_unreadable_sector", "sim_damage_transient_read_errors", "sim_damage_stores_of_many_servers",
+}
+
+// rareCoverageSeedCount seeds must also reach every path in requiredRarePaths.
+const rareCoverageSeedCount = 1000
+
+var requiredRarePaths = []string{
+	"recovery_log_copied", "recovery_stale_plan", "rejoin_vote_dropped", "rejoin_split_child_without_store",
+	"sim_damage_covered_log_frame", "sim_damage_unwritable_file", "sim_shard_without_intact_store", "sim_refused_disk_erased",
+	"sim_disk_loss_beside_demoted_voter", "sim_disk_fault_after_repair", "sim_declared_server_returned", "sim_declare_lost_twice_at_once",
 }
 
 func TestSeeds(t *testing.T) {
@@ -47,17 +60,13 @@ func TestSeeds(t *testing.T) {
 	} else if seedCount == 0 {
 		seedCount = quickSeedCount
 	}
-	var log io.Writer
-	if *logFlag {
-		log = os.Stdout
-	}
 	var startedCount, passedCount, failedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < seedCount && failedCount.Load() < *failureLimitFlag; index = startedCount.Add(1) - 1 {
 				seed := firstSeed + index
-				if _, err := runSeed(seed, log); err != nil {
+				if _, err := runSeed(seed, getLogWriter()); err != nil {
 					failedCount.Add(1)
 					t.Errorf("seed %d failed: %v\nreplay: go test ./test/sim -run TestSeeds -seed %d -log", seed, err, seed)
 				} else {
@@ -70,9 +79,24 @@ func TestSeeds(t *testing.T) {
 	counts := coverage.GetCounts()
 	t.Logf("%d seeds passed and %d failed. Paths reached:\n%s", passedCount.Load(), failedCount.Load(), formatCounts(counts))
 	if passedCount.Load() >= coverageSeedCount {
-		for _, name := range requiredPaths {
-			require.Positive(t, counts[name], "no seed reached the path %q", name)
-		}
+		requirePaths(t, counts, requiredPaths)
+	}
+	if passedCount.Load() >= rareCoverageSeedCount {
+		requirePaths(t, counts, requiredRarePaths)
+	}
+}
+
+// getLogWriter returns nil without -log.
+func getLogWriter() io.Writer {
+	if *logFlag {
+		return os.Stdout
+	}
+	return nil
+}
+
+func requirePaths(t *testing.T, counts map[string]uint64, names []string) {
+	for _, name := range names {
+		require.Positive(t, counts[name], "no seed reached the path %q", name)
 	}
 }
 
