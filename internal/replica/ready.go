@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,7 +67,8 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 		r.sendMembership(sender)
 		return
 	case r.node == nil:
-		if r.needsRejoinResponses() && sender.ID >= r.membership.NextReplicaID {
+		// A sender that is not being asked may be a voter of a newer membership.
+		if r.needsRejoinResponses() && !slices.ContainsFunc(r.rejoin.required, func(voter keyspace.Replica) bool { return voter.ID == sender.ID }) {
 			r.sendRejoinRequests([]keyspace.Replica{sender})
 		}
 		return

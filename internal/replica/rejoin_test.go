@@ -363,3 +363,26 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 	require.Equal(t, promotionIndex, leader.getLog().getLastIndex())
 	c.write(0)
 }
+
+// The old disk knows the leader as a learner, and its only other voter has lost its disk.
+func TestOldDiskAsksALearnerThatHasBecomeLeader(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	erased, restored, promoted := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.changeMember(Demote, promoted)
+	c.write(0)
+	c.waitForConvergence()
+	image := restored.copyDisk()
+	c.changeMember(Promote, promoted)
+	c.changeMember(TransferLeadership, promoted)
+	c.write(0)
+	c.waitForConvergence()
+	c.changeMember(Remove, erased)
+	erased.eraseDisk()
+	erased.start()
+	c.addVoter(c.nodes[3])
+
+	restored.restoreDisk(image)
+	restored.start()
+	c.write(0)
+	c.waitUntil("the old disk to rejoin", func() bool { return restored.host.CheckReadiness() == nil })
+}
