@@ -97,7 +97,10 @@ func (n *Node) start(config *Config) error {
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal,
 		SaveMembership: func(membership meta.Membership) error {
 			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
-			return saveIdentity(config.FS, config.Directory, loaded)
+			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
+				return addRemedy(err)
+			}
+			return nil
 		},
 	})
 	if n.host, err = replica.Open(n.newHostConfig(config)); err != nil {
@@ -133,6 +136,8 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 	if config.TuneHost != nil {
 		config.TuneHost(&hostConfig)
 	}
+	// A node that kept running would answer every survey, so its groups would wait for it without saying so.
+	hostConfig.Log.OnDirectoryLost = func(err error) { config.OnFatal(addRemedy(err)) }
 	return hostConfig
 }
 

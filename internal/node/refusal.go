@@ -22,8 +22,10 @@ const rebuildRemedy = "check with `jorvik status` that the other servers are hea
 
 // explainRefusal adds the directory and the remedy to an error of Open, which names the file.
 func explainRefusal(directory string, err error) error {
-	return fmt.Errorf("data directory %s: %w; %s", directory, err, getRemedy(err))
+	return fmt.Errorf("data directory %s: %w", directory, addRemedy(err))
 }
+
+func addRemedy(err error) error { return fmt.Errorf("%w; %s", err, getRemedy(err)) }
 
 func getRemedy(err error) string {
 	isAny := func(targets ...error) bool {

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 )
@@ -211,5 +213,8 @@ func (l *Log) abortRound(r round, err error) {
 	pathWriteRetry.Record()
 	if isFirstFailure {
 		l.config.Logger.Error("raft log write failed; retrying in another segment", "error", err)
+	}
+	if _, statErr := l.config.FS.Stat(l.config.Directory); errors.Is(statErr, fs.ErrNotExist) && l.config.OnDirectoryLost != nil {
+		l.config.OnDirectoryLost(fmt.Errorf("write the raft log: %w", statErr))
 	}
 }

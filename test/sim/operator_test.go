@@ -206,17 +206,6 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 	})
 }
 
-// restartServersWithoutDirectory deals with a server that can only report a failing
-// disk, because its directories were deleted under it. The others have served without it.
-func (o *operator) restartServersWithoutDirectory() {
-	for _, s := range o.servers {
-		if s.hasUnnoticedFault() && len(s.Disk().ListFiles(logDirectory)) == 0 {
-			s.Kill()
-			o.startServer(s)
-		}
-	}
-}
-
 // hasSurvivor reports whether a voter has an intact store that the other voters' logs can bring up to date.
 func (o *operator) hasSurvivor(shard *shardHistory) bool {
 	var logs, candidates []*raftlog.Group

@@ -100,6 +100,39 @@ func TestRepairContinuesAfterADroppedProposal(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// TestServerExitsWithoutItsLogDirectory covers a server that retried its log writes forever.
+// It answered every survey, so the shards that needed its vote waited without naming it.
+func TestServerExitsWithoutItsLogDirectory(t *testing.T) {
+	settings := quietScenario
+	settings.serverCount, settings.maxBurstSize, settings.maxLineCount = 2, 10, 1
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		s := f.servers[1]
+		process := s.Process()
+		s.markFaulty()
+		// A failed write makes the log start another file.
+		for _, name := range s.Disk().ListFiles(logDirectory) {
+			s.Disk().MakeUnwritable(name)
+		}
+		s.Disk().Delete(logDirectory)
+		f.workload.startBurst()
+		require.True(t, f.RunUntil(func() bool { return !process.IsAlive() }, recoveryTimeout), "the server still runs")
+	})
+	require.NoError(t, err)
+}
+
+// TestFailureToJoinNamesTheRemedy relies on handleFatalError, which requires one.
+func TestFailureToJoinNamesTheRemedy(t *testing.T) {
+	_, err := runSimulation(1, quietScenario, getLogWriter(), func(f *injector) {
+		s := f.addServer()
+		f.startServer(s)
+		process := s.Process()
+		s.markFaulty()
+		s.Disk().Delete(dataDirectory)
+		require.True(t, f.RunUntil(func() bool { return !process.IsAlive() }, recoveryTimeout), "the server still runs")
+	})
+	require.NoError(t, err)
+}
+
 // quietScenario has no traffic but a script's own, if that calls stopTraffic at once.
 var quietScenario = scenario{
 	serverCount: 3, gatewayCount: 2, shardsPerNode: 0.1,

@@ -80,7 +80,6 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	// Resolving orders would settle their locks, so this tests the sweep.
 	c.waitForNoLocks()
 	w.resolveEverything()
-	faults.operator.restartServersWithoutDirectory()
 	c.waitForConvergence()
 	if s.scenario.readsEveryReplica {
 		w.listOnEveryReplica()
