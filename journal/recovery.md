@@ -96,3 +96,15 @@ every server is ready after each fault, which it did not check before. `TestRand
 
 Not tried: the leader could promote a returned voter itself, instead of waiting for a report to reach placement. That
 would shorten the interval from about 1 s to a retry interval, but not remove it.
+
+## Joining through a leader without a quorum
+
+The independent check stopped a cluster for good in one of two runs: one server was dead and demoted, and a second came
+back with an empty disk within 50 ms. The survivor still acted as the metadata leader and answered its first heartbeat,
+so the empty server joined. A joined server means that the survivor may be an old copy, so S27 waited for the dead
+server. The leader now confirms its quorum before the first reply to any process. Making the server join only after
+its registration would be wrong: S27 relies on an unjoined server being absent from the directory.
+
+The test for it, `TestQuickDiskReplacementBesideDeadServerNeedsNoOperator`, then found a second cause. An idle leader
+checked its quorum only when an address became silent. A new identity that appeared within the failure timeout never
+caused that, so the leader stayed, with `/readyz` at 200, and its shard missed the recovery. A new process now causes the check.

@@ -110,7 +110,12 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	respondConfirmed := func(err error) { l.group.Confirm(func() { respond(newErrorReply(err)) }) }
 	switch {
 	case r.Heartbeat != nil:
-		respond(reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)})
+		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
+			respond(answer)
+		} else {
+			// An empty server joins on this reply. S27 relies on its epoch, and from then on waits for every server.
+			l.group.Confirm(func() { respond(answer) })
+		}
 	case r.Directory != nil && r.Directory.IsPartial:
 		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:

@@ -50,6 +50,24 @@ func TestEveryDiskIsErasedInTurn(t *testing.T) {
 	})
 }
 
+// A power loss closes no connection, so the survivor still acts as the leader when the empty server asks to join.
+func TestQuickDiskReplacementBesideDeadServerNeedsNoOperator(t *testing.T) {
+	runSeeds(t, func(_ *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.servers[2].LosePower()
+		c.RunFor(10 * time.Second)
+		erased := c.servers[0]
+		if erased == c.getMetaLeader() {
+			erased = c.servers[1]
+		}
+		erased.LosePower()
+		erased.ReplaceDisk(simenv.NewDisk())
+		c.start(erased)
+		c.waitUntil(erased.node.CheckReady)
+		c.requireRows()
+	})
+}
+
 func TestErasedServerWithoutOtherSeedsRejoins(t *testing.T) {
 	runSeeds(t, func(_ *testing.T, c *cluster) {
 		c.seeds = c.seeds[:1]

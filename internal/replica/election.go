@@ -172,7 +172,8 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 	if r.needsRejoinResponses() {
 		r.repeatRejoinRequests()
 	}
-	r.scheduleFlush()
+	// A process with another identity makes the member silent, although its address never was.
+	r.checkLiveness()
 }
 
 // checkLiveness reacts to a change in the condition of this node or of a peer.
