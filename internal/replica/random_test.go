@@ -202,6 +202,9 @@ func (r *faultRun) repair() {
 // the faulty disk, a voter is lost if it has skipped a split, or restarted before creating
 // the replica that a recovery gave it.
 func (r *faultRun) recoverFromTwoLostVoters() {
+	if r.mayLoseData {
+		return
+	}
 	for _, n := range r.nodes {
 		for _, status := range n.host.GetReplicas() {
 			if errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {

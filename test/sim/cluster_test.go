@@ -38,6 +38,8 @@ type server struct {
 	node *node.Node
 	// oldDisks are earlier copies of the disk.
 	oldDisks []*simenv.Disk
+	// replacedDisks are the disks that faults have taken away, oldest first.
+	replacedDisks []*simenv.Disk
 	// fault is nil unless R1 counts the disk as faulty.
 	fault *diskFault
 	// declaredReplicas make the disk faulty until they are deleted.

@@ -70,8 +70,13 @@ func (s *server) hasDamagedStore(shard *shardHistory) bool {
 // isFaultAllowed reports whether R1 lets the disk of s become faulty now. A disk
 // with an unnoticed fault may yet become a member of any shard.
 func (c *cluster) isFaultAllowed(s *server, isUnnoticed bool) bool {
+	hasConflict := c.hasConflictingFault(s, isUnnoticed)
+	return !hasConflict && slices.Contains(c.servers, s)
+}
+
+func (c *cluster) hasConflictingFault(s *server, isUnnoticed bool) bool {
 	shards := c.replicaMonitor.refreshShards()
-	return slices.Contains(c.servers, s) && !slices.ContainsFunc(slices.Concat(c.servers, c.removedServers), func(other *server) bool {
+	return slices.ContainsFunc(slices.Concat(c.servers, c.removedServers), func(other *server) bool {
 		return other != s && (other.hasUnnoticedFault() || slices.ContainsFunc(shards, func(shard *shardHistory) bool {
 			return other.isFaultyFor(shard) && (isUnnoticed || shard.addresses[s.Address()])
 		}))

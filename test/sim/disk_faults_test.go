@@ -41,6 +41,7 @@ func (c *cluster) copyDiskOf(s *server) {
 
 // replaceDisk makes the disk of a server that is down a faulty one.
 func (s *server) replaceDisk(disk *simenv.Disk) {
+	s.replacedDisks = append(s.replacedDisks, s.Disk())
 	s.ReplaceDisk(disk)
 	s.markFaulty()
 }

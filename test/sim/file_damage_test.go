@@ -103,6 +103,9 @@ func (f *injector) damageStores(s *server, isSelected func(storeID) bool) {
 	}
 	for _, store := range listStores(s.Disk()) {
 		if isSelected(store) {
+			if shard := f.replicaMonitor.shards[store.shard]; shard != nil {
+				shard.hadCorruptStore = true
+			}
 			f.damagePath(s, drawElement(f.Random(), append(s.Disk().ListFiles(store.getPath()), store.getPath())...), false)
 		}
 	}

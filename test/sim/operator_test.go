@@ -2,14 +2,12 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
-	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/replica"
 )
@@ -25,7 +23,6 @@ const (
 var (
 	pathDeclaration           = coverage.NewPath("sim_declare_lost")
 	pathConcurrentDeclaration = coverage.NewPath("sim_declare_lost_twice_at_once")
-	pathDamageUndone          = coverage.NewPath("sim_shard_without_intact_store")
 )
 
 // operator acts only in the cases that docs/recovery.md lists, which it tells from the
@@ -35,6 +32,8 @@ type operator struct {
 	commandCount, runningCount int
 	// silentAddresses holds the servers that a command has asked the operator to start or declare.
 	silentAddresses []keyspace.Address
+	// lastResults is the outcome of the last round of a command.
+	lastResults []recovery.Result
 }
 
 func (o *operator) superviseShards() {
@@ -48,8 +47,10 @@ func (o *operator) superviseShards() {
 	var lost []*server
 	for _, shard := range o.replicaMonitor.refreshShards() {
 		shard.confirmLeader(func() {})
-		if downtime := o.Now() - shard.confirmTime; downtime > restorationDelay && !o.isActive && o.scenario.damagesManyStores && !o.hasSurvivor(shard) {
-			o.undoStoreDamage(shard)
+		if downtime := o.Now() - shard.confirmTime; downtime > restorationDelay && !o.isActive && o.scenario.damagesManyStores && o.restoreData(shard) {
+			for _, each := range o.replicaMonitor.refreshShards() {
+				each.confirmTime = o.Now()
+			}
 			return
 		} else if downtime <= declarationDelay {
 			continue
@@ -189,6 +190,7 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 	process := host.Start()
 	o.logger.Info("declare lost", "host", host.Address(), "addresses", declaration.Addresses)
 	declaration.OnRound = func(progress recovery.Progress) {
+		o.lastResults = progress.Results
 		for _, result := range progress.Results {
 			o.logger.Debug("declaration round", "host", host.Address(), "shard", result.Shard, "error", result.Err)
 			if silence, isSilence := errors.AsType[*recovery.SilenceError](result.Err); isSilence {
@@ -204,63 +206,4 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 			done()
 		})
 	})
-}
-
-// hasSurvivor reports whether a voter has an intact store that the other voters' logs can bring up to date.
-func (o *operator) hasSurvivor(shard *shardHistory) bool {
-	var logs, candidates []*raftlog.Group
-	for _, voter := range shard.newest.ListVoters() {
-		s, store := o.findServer(voter.Address), storeID{shard.newest.ID, voter.ID}
-		status, exists := s.findReplica(store.shard, voter.ID)
-		if !exists {
-			continue
-		}
-		log, err := s.openLogCopy()
-		if err != nil {
-			continue
-		}
-		group := log.OpenGroup(raftlog.GroupID{Shard: store.shard, Replica: voter.ID})
-		if group.CheckIntegrity() != nil || requireValue(group.LastIndex()) == 0 {
-			continue
-		}
-		logs = append(logs, group)
-		// Only the replica can tell whether its checkpoint covers the damage of a faulty disk's log.
-		if !s.Disk().IsDamaged(store.getPath()) && (!s.isFaultyFor(shard) || !status.IsCorrupt) {
-			candidates = append(candidates, group)
-		}
-	}
-	return slices.ContainsFunc(candidates, func(candidate *raftlog.Group) bool {
-		return !slices.ContainsFunc(logs, func(source *raftlog.Group) bool { return !canContinue(candidate, source) })
-	})
-}
-
-// canContinue reports whether source adds no gap to log, and no membership change, which could demote its replica.
-func canContinue(log, source *raftlog.Group) bool {
-	start := requireValue(source.FirstIndex()) - 1
-	term, err := log.Term(start)
-	hasNoGap := start < requireValue(log.FirstIndex()) || err == nil && term == requireValue(source.Term(start))
-	return log == source || hasNoGap && len(source.ListConfChanges(log.HardState().GetCommit())) == 0
-}
-
-// undoStoreDamage ends an outage that the rules allow. The checker then learns every
-// outcome, and the run shows that no server has deleted what it could not read.
-func (o *operator) undoStoreDamage(cause *shardHistory) {
-	pathDamageUndone.Record()
-	o.logger.Info("undo the damage of every store", "shard", cause.newest.ID, "members", fmt.Sprint(cause.newest.Replicas))
-	for _, s := range o.servers {
-		isRestored := false
-		for _, store := range listStores(s.Disk()) {
-			if s.Disk().IsDamaged(store.getPath()) {
-				s.Disk().UndoDamage(store.getPath())
-				isRestored = true
-			}
-		}
-		if isRestored {
-			s.Kill()
-			o.startServer(s)
-		}
-	}
-	for _, shard := range o.replicaMonitor.refreshShards() {
-		shard.confirmTime = o.Now()
-	}
 }

@@ -18,6 +18,8 @@ type shardHistory struct {
 	// leader is the machine that serves in leaderTerm, the newest in which one has, or nil.
 	leader     *monitoredMachine
 	leaderTerm uint64
+	// hadCorruptStore reports damage that R1 does not count, to a store of the shard.
+	hadCorruptStore bool
 	// confirmTime is when confirmLeader last succeeded, or when the shard was created.
 	confirmTime time.Duration
 }
@@ -59,6 +61,10 @@ func (m *replicaMonitor) listShards() (shards []*shardHistory) {
 		shards = append(shards, m.shards[id])
 	}
 	return shards
+}
+
+func (h *shardHistory) isAffectedByCorruptStore() bool {
+	return h != nil && (h.hadCorruptStore || h.parent.isAffectedByCorruptStore())
 }
 
 // getLeader returns the serving leader if it has applied the newest descriptor, or else nil.
