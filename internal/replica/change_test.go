@@ -184,3 +184,18 @@ func TestLeaderCommitsItsOwnRemoval(t *testing.T) {
 	c.waitUntil("the deletion", func() bool { return len(c.nodes[1].host.listReplicas()) == 0 })
 	require.True(t, c.tryWrite(0, 300*time.Millisecond))
 }
+
+// The learner waits for the dead voter (S15). As a fourth voter it would block that one's demotion.
+func TestRestartedLearnerIsNotPromotedBeforeItRejoins(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	leader, dead, learner := c.nodes[0], c.nodes[1], c.nodes[3]
+	c.changeMember(AddLearner, learner)
+	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
+	dead.Kill()
+	learner.Kill()
+	learner.start()
+	c.RunFor(50 * time.Millisecond)
+	promotion := Change{Kind: Promote, ShardID: firstShard, Epoch: leader.getStatus(firstShard).Descriptor.Epoch, NodeID: learner.id}
+	require.ErrorIs(t, c.tryChange(leader, promotion), ErrNotCaughtUp)
+	c.write(0)
+}

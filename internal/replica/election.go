@@ -163,6 +163,8 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 		delete(r.goneReplicas, member.ID)
 		if f := r.findFollower(member.ID); f != nil {
 			r.cancelSnapshot(f)
+			// The new process stays out of Raft until it has rejoined (S15).
+			f.unansweredCount = max(f.unansweredCount, maxUnansweredCount+1)
 		}
 	}
 	r.processReady()

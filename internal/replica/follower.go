@@ -12,6 +12,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
+// maxUnansweredCount is the number of heartbeats that a caught-up follower may have yet to answer.
+const maxUnansweredCount = 2
+
 // follower is a leader's state for one other member.
 type follower struct {
 	keyspace.Replica
@@ -93,7 +96,7 @@ func (r *replica) isWithheld(f *follower, message *raftpb.Message) bool {
 
 // isCaughtUp reports that f has what was committed one or two retry intervals ago.
 func (r *replica) isCaughtUp(f *follower) bool {
-	return f.isReplicating && f.match >= r.leadership.settledCommit && f.unansweredCount <= 2 && !r.goneReplicas[f.ID]
+	return f.isReplicating && f.match >= r.leadership.settledCommit && f.unansweredCount <= maxUnansweredCount && !r.goneReplicas[f.ID]
 }
 
 // isAwaited reports that f owes a response and may be expected to send it.
