@@ -42,6 +42,8 @@ func getRemedy(err error) string {
 		return "make the directory and its files readable and writable for the server's user"
 	case isAny(syscall.ENOSPC, syscall.EDQUOT):
 		return "free space on that disk without deleting files of the directory"
+	case isAny(syscall.EIO):
+		return "check the disk and start the server again. If the error lasts, " + rebuildRemedy
 	case isAny(syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM):
 		return "raise the process's limit on open files or memory"
 	}

@@ -58,9 +58,9 @@ func (l *Log) getFormatFilePath() string {
 // blocks of the segment files, which never hold user data.
 func (l *Log) loadFormatFile(hasSegmentFiles bool, frameIDs []uint64) (formatFile, error) {
 	path := l.getFormatFilePath()
-	content, err := durable.ReadFile(l.config.FS, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isMediaError(err) {
-		return formatFile{}, fmt.Errorf("read %s: %w", path, err)
+	content, readErr := durable.ReadFile(l.config.FS, path)
+	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) && !isMediaError(readErr) {
+		return formatFile{}, fmt.Errorf("read %s: %w", path, readErr)
 	}
 	version, logID, err := decodeFormatFile(string(content))
 	switch {
@@ -73,6 +73,8 @@ func (l *Log) loadFormatFile(hasSegmentFiles bool, frameIDs []uint64) (formatFil
 	case len(frameIDs) == 1:
 		l.config.Logger.Warn("recovering the raft log's ID from its segments", "file", path)
 		return formatFile{logID: frameIDs[0], isForeign: version != 0}, nil
+	case isMediaError(readErr):
+		return formatFile{}, fmt.Errorf("%w: %s: %w", ErrUnreadable, path, readErr)
 	}
 	return formatFile{}, fmt.Errorf("%w: %s is missing, damaged or misplaced, and the segment files hold %d log IDs, expected 1", ErrCorrupt, path, len(frameIDs))
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,4 +26,13 @@ func TestIntermittentReadErrorsDuringRecoveryLoseNothing(t *testing.T) {
 	}
 	require.Positive(t, refusalCount)
 	require.Less(t, refusalCount, 100)
+}
+
+func TestUnreadableLogIsNotReportedAsCorrupt(t *testing.T) {
+	n := newNodeWithEntries(t, 20)
+	n.host.Kill()
+	n.host.FailReads(1, time.Hour)
+	err := n.open()
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, ErrCorrupt)
 }
