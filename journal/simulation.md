@@ -58,6 +58,32 @@ I had assumed that the planner's splits and moves sufficed, and the first run di
 a split's child had to rejoin (S15 rule 6) only 66 times. With splits requested in the middle of bursts that
 became 681, and 16,318 times a child opened with live locks.
 
+## Damaged files
+
+With file damage, and each disk fault following the last as soon as R1 allows, about 1 seed in 500 failed. None gave a
+wrong answer before it failed, but a seed that stalls never reaches the history check.
+
+| Seed | Fault in the product | Fix and test |
+|---|---|---|
+| 516281 | An old disk knew the present leader as a learner, so it never asked that leader, and waited for an erased voter. | It asks any sender that is not a required voter. `TestOldDiskAsksALearnerThatHasBecomeLeader` |
+| 514748, 514991, 518756 | A server whose log directory was deleted retried its writes forever. It answered surveys, so its groups waited and named nobody. The simulated operator had hidden most cases with a restart. | The server exits with the remedy. `TestServerExitsWithoutItsLogDirectory` |
+| 510951 | A failure to record the cluster's ID named no remedy. | `TestFailureToJoinNamesTheRemedy` |
+| 530613 | A restarted learner still counted as caught up while it waited for a dead voter. Its promotion made a quorum of three with two voters in Raft. | A new process must answer first. `TestRestartedLearnerIsNotPromotedBeforeItRejoins` |
+| 534301 | Transient read errors at a start were reported as a corrupt log, with the advice to empty the directory. | The error keeps its cause. `TestUnreadableLogIsNotReportedAsCorrupt` |
+
+The other failures were waits that docs/recovery.md allows, in which the simulated operator did nothing. It now follows the
+printed remedy in these cases, and every check then runs as usual:
+
+- A server is lost while another voter's demotion is uncommitted.
+- `declare-lost` names a second dead server, which the wide survey needs.
+- Two voters are lost, in a seed that damages several stores. A damaged parent never creates its replica of a split's child.
+- A corrupt store and a faulty disk together leave no complete replica (R6). The operator returns the disk, because
+  `--accept-loss` would leave nothing exact to check.
+
+Three weaknesses remain. A damaged replica deletes its log when it hears of a forced membership, which may still be on one
+disk only (516499, 533082). A store that a recovery has recorded as damaged stays unusable after its files are repaired (510637).
+And a log that stays unwritable in an existing directory is retried forever, as for a full disk.
+
 ## What it missed
 
 Three stalls showed only on real machines, since computing and reading take no simulated time and slow
