@@ -1,0 +1,109 @@
+package recoverymodel
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var isUpdate = flag.Bool("update", false, "search for each counterexample that testdata lacks, and write it")
+
+// weakenedCase must violate checked by the steps in its file.
+type weakenedCase struct {
+	name      string
+	weakening weakening
+	scenario  scenario
+	checked   property
+}
+
+// weakenedCases is in the order of the weakenings.
+var weakenedCases = []weakenedCase{
+	{"creates_lost_replica", createsLostReplica, history, propertyR1},
+	{"skips_rejoin_of_initial", skipsRejoinOfInitial, firstEpoch, safety},
+	{"skips_rejoin_of_child", skipsRejoinOfChild, splitDamage, damageSafety},
+	{"never_announces_child", neverAnnouncesChild, threeSplitWalks, propertyAutomatic},
+	{"never_awaits_child", neverAwaitsChild, split, safety},
+	{"ignores_initial_commit", ignoresInitialCommit, splitDamage, damageSafety},
+	{"ignores_held_child", ignoresHeldChild, splitDamage, damageSafety},
+
+	{"counts_absent_as_response", countsAbsentAsResponse, history, propertyR1},
+	{"skips_one_voter", skipsOneVoter, oldDisk, propertyR1},
+	{"ignores_pending_voters", ignoresPendingVoters, promotion, propertyR1},
+	{"ignores_newer_membership", ignoresNewerMembership, demotion, reachability},
+	{"counts_outdated_response", countsOutdatedResponse, move, safety},
+	{"ignores_reported_term", ignoresReportedTerm, oldDisk, safety},
+	{"votes_in_adopted_term", votesInAdoptedTerm, oldDisk, safety},
+	{"ignores_match_entry", ignoresMatchEntry, oldDisk, safety},
+	{"ignores_floor", ignoresFloor, oldDisk, propertyR1},
+	{"never_lowers_floor", neverLowersFloor, oldDisk, propertyAutomatic},
+	{"ignores_missing_commit", ignoresMissingCommit, twoOldDisks, propertyR4},
+	{"ignores_sequence", ignoresSequence, delayedStop.limitTerm(3), propertyR1},
+
+	{"never_demotes", neverDemotes, oldDisk, propertyTarget},
+	{"allows_one_voter", allowsOneVoter, demotion, propertyR2},
+	{"allows_lagging_voters", allowsLaggingVoters, fiveVoterWalks, propertyAutomatic},
+	{"sends_to_learners", sendsToLearners, promotion, propertyR1},
+	{"never_mutes", neverMutes, demotion, propertyR1},
+	{"asks_muted_voter", asksMutedVoter, demotion, safety},
+	{"accepts_removed_sender", acceptsRemovedSender, move, safety},
+
+	{"responds_while_stopped", respondsWhileStopped, command, propertyR1},
+	{"accepts_running_members", acceptsRunningMembers, command, propertyR1},
+	{"accepts_any_stop", acceptsAnyStop, slowCommand.limitTerm(3), propertyR1},
+	{"forces_without_token", forcesWithoutToken, command, propertyR1},
+	{"forces_in_same_term", forcesInSameTerm, command, safety},
+	{"forces_one_voter", forcesOneVoter, twoVoters, propertyR2},
+	{"accepts_loss_silently", acceptsLossSilently, oldAndDeclared, propertyR4},
+	{"never_recovers_automatically", neverRecoversAutomatically, emptyDisk, propertyAutomatic},
+	{"acts_as_operator", actsAsOperator, twoEmptyDisks, propertyR1},
+	{"surveys_only_members", surveysOnlyMembers, historyRecovery, propertyR1},
+	{"ignores_metadata_epoch", ignoresMetadataEpoch, historyAddition.useMetadataGroup(), propertyR1},
+	{"always_compares_learners", alwaysComparesLearners, commandLearner.limitEntries(3), propertyR1},
+	{"never_compares_learners", neverComparesLearners, fourServers, propertyR5},
+	{"ignores_pending_changes", ignoresPendingChanges, oneOfTwo, propertyR1},
+
+	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
+	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},
+	{"never_retires", neverRetires, damagedPartner, propertyR1},
+}
+
+func (c weakenedCase) loadTrace(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join("testdata", c.name+".txt")
+	trace, err := os.ReadFile(path)
+	if os.IsNotExist(err) && *isUpdate {
+		result := newModel(c.scenario, c.weakening, c.checked).search(longStateCount)
+		require.NotZero(t, result.violated, "no counterexample in %d states", result.stateCount)
+		trace = []byte(formatTrace(result.trace))
+		err = os.WriteFile(path, trace, 0o600)
+	}
+	require.NoError(t, err)
+	return string(trace)
+}
+
+func (c weakenedCase) replayTrace(w weakening, trace string) (taken []step, violated property) {
+	lines := strings.Split(strings.TrimSpace(trace), "\n")
+	return newModel(c.scenario, w, c.checked).replay(len(lines), func(position int, candidate step) bool { return candidate.String() == lines[position] })
+}
+
+func TestEachWeakenedRuleHasACounterexample(t *testing.T) {
+	require.Len(t, weakenedCases, int(weakeningCount)-1)
+	for index, c := range weakenedCases {
+		require.Equal(t, weakening(index+1), c.weakening, c.name)
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			trace := c.loadTrace(t)
+			taken, violated := c.replayTrace(c.weakening, trace)
+			require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+			require.NotZero(t, violated, "the steps must violate %v", c.checked)
+			t.Logf("%s: %d steps of %s violate %v", c.name, len(taken), c.scenario.name, violated)
+
+			_, violated = c.replayTrace(noWeakening, trace)
+			require.Zero(t, violated, "the steps violate %v without the weakening", violated)
+		})
+	}
+}

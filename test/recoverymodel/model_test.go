@@ -1,0 +1,123 @@
+package recoverymodel
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var isLong = flag.Bool("long", false, "search the full bounds")
+
+const (
+	// longStateCount bounds a breadth-first search, and with it the memory.
+	longStateCount = 5_000_000
+	// reachabilityInterval is prime, so that it does not follow the order of a state's steps.
+	reachabilityInterval = 23
+)
+
+// designCases must have no violation.
+var designCases = []struct {
+	scenario
+	checked property
+}{
+	{threeServers, safety | reachability},
+	{fourServers, safety | reachability},
+	{fourVoterWalks, safety | reachability},
+	{fiveVoterWalks, safety | reachability},
+	{threeServers.useMetadataGroup(), safety | reachability},
+	{fourServers.useMetadataGroup(), safety | reachability},
+	{threeDamageWalks, damageSafety},
+	{fourDamageWalks, damageSafety},
+	{threeDamageWalks.useMetadataGroup(), damageSafety},
+	{fourDamageWalks.useMetadataGroup(), damageSafety},
+	{threeSplitWalks, safety | reachability},
+	{fourSplitWalks, safety | reachability},
+	{splitDamageWalks, damageSafety},
+	{upgradeWalks, upgradeSafety | propertyAutomatic},
+
+	{oldDisk, safety | reachability},
+	{oldDiskTerms, safety},
+	{delayedAppend, safety},
+	{delayedResponse, safety},
+	{delayedStop, safety},
+	{demotion, safety | reachability},
+	{promotion, safety | reachability},
+	{move, safety},
+	{fiveVoters, safety},
+	{emptyDisk, safety | reachability},
+	{emptyDiskChanges, safety},
+	{oneOfTwo, safety | reachability},
+	{twoVoters, safety | reachability},
+	{command, safety | reachability},
+	{slowCommand, safety},
+	{twoCommands, safety},
+	{commandLearner, safety | reachability},
+	{commandOldDisk, safety | reachability},
+	{history, safety},
+	{history.useMetadataGroup(), safety},
+	{historyRecovery, safety | reachability},
+	{historyRecovery.useMetadataGroup(), safety | reachability},
+	{historyAddition, safety},
+	{historyAddition.useMetadataGroup(), safety},
+	{firstEpoch, safety | reachability},
+	{upgrade, upgradeSafety | propertyAutomatic},
+	{twoOldDisks, propertyR4},
+	{oldAndDeclared, propertyR4},
+	{twoEmptyDisks, propertyR1},
+	{damagedStore, safety | reachability},
+	{damagedStore.useMetadataGroup(), safety | reachability},
+	{damagedChanges, safety},
+	{damagedAndOld, damageSafety | propertyAutomatic},
+	{damagedAndEmpty, damageSafety | propertyAutomatic},
+	{damagedAndDeclared, damageSafety},
+	{twoDamagedStores, damageSafety},
+	{damagedPartner, damageSafety},
+	{damagedPartner.useMetadataGroup(), damageSafety},
+	{damagedWithLearner, damageSafety},
+	{damagedWithLearner.useMetadataGroup(), damageSafety},
+	{split, safety | reachability},
+	{splitOldDisk, safety | reachability},
+	{splitEmptyDisk, safety | reachability},
+	{splitDamage, damageSafety},
+}
+
+func (m *model) search(maxStateCount int) outcome {
+	if m.walkCount > 0 {
+		return m.searchRandomly(maxStateCount)
+	}
+	return m.searchBreadthFirst(maxStateCount)
+}
+
+func formatTrace(trace []step) string {
+	var text strings.Builder
+	for _, taken := range trace {
+		fmt.Fprintln(&text, taken)
+	}
+	return text.String()
+}
+
+func TestRulesHold(t *testing.T) {
+	maxStateCount := quickStateCount
+	if *isLong {
+		maxStateCount = longStateCount
+	}
+	for _, c := range designCases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			result := newModel(c.scenario, noWeakening, c.checked).search(maxStateCount)
+			require.Zero(t, result.violated, "these steps violate %v:\n%s", result.violated, formatTrace(result.trace))
+			require.Positive(t, result.stepCounts[stepCommit], "no state follows a commit")
+			switch {
+			case c.walkCount > 0:
+				t.Logf("%s: %d states, random walks", c.name, result.stateCount)
+			case result.isExhaustive:
+				t.Logf("%s: %d states, exhaustive", c.name, result.stateCount)
+			default:
+				t.Logf("%s: %d states, complete to depth %d", c.name, result.stateCount, result.depth)
+			}
+		})
+	}
+}

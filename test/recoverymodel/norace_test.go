@@ -1,0 +1,5 @@
+//go:build !race
+
+package recoverymodel
+
+const quickStateCount = 25_000

@@ -1,0 +1,6 @@
+//go:build race
+
+package recoverymodel
+
+// A search has one thread, so the race detector can find only state that parallel searches share.
+const quickStateCount = 2_000

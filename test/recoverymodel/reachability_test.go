@@ -1,0 +1,260 @@
+package recoverymodel
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// Reachability is shown by construction: a fixed schedule of enabled steps, outside the scenario's
+// bounds and with no further fault, must end in a new commit that follows every earlier one.
+
+// roundCount lets a parent and its child each wait for the other's recovery.
+const roundCount = 4
+
+// recoverFunc reports whether it has forced a membership for g.
+type recoverFunc func(g *group, running serverSet) bool
+
+// findUnreachable returns the checked reachability properties that the state violates.
+func (m *model) findUnreachable() (violated property) {
+	if m.checked&reachability == 0 {
+		return 0
+	}
+	start, entryCount, maxStopCount := m.state, len(m.entries), m.maxStopCount
+	m.maxStopCount = 0
+	check := func(p property, holds func() bool) {
+		if m.checked&p != 0 && violated == 0 && !holds() {
+			violated = p
+		}
+		m.state = start
+	}
+	check(propertyAutomatic, func() bool { return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() })
+	for dead := range m.serverCount {
+		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAll(m.getServers()&^makeSet(dead), nil) })
+		check(propertyTarget, func() bool { return m.checkTarget(dead) })
+	}
+	for running := range m.getServers() + 1 {
+		check(propertyR5, func() bool {
+			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
+		})
+	}
+	m.truncateEntries(entryCount)
+	m.maxStopCount = maxStopCount
+	return violated
+}
+
+// findNewestKnown returns the newest membership of g that a running server has heard of.
+func (m *model) findNewestKnown(g *group, running serverSet) (newest entryID) {
+	for i := range running.all() {
+		if known := g.replicas[i].known; m.get(known).epoch > m.get(newest).epoch {
+			newest = known
+		}
+	}
+	return newest
+}
+
+// hasCompleteMembers is the condition of R5, for every group.
+func (m *model) hasCompleteMembers(running serverSet) bool {
+	return !slices.ContainsFunc(m.getGroups(), func(g *group) bool {
+		// A child that exists needs its first rows, even if only a forced log has committed the split.
+		known := m.findNewestKnown(g, running)
+		required := cmp.Or(g.acknowledged, m.findRoot(known))
+		for i := range running.all() {
+			holder := g
+			if g.replicas[i].last == 0 {
+				holder = &m.groups[parentGroup]
+			}
+			isMember := m.hasMember(holder, required, i) && m.hasMember(holder, cmp.Or(known, required), i) && m.hasMember(holder, m.findNewestKnown(holder, running), i)
+			if isMember && holder.replicas[i].isIntact() && m.hasSyncedEntry(g, i, required) {
+				return false
+			}
+		}
+		return required != 0
+	})
+}
+
+// mayNeedOperator reports whether a group has two lost voters, or the survivor's
+// disk has lost the only copy of a forced membership that others have heard of.
+func (m *model) mayNeedOperator() bool {
+	return slices.ContainsFunc(m.getGroups(), func(g *group) bool {
+		known, hasKnown := m.findNewestKnown(g, m.getServers()), false
+		var lost serverSet
+		for j := range m.serverCount {
+			hasKnown = hasKnown || m.hasEntry(g.replicas[j].last, known)
+			for _, membership := range []entryID{known, g.replicas[j].last} {
+				for i := range m.get(membership).voters.all() {
+					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost) {
+						lost |= makeSet(i)
+					}
+				}
+			}
+		}
+		return lost.count() > 1 || !hasKnown
+	})
+}
+
+// isSettled reports whether the server is one of three or more voters that have all rejoined under one membership.
+func (m *model) isSettled(server int) bool {
+	return !slices.ContainsFunc(m.getGroups(), func(g *group) bool {
+		acknowledged := m.get(g.acknowledged)
+		for i := range acknowledged.voters.all() {
+			r := &g.replicas[i]
+			if !r.isInRaft() || m.needsResponses(g, i) || m.get(r.last).membership != acknowledged.membership || r.known != acknowledged.membership {
+				return true
+			}
+		}
+		return g.acknowledged != 0 && (acknowledged.voters.count() < 3 || !acknowledged.voters.has(server))
+	})
+}
+
+// checkTarget lets the groups settle, kills a voter, lets the leaders demote it, and restarts
+// another server. The other properties cover the cases that it skips.
+func (m *model) checkTarget(dead int) bool {
+	running := m.getServers() &^ makeSet(dead)
+	if !m.commitAll(m.getServers(), m.recoverAutomatically) {
+		return true
+	}
+	if m.removeCorruptMembers(); !m.isSettled(dead) || !m.commitAll(running, nil) {
+		return true
+	}
+	for _, g := range m.getGroups() {
+		for leader := range running.all() {
+			if m.proposeChange(g, leader, dead, withDemotion) {
+				m.replicateLog(g, leader, running)
+			}
+		}
+	}
+	demoted := m.state
+	for restarted := range running.all() {
+		m.state = demoted
+		if m.restartServer(restarted); !m.commitAll(running, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// removeCorruptMembers is placement's first step of a rebuild. It ends a parent's wait for a corrupt replica of its child.
+func (m *model) removeCorruptMembers() {
+	for _, g := range slices.Backward(m.getGroups()) {
+		for leader := range m.serverCount {
+			for i := range m.serverCount {
+				if g.replicas[i].disk.isDamaged && m.proposeChange(g, leader, i, withRemoval) {
+					m.replicateLog(g, leader, m.getServers())
+				}
+			}
+		}
+	}
+}
+
+// commitAll reports whether the running servers commit in every group, with recoverGroup for those that need it.
+func (m *model) commitAll(running serverSet, recoverGroup recoverFunc) bool {
+	var hasCommitted [groupCount]bool
+	for range roundCount {
+		isComplete := true
+		for _, g := range m.getGroups() {
+			// A split that only a forced log has committed may be lost, and its child with it.
+			if hasCommitted[g.id] || g.acknowledged == 0 && (hasCommitted[parentGroup] || m.findNewestKnown(g, running) == 0) {
+				continue
+			}
+			hasCommitted[g.id] = m.commitAgain(g, running) || recoverGroup != nil && recoverGroup(g, running) && m.commitAgain(g, running)
+			isComplete = isComplete && hasCommitted[g.id]
+		}
+		if isComplete || !m.includes(withSplit) {
+			return isComplete && m.violated&(propertyNoPanic|propertyR1) == 0
+		}
+	}
+	return false
+}
+
+// exchangeMessages lets the running servers resume, learn memberships, apply the split and finish S15.
+func (m *model) exchangeMessages(running serverSet) {
+	for before := ([groupCount]group{}); before != m.groups; {
+		before = m.groups
+		for _, g := range m.getGroups() {
+			for i := range running.all() {
+				m.resumeReplica(g, i)
+				m.applySplit(i)
+				for j := range (running &^ makeSet(i)).all() {
+					m.learnMembership(g, i, g.replicas[j].known)
+					m.createAbsentReplica(g, i, g.replicas[j].known)
+					m.announceChild(i, j)
+					m.askPeer(g, i, j, false)
+				}
+			}
+		}
+	}
+}
+
+// commitAgain reports whether some running server can win an election and commit.
+func (m *model) commitAgain(g *group, running serverSet) bool {
+	for i := range running.all() {
+		m.applyMembership(g, i)
+		m.becomeFollower(&g.replicas[i], 0)
+	}
+	m.exchangeMessages(running)
+	start := m.state
+	for leader := range running.all() {
+		if !m.campaign(g, leader, findHighestTerm(g)+1) {
+			continue
+		}
+		for i := range running.all() {
+			m.grantVote(g, i, leader)
+		}
+		if m.proposeOrder(g, leader) && m.replicateLog(g, leader, running) {
+			return true
+		}
+		m.state = start
+	}
+	return false
+}
+
+func findHighestTerm(g *group) (term uint32) {
+	for i := range g.replicas {
+		term = max(term, g.replicas[i].disk.term)
+	}
+	return term
+}
+
+// replicateLog commits the leader's log, and sends it to every running member.
+func (m *model) replicateLog(g *group, leader int, running serverSet) bool {
+	last := g.replicas[leader].last
+	m.syncDisk(&g.replicas[leader])
+	for range 2 {
+		for i := range running.all() {
+			m.replicate(g, leader, i, last, false)
+		}
+		m.commitEntry(g, leader, last)
+		m.applyMembership(g, leader)
+	}
+	m.exchangeMessages(running)
+	return g.acknowledged == last
+}
+
+func (m *model) recoverAutomatically(g *group, running serverSet) bool {
+	r := m.newRun(g, running, false, 0)
+	_, err := m.planRun(&r, true)
+	return err == nil && m.weakening != neverRecoversAutomatically && m.executeRun(&r) == nil
+}
+
+// recoverByCommand is an operator who names the silent servers. The operator also names the voters
+// if the command shows a newer log on another member, and accepts a loss if it asks for that.
+func (m *model) recoverByCommand(g *group, running serverSet) bool {
+	named := m.getServers() &^ running
+	r := m.newRun(g, running, true, named)
+	r.acceptsLoss = true
+	plan, err := m.planRun(&r, true)
+	if errors.Is(err, recovery.ErrNoSurvivor) || slices.ContainsFunc(plan.NewerLogs, func(member recovery.Member) bool { return member.Report.Condition == recovery.ConditionIntact }) {
+		for i := range m.get(m.findNewestKnown(g, running)).voters.all() {
+			if !m.hasSyncedEntry(g, i, g.acknowledged) || !g.replicas[i].isIntact() {
+				named |= makeSet(i)
+			}
+		}
+		r = m.newRun(g, running, true, named)
+		r.acceptsLoss = true
+		_, err = m.planRun(&r, true)
+	}
+	return err == nil && m.executeRun(&r) == nil
+}

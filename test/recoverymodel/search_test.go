@@ -1,0 +1,211 @@
+package recoverymodel
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// outcome is the result of a search.
+type outcome struct {
+	violated   property
+	trace      []step
+	stateCount int
+	stepCounts [stepKindCount]int
+	// isExhaustive reports that a breadth-first search has visited every state within the bounds.
+	isExhaustive bool
+	depth        int
+}
+
+// checkState checks reachability, which costs far more than a step, in one of reachabilityInterval states.
+func (m *model) checkState(result *outcome, taken step) (isViolated bool) {
+	result.stateCount++
+	result.stepCounts[taken.kind]++
+	if result.violated = m.findViolations(); result.violated == 0 && result.stateCount%reachabilityInterval == 0 {
+		result.violated = m.findUnreachable()
+	}
+	return result.violated != 0
+}
+
+// searchBreadthFirst stops at a shortest counterexample, or after maxStateCount states.
+func (m *model) searchBreadthFirst(maxStateCount int) (result outcome) {
+	type edge struct {
+		from  int32
+		taken step
+	}
+	edges, frontier, firstIndex := []edge{{}}, []*state{new(m.state)}, 0
+	seen := map[uint64]struct{}{m.getFingerprint(): {}}
+	var steps []step
+	for ; len(frontier) > 0; result.depth++ {
+		var successors []*state
+		for offset, current := range frontier {
+			m.state, frontier[offset] = *current, nil
+			steps = m.listSteps(steps[:0])
+			for _, next := range steps {
+				isEnabled, isWithinLimit := m.takeStep(next)
+				if seenCount := len(seen); isWithinLimit {
+					if seen[m.getFingerprint()] = struct{}{}; len(seen) > seenCount {
+						edges, successors = append(edges, edge{int32(firstIndex + offset), next}), append(successors, new(m.state))
+						if m.checkState(&result, next) {
+							for index := int32(len(edges) - 1); index > 0; index = edges[index].from {
+								result.trace = slices.Insert(result.trace, 0, edges[index].taken)
+							}
+							return result
+						}
+					}
+				}
+				if isEnabled {
+					m.state = *current
+				}
+			}
+			if result.stateCount >= maxStateCount {
+				return result
+			}
+		}
+		firstIndex, frontier = firstIndex+len(frontier), successors
+	}
+	result.isExhaustive = true
+	return result
+}
+
+const (
+	walkLength = 500
+	// idleWeight lets a quiet state take no step, so that a partition can end before the faults are used up.
+	idleWeight = 0.5
+)
+
+// walker has one walk's mix of steps, and its current partition.
+type walker struct {
+	*model
+	random  *rand.Rand
+	factors [stepKindCount]float64
+	side    serverSet
+}
+
+// getWeight favors the steps that make progress, since faults matter only between commits.
+func (w *walker) getWeight(candidate step) float64 {
+	g, i, factor := &w.groups[candidate.group], int(candidate.actor), w.factors[candidate.kind]
+	r := &g.replicas[i]
+	if candidate.kind < stepStartRun && candidate.kind != stepChange && w.side.has(i) != w.side.has(int(candidate.peer)) {
+		return 0
+	}
+	switch candidate.kind {
+	case stepCampaign:
+		for j := range w.serverCount {
+			if other := &g.replicas[j]; other.role >= roleCandidate && other.disk.term >= r.disk.term && w.side.has(j) == w.side.has(i) {
+				return 0.002 * factor
+			}
+		}
+		return 0.2 * factor
+	case stepPropose:
+		if w.get(r.last).id.Term < uint64(r.disk.term) || w.get(r.last).parent == 0 {
+			return factor
+		}
+		return 0.03 * factor
+	case stepChange:
+		return 0.15 * factor
+	case stepStartCommand:
+		return 0.002 * factor * factor
+	case stepRestart, stepUpgrade, stepDamage:
+		return 0.01 * factor * factor
+	case stepCopy, stepRestore, stepErase, stepStartRun:
+		return 0.03 * factor * factor
+	case stepStop, stepSurvey:
+		// The second survey is useless before the stops, and a stop is rarely repeated.
+		run := &w.runs[candidate.peer]
+		isStopAwaited := run.phase == phaseStopping && slices.ContainsFunc(run.stops[:], func(stop stopRequest) bool { return stop.id != 0 && stop.token == 0 })
+		if isStopAwaited == (candidate.kind == stepSurvey) || candidate.kind == stepStop && run.stops[i].token != 0 {
+			return 0.02 * factor
+		}
+		return 2 * factor
+	case stepResume:
+		return 0.1 * factor * factor
+	case stepDelayAppend, stepDeliverAppend, stepDelayResponse, stepDeliverResponse, stepLearn:
+		return 0.2 * factor
+	default:
+		return factor
+	}
+}
+
+// takeRandomStep draws steps until one changes the state, or it draws the idle weight.
+func (w *walker) takeRandomStep(steps []step) (taken step, isFound bool) {
+	weights, totalWeight := make([]float64, len(steps)), idleWeight
+	for index, candidate := range steps {
+		weights[index] = w.getWeight(candidate)
+		totalWeight += weights[index]
+	}
+	for start := w.state; ; w.state = start {
+		index := 0
+		for position := w.random.Float64() * totalWeight; index < len(steps) && position >= weights[index]; index++ {
+			position -= weights[index]
+		}
+		if index == len(steps) {
+			return step{}, false
+		}
+		if _, isWithinLimit := w.takeStep(steps[index]); isWithinLimit && w.comparableState != start.comparableState {
+			return steps[index], true
+		}
+		totalWeight, weights[index] = totalWeight-weights[index], 0
+	}
+}
+
+// searchRandomly runs the walks with the seeds from 0 to walkCount-1, or until maxStateCount states.
+func (m *model) searchRandomly(maxStateCount int) (result outcome) {
+	start, entryCount := m.state, len(m.entries)
+	var steps []step
+	for seed := 0; seed < m.walkCount && result.stateCount < maxStateCount; seed++ {
+		m.state, result.trace = start, result.trace[:0]
+		m.truncateEntries(entryCount)
+		w := walker{model: m, random: rand.New(rand.NewPCG(uint64(seed), 0))}
+		for kind := range w.factors {
+			w.factors[kind] = 0.1 + 1.5*w.random.Float64()
+		}
+		partitionLength := 10 + w.random.IntN(60)
+		for range walkLength {
+			if w.random.IntN(partitionLength) == 0 {
+				w.side = serverSet(w.random.Uint32() & w.random.Uint32())
+			}
+			steps = m.listSteps(steps[:0])
+			if taken, isFound := w.takeRandomStep(steps); isFound {
+				if result.trace = append(result.trace, taken); m.checkState(&result, taken) {
+					m.checked = result.violated & -result.violated
+					result.trace, result.violated = m.shortenTrace(start, result.trace), m.checked
+					return result
+				}
+			}
+		}
+	}
+	result.trace = nil
+	return result
+}
+
+// shortenTrace deletes steps for as long as the remaining ones still end in a violation.
+func (m *model) shortenTrace(start state, trace []step) []step {
+	for index := len(trace) - 1; index >= 0; index-- {
+		m.state = start
+		shorter := slices.Delete(slices.Clone(trace), index, index+1)
+		if taken, violated := m.replay(len(shorter), func(position int, candidate step) bool { return candidate == shorter[position] }); violated != 0 {
+			trace, index = taken, min(index, len(taken))
+		}
+	}
+	return trace
+}
+
+// replay takes up to stepCount steps that matches selects, until one violates a property. It skips those that are not enabled.
+func (m *model) replay(stepCount int, matches func(position int, candidate step) bool) (taken []step, violated property) {
+	for position := 0; position < stepCount && violated == 0; position++ {
+		start, steps := m.state, m.listSteps(nil)
+		index := slices.IndexFunc(steps, func(candidate step) bool { return matches(position, candidate) })
+		if index < 0 {
+			continue
+		}
+		if _, isWithinLimit := m.takeStep(steps[index]); isWithinLimit {
+			taken, violated = append(taken, steps[index]), m.findViolations()
+		} else {
+			m.state = start
+		}
+	}
+	if violated == 0 {
+		violated = m.findUnreachable()
+	}
+	return taken, violated
+}

@@ -1,0 +1,261 @@
+package recoverymodel
+
+import (
+	"errors"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// serverView is a server's response to a survey.
+type serverView struct {
+	replica      replicaView
+	held         heldRanges
+	disk         serverDisk
+	restartCount uint8
+}
+
+type runPhase uint8
+
+const (
+	phaseIdle runPhase = iota
+	phaseSurveying
+	phaseStopping
+	phaseConfirming
+	phaseForcing
+)
+
+// run is one attempt at S27. Its requests may arrive late and repeatedly, until another run takes its slot.
+type run struct {
+	// views are the responses of the servers in surveyed to the survey in progress.
+	views              [maxServerCount]serverView
+	surveyed, expected serverSet
+	// stops are the requests of the first plan, for the servers in members.
+	stops   [maxServerCount]stopRequest
+	members serverSet
+	force   forceRequest
+	// namedCounts holds how many identities of each server the operator has named.
+	namedCounts             [maxServerCount]uint8
+	isOperator, acceptsLoss bool
+	group                   groupID
+	number                  uint8
+	phase                   runPhase
+}
+
+// stopRequest also holds the process of every other server of the first survey, and the token of the response.
+type stopRequest struct {
+	last                    entryID
+	id, restartCount, token uint8
+}
+
+type forceRequest struct {
+	// entry continues the log of the replica sourceID on server source.
+	entry                      entryID
+	survivor, source, sourceID uint8
+	token, restartCount        uint8
+}
+
+func (r *run) getAuthority() recovery.Authority {
+	authority := recovery.Authority{IsOperator: r.isOperator, AcceptsLoss: r.acceptsLoss}
+	for i, count := range r.namedCounts {
+		for identity := range count {
+			authority.Named = append(authority.Named, keyspace.NodeID(makeID(i, identity)))
+		}
+	}
+	return authority
+}
+
+// buildSurvey gives a directory that lists every server and, as it may lag, no shard.
+func (m *model) buildSurvey(r *run) *recovery.Survey {
+	survey := &recovery.Survey{Servers: make([]recovery.ServerReport, 0, m.serverCount)}
+	for i := range r.surveyed.all() {
+		view := &r.views[i]
+		report := recovery.ServerReport{
+			Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, view.disk.identity)), Process: recovery.ProcessID(makeID(i, view.restartCount)),
+			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
+			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
+		}
+		if replica := view.replica; replica.known != 0 {
+			report.Replicas = []recovery.ReplicaReport{{
+				ID: keyspace.ReplicaID(replica.id), Condition: replica.condition, State: m.buildState(replica), Token: encodeToken(i, replica.token),
+				MissingCommit: recovery.EntryID{Index: uint64(replica.missingIndex), Term: uint64(replica.missingTerm)},
+			}}
+		}
+		survey.Servers = append(survey.Servers, report)
+	}
+	if !m.includes(withMetadataGroup) {
+		survey.Directory = &recovery.Directory{Servers: make([]recovery.Identity, m.serverCount)}
+		for i := range m.serverCount {
+			survey.Directory.Servers[i] = recovery.Identity{Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, m.servers[i].disk.identity))}
+		}
+	}
+	m.weakening.filterSurvey(survey)
+	return survey
+}
+
+func encodeToken(server int, token uint8) uint64 {
+	if token == 0 {
+		return 0
+	}
+	return makeID(server, token)
+}
+
+// newRun returns a run that will survey the servers in reachable. An operator names the
+// identities that the servers in named have had, except that of an empty disk that answers.
+func (m *model) newRun(g *group, reachable serverSet, isOperator bool, named serverSet) run {
+	created := run{expected: reachable, isOperator: isOperator, group: g.id, number: m.used.runs + 1, phase: phaseSurveying}
+	for i := range named.all() {
+		if created.namedCounts[i] = m.servers[i].identityCount + 1; reachable.has(i) && g.replicas[i].disk.id == 0 {
+			created.namedCounts[i] = m.servers[i].disk.identity
+		}
+	}
+	return created
+}
+
+// surveyServer is one response to either survey. Release 71cff9e gives none.
+func (m *model) surveyServer(r *run, i int) bool {
+	if !r.expected.has(i) || r.phase == phaseConfirming && r.surveyed.has(i) || m.servers[i].isReleased {
+		return false
+	}
+	if r.phase == phaseStopping {
+		r.phase = phaseConfirming
+	}
+	r.surveyed |= makeSet(i)
+	r.views[i] = serverView{replica: m.getView(&m.groups[r.group], i), held: m.getHeldRanges(i), disk: m.servers[i].disk, restartCount: m.servers[i].restartCount}
+	return true
+}
+
+// completeSurvey asks the servers that have not responded, unless each response is a step of its own.
+func (m *model) completeSurvey(r *run, isAtomic bool) {
+	if isAtomic {
+		for i := range (r.expected &^ r.surveyed).all() {
+			m.surveyServer(r, i)
+		}
+	}
+}
+
+// planRun ends the first survey. It leaves r unchanged if it returns an error.
+func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
+	next := *r
+	m.completeSurvey(&next, isAtomic)
+	plan, err := recovery.NewPlan(m.getShard(r.group), m.buildSurvey(&next), m.weakening.filterAuthority(r.getAuthority()))
+	if err != nil {
+		return plan, err
+	}
+	for i := range next.surveyed.all() {
+		next.stops[i].restartCount = next.views[i].restartCount
+	}
+	for _, member := range plan.Members {
+		i := getServer(member.Address)
+		next.members, next.stops[i].id, next.stops[i].last = next.members|makeSet(i), uint8(member.ID), next.views[i].replica.last
+	}
+	next.phase, next.expected, next.surveyed, next.views = phaseStopping, next.surveyed, 0, [maxServerCount]serverView{}
+	*r = next
+	return plan, nil
+}
+
+// stopReplica delivers a stop request. Its response is lost once the second survey has begun.
+func (m *model) stopReplica(r *run, i int) bool {
+	g, request := &m.groups[r.group], &r.stops[i]
+	target := &g.replicas[i]
+	if !r.members.has(i) || target.role <= roleLost || target.disk.id != request.id || m.servers[i].restartCount != request.restartCount ||
+		target.last != request.last || target.stoppingRun == r.number || target.stopCount == m.maxStopCount && m.maxStopCount != 0 {
+		return false
+	}
+	if target.role == roleDamaged {
+		target.disk.isRetired = m.weakening != neverRetires
+	} else {
+		m.syncDisk(target)
+		m.leaveRaft(g, i, roleStopped)
+	}
+	target.stopCount++
+	if target.token, target.stoppingRun = target.stopCount, r.number; r.phase == phaseStopping && request.token == 0 {
+		request.token = target.token
+	}
+	return true
+}
+
+// resumeReplica ends a stop, on request or at any timeout.
+func (m *model) resumeReplica(g *group, i int) bool {
+	if g.replicas[i].role != roleStopped {
+		return false
+	}
+	m.leaveRaft(g, i, roleWaiting)
+	m.evaluateResponses(g, i)
+	return true
+}
+
+// confirmRun ends the second survey. It leaves r unchanged if it returns an error.
+func (m *model) confirmRun(r *run, isAtomic bool) error {
+	next, shard := *r, m.getShard(r.group)
+	m.completeSurvey(&next, isAtomic)
+	first, second := &recovery.Survey{}, m.buildSurvey(&next)
+	var stops []recovery.Stop
+	for i := range r.expected.all() {
+		first.Servers = append(first.Servers, recovery.ServerReport{Address: getAddress(i), Process: recovery.ProcessID(makeID(i, r.stops[i].restartCount))})
+		if token := r.stops[i].token; token != 0 {
+			stops = append(stops, recovery.Stop{Shard: shard, Token: encodeToken(i, token)})
+		}
+	}
+	if m.weakening != acceptsAnyStop {
+		second.KeepStopped(first, stops)
+	}
+	confirm := recovery.ConfirmPlan
+	if m.weakening == acceptsRunningMembers {
+		confirm = recovery.NewPlan
+	}
+	plan, err := confirm(shard, second, m.weakening.filterAuthority(r.getAuthority()))
+	if err = m.weakening.filterPlan(&plan, err); err != nil {
+		return err
+	}
+	survivor := getServer(plan.Survivor.Address)
+	source := survivor
+	if plan.Force.Source.ID != 0 {
+		source = getServer(plan.Force.Source.Address)
+	}
+	log := next.views[source].replica
+	forced := entryKey{configuration: decodeForcedMembership(plan.Force.Membership), parent: log.last, proposer: plan.Survivor.Process, group: r.group, id: plan.Force.Membership.Entry}
+	m.checkPlan(&next, plan, source)
+	r.force = forceRequest{m.intern(forced), uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
+	r.phase, r.surveyed, r.views = phaseForcing, 0, [maxServerCount]serverView{}
+	return nil
+}
+
+// forceMembership makes the survivor take the plan's log, and commit the forced entry.
+func (m *model) forceMembership(r *run) bool {
+	g, request := &m.groups[r.group], r.force
+	i, forced := int(request.survivor), m.get(request.entry)
+	survivor, source := &g.replicas[i], &g.replicas[request.source]
+	if !survivor.isIntact() || m.servers[i].restartCount != request.restartCount || source.disk.id != request.sourceID {
+		return false
+	}
+	isStopped := survivor.role == roleStopped && survivor.token == request.token
+	if !isStopped && m.weakening != forcesWithoutToken && m.weakening != acceptsRunningMembers || source != survivor && source.last != forced.parent {
+		return false
+	}
+	if source.last != forced.parent || uint64(survivor.disk.term) >= forced.id.Term && m.weakening != forcesInSameTerm || survivor.known != 0 && m.get(survivor.known).epoch >= forced.epoch {
+		m.violated |= propertyR3
+	}
+	m.recordEntry(request.entry)
+	survivor.last, survivor.commit, survivor.known, survivor.reportedCommit = request.entry, request.entry, request.entry, 0
+	survivor.disk.term, r.phase = uint32(forced.id.Term), phaseIdle
+	m.syncDisk(survivor)
+	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
+	m.leaveRaft(g, i, roleWaiting)
+	m.evaluateResponses(g, i)
+	return true
+}
+
+var errNotForced = errors.New("the survivor has refused the forced membership")
+
+// executeRun carries out a planned run with no other step in between.
+func (m *model) executeRun(r *run) error {
+	for i := range r.members.all() {
+		m.stopReplica(r, i)
+	}
+	err := m.confirmRun(r, true)
+	if err == nil && !m.forceMembership(r) {
+		return errNotForced
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package recoverymodel
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// weakening is one departure from the rules. The model makes it by filtering what
+// package recovery takes and returns, or by leaving out a duty of package replica.
+type weakening uint8
+
+const (
+	noWeakening weakening = iota
+
+	// S14.
+	createsLostReplica
+	skipsRejoinOfInitial
+	skipsRejoinOfChild
+	neverAnnouncesChild
+	neverAwaitsChild
+	ignoresInitialCommit
+	ignoresHeldChild
+
+	// S15.
+	countsAbsentAsResponse
+	skipsOneVoter
+	ignoresPendingVoters
+	ignoresNewerMembership
+	countsOutdatedResponse
+	ignoresReportedTerm
+	votesInAdoptedTerm
+	ignoresMatchEntry
+	ignoresFloor
+	neverLowersFloor
+	ignoresMissingCommit
+	ignoresSequence
+
+	// S26.
+	neverDemotes
+	allowsOneVoter
+	allowsLaggingVoters
+	sendsToLearners
+	neverMutes
+	asksMutedVoter
+	acceptsRemovedSender
+
+	// S27.
+	respondsWhileStopped
+	acceptsRunningMembers
+	acceptsAnyStop
+	forcesWithoutToken
+	forcesInSameTerm
+	forcesOneVoter
+	acceptsLossSilently
+	neverRecoversAutomatically
+	actsAsOperator
+	surveysOnlyMembers
+	ignoresMetadataEpoch
+	alwaysComparesLearners
+	neverComparesLearners
+	ignoresPendingChanges
+
+	// R6.
+	ignoresDamagedLog
+	neverCopiesDamagedLog
+	neverRetires
+
+	weakeningCount
+)
+
+func (w weakening) filterStart(skipping weakening, rejoin recovery.Rejoin) recovery.Rejoin {
+	if w == skipping {
+		return recovery.Rejoin{Stage: recovery.StageRejoined}
+	}
+	return rejoin
+}
+
+// filterOwnState changes what a replica passes to Rejoin.Evaluate.
+func (w weakening) filterOwnState(own recovery.State, id uint8) recovery.State {
+	switch w {
+	case ignoresPendingVoters:
+		own.Pending = nil
+	case skipsOneVoter:
+		index := slices.IndexFunc(own.Membership.Replicas, func(member keyspace.Replica) bool { return member.ID != keyspace.ReplicaID(id) })
+		own.Membership.Replicas = slices.Delete(slices.Clone(own.Membership.Replicas), index, index+1)
+	}
+	return own
+}
+
+func (w weakening) filterResponse(response *recovery.RejoinResponse) {
+	switch w {
+	case ignoresPendingVoters:
+		response.Pending = nil
+	case ignoresMatchEntry:
+		response.MatchEntry = recovery.EntryID{}
+	case ignoresSequence:
+		response.Sequence += 1 << 32
+	}
+}
+
+func (w weakening) filterRejoin(before, after *recovery.Rejoin, log recovery.Log) {
+	switch {
+	case w == ignoresReportedTerm:
+		after.Term = 0
+	case w == ignoresMissingCommit:
+		after.MissingCommit = recovery.EntryID{}
+	case w == ignoresInitialCommit:
+		after.InitialCommit = recovery.EntryID{}
+	case w == ignoresFloor:
+		after.Floor = recovery.EntryID{}
+		after.ObserveLog(log)
+	case w == neverLowersFloor && before.Stage == recovery.StageBelowFloor && after.Stage != recovery.StageWaiting && after.Floor != before.Floor:
+		after.Stage, after.Floor = before.Stage, before.Floor
+	}
+}
+
+func (w weakening) filterDeparture(err error) error {
+	switch {
+	case w == neverDemotes:
+		return recovery.ErrTooFewVoters
+	case w == allowsOneVoter && errors.Is(err, recovery.ErrTooFewVoters), w == allowsLaggingVoters && errors.Is(err, recovery.ErrVotersLag):
+		return nil
+	}
+	return err
+}
+
+func (w weakening) filterAuthority(authority recovery.Authority) recovery.Authority {
+	authority.IsOperator = authority.IsOperator || w == actsAsOperator
+	authority.AcceptsLoss = authority.AcceptsLoss || w == acceptsLossSilently
+	return authority
+}
+
+func (w weakening) filterSurvey(survey *recovery.Survey) {
+	if w == surveysOnlyMembers {
+		survey.Directory.Servers = nil
+	}
+	for i := range survey.Servers {
+		server := &survey.Servers[i]
+		if w == ignoresMetadataEpoch {
+			server.MetadataEpoch = 0
+		}
+		if w == ignoresHeldChild {
+			server.HeldRanges = slices.DeleteFunc(server.HeldRanges, func(held keyspace.Range) bool { return held == splitRanges[childGroup] })
+		}
+		for j := range server.Replicas {
+			w.filterReport(&server.Replicas[j])
+		}
+	}
+}
+
+func (w weakening) filterReport(report *recovery.ReplicaReport) {
+	switch {
+	case w == ignoresDamagedLog && report.Condition == recovery.ConditionDamaged, w == neverComparesLearners && !report.Membership.HasVoter(report.ID):
+		report.Condition = recovery.ConditionLost
+	case w == ignoresPendingChanges:
+		report.Pending = nil
+	case w == alwaysComparesLearners:
+		report.Membership.Replicas = slices.Clone(report.Membership.Replicas)
+		for i := range report.Membership.Replicas {
+			report.Membership.Replicas[i].IsLearner = false
+		}
+	}
+}
+
+func (w weakening) filterPlan(plan *recovery.Plan, err error) error {
+	switch forced := &plan.Force.Membership; {
+	case w == forcesInSameTerm:
+		forced.Entry.Term--
+	case w == forcesOneVoter && forced.NamedProcess != 0:
+		forced.Replicas = forced.Replicas[:1]
+	case w == neverCopiesDamagedLog && plan.Force.Source.ID != 0:
+		return recovery.ErrCommitsMissing
+	}
+	return err
+}
