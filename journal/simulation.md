@@ -84,6 +84,17 @@ Three weaknesses remain. A damaged replica deletes its log when it hears of a fo
 disk only (516499, 533082). A store that a recovery has recorded as damaged stays unusable after its files are repaired (510637).
 And a log that stays unwritable in an existing directory is retried forever, as for a full disk.
 
+## Open failures
+
+Six of seeds 540,001 to 550,000 fail on commit 4b911b4. Each is a shard that stays unavailable.
+
+| Seed | State |
+|---|---|
+| 543704, 546708 | A split's child has two lost voters after one disk fault: the other server never created its replica. The shard asks for `declare-lost`, which the simulated operator allows only under R6. |
+| 546271 | Two metadata stores are damaged, and the third server returns on an old disk without that replica. The group waits and reports no obstacle, although it should say what it needs. |
+| 542752, 548330 | `declare-lost` ends with "the replicas are not ready". The shard still names the dead server, but the simulated operator does not repeat the command. |
+| 544275 | The operator names two dead servers. `declare-lost` refuses the whole command each time, because no server that answers knows one of them. |
+
 ## What it missed
 
 Three stalls showed only on real machines, since computing and reading take no simulated time and slow
