@@ -30,10 +30,10 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 	}
 	// The digest leaves out what no later step reads, so that more states are equal.
 	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}}
-	switch {
-	case rejoin.Stage == recovery.StageWaiting:
+	switch rejoin.Stage {
+	case recovery.StageWaiting:
 		summary[2].Term = max(rejoin.Term, uint64(r.disk.term))
-	case rejoin.Stage == recovery.StageRejoined:
+	case recovery.StageRejoined:
 		r.responders, r.responses, summary[1] = 0, [maxServerCount]entryID{}, recovery.EntryID{}
 	}
 	if m.includes(withSplit) && g.id == parentGroup && !r.disk.hasSplit {

@@ -1,0 +1,160 @@
+# Model check of the recovery code
+
+## Problem
+
+The design's own checker had a private copy of the rules, one group and one version. `test/recoverymodel` calls
+`internal/recovery`, and adds a split, the metadata group, 71cff9e servers, delayed responses and slow surveys.
+
+## Abstractions
+
+- Raft and the duties of `internal/replica` are modelled, not called. So are the drivers `Run` and `Declaration`.
+- There is no clock: a timeout may fire at any step. There are no pre-votes, leadership transfers or delayed heartbeats.
+- The directory lists every server and no shard. Upgrades are checked without disk faults.
+- A step that would exceed R1's one faulty disk is not taken, except with `withTwoFaults`.
+- States are compared by a 64-bit hash. Reachability (R5, automatic recovery) is a fixed schedule, tried in every 23rd state.
+
+## Faults found in the code
+
+| Fault | Fix |
+|---|---|
+| `declare-lost` trusted an obsolete membership whose lost voter it had not named. | It surveys the directory's servers then, as a server does. |
+| An empty disk's metadata epoch hid the descriptor, and with it the next replica ID. | The epoch is merged last. |
+| The metadata group ignored a learner that an earlier recovery had made a voter. | The servers of learners and pending members must answer. |
+| Copying a truncated log undid a split. | The survivor's pending descriptor counts. If it is ambiguous, the log is not copied. |
+| A parent took back the range of a child that had committed. | A held or listed child is a reported commit of the split. |
+| A child skipped S15, because a new voter's empty log had set the parent's floor. | The split must also be newer than the membership under which the parent rejoined. |
+
+## Errors of the model
+
+- R5's condition accepted a server that the child had removed, and ignored a child that only a forced log had created.
+- The schedule never removed a corrupt replica of a child, so its parent's leader waited forever. Placement removes it.
+  Until then that leader demotes nobody.
+- Exhaustive searches found no counterexample for several weakenings, which showed gaps: no server reported a disk fault,
+  and no history added a member after the copy.
+
+## Open
+
+- `walks_4_servers_split` violates R5 with `-long`. With `--accept-loss`, a survivor whose log has a split that a newer
+  membership has superseded commits that split, and then a membership with the whole range.
+- `walks_3_servers_split` violates R5 with `-long`. The model lets a forced entry that narrows the range create a child.
+- By reading: with `--accept-loss`, a survivor that has heard of a split but lacks its entry gives up the child's range, even if
+  no running server has the child. No property checks that every key has a shard.
+
+## Results
+
+`GOMAXPROCS=6 go test ./test/recoverymodel -v -long -run RulesHold` took 530 s, 3,000 CPU-seconds and 22 GiB on a shared 32-core
+machine. The default form takes 44 CPU-seconds, and exhausts no case. `scenarios_test.go` has the bounds: 2 to 5 servers, terms
+up to 3, and at most 5 entries, 3 changes, 2 disk faults and 3 recoveries. A search stops at 5 million states. Each random case has 10,000 walks with up to 22
+entries, 12 changes and 8 recoveries; its count includes repeats. These cases have no violation:
+
+| Case | States | Search |
+|---|---|---|
+| command | 5,000,003 | complete to depth 14 |
+| command_learner | 2,070,761 | exhaustive |
+| command_old_disk | 824,197 | exhaustive |
+| damaged_and_declared | 668,803 | exhaustive |
+| damaged_and_empty | 511,304 | exhaustive |
+| damaged_and_old | 1,878,216 | exhaustive |
+| damaged_changes | 236,683 | exhaustive |
+| damaged_partner | 171,635 | exhaustive |
+| damaged_partner_metadata | 127,726 | exhaustive |
+| damaged_store | 533,578 | exhaustive |
+| damaged_store_metadata | 533,578 | exhaustive |
+| damaged_with_learner | 58,886 | exhaustive |
+| damaged_with_learner_metadata | 58,886 | exhaustive |
+| delayed_append | 2,053,924 | exhaustive |
+| delayed_response | 1,708,778 | exhaustive |
+| delayed_response_and_stop | 3,977,360 | exhaustive |
+| demotion | 3,662,444 | exhaustive |
+| empty_disk | 399,033 | exhaustive |
+| empty_disk_changes | 627,914 | exhaustive |
+| first_epoch | 581,247 | exhaustive |
+| five_voters | 402,702 | exhaustive |
+| history | 868,660 | exhaustive |
+| history_addition | 878,607 | exhaustive |
+| history_addition_metadata | 876,843 | exhaustive |
+| history_metadata | 853,320 | exhaustive |
+| history_recovery | 285,810 | exhaustive |
+| history_recovery_metadata | 285,166 | exhaustive |
+| move | 2,743,001 | exhaustive |
+| old_and_declared | 5,000,002 | complete to depth 10 |
+| old_disk | 1,957,810 | exhaustive |
+| old_disk_terms | 1,260,845 | exhaustive |
+| one_of_two | 379,957 | exhaustive |
+| promotion | 1,643,451 | exhaustive |
+| slow_command | 5,000,000 | complete to depth 11 |
+| split | 2,771,278 | exhaustive |
+| split_damaged_and_old | 2,615,242 | exhaustive |
+| split_empty_disk | 201,390 | exhaustive |
+| split_old_disk | 1,859,733 | exhaustive |
+| two_commands | 5,000,000 | complete to depth 13 |
+| two_damaged_stores | 1,012,124 | exhaustive |
+| two_empty_disks | 153,827 | exhaustive |
+| two_old_disks | 5,000,000 | complete to depth 11 |
+| two_voters | 636,035 | exhaustive |
+| upgrade | 5,000,001 | complete to depth 16 |
+| walks_3_servers | 1,669,999 | random walks |
+| walks_3_servers_damage | 889,027 | random walks |
+| walks_3_servers_damage_metadata | 891,714 | random walks |
+| walks_3_servers_metadata | 1,640,348 | random walks |
+| walks_3_servers_split_damage | 1,095,626 | random walks |
+| walks_4_servers | 1,769,008 | random walks |
+| walks_4_servers_damage | 996,861 | random walks |
+| walks_4_servers_damage_metadata | 1,019,877 | random walks |
+| walks_4_servers_metadata | 1,700,900 | random walks |
+| walks_4_servers_upgrade | 1,634,351 | random walks |
+| walks_4_voters | 2,024,476 | random walks |
+| walks_5_voters | 2,269,471 | random walks |
+
+## Weakened rules
+
+Searching for all counterexamples takes minutes, so the test replays them, and checks that the same steps violate nothing under
+the real rules. `-update` found 35. The other eight were written out, most after the design's counterexamples. A weakening filters the
+package's inputs or results, so five of the design's have no counterpart of their own: pending voters set the floor, a demoted voter of four
+gets the change, any log survives, a leaving or removed voter is kept, and only a damaged log's reported commit counts.
+
+| Weakening | Scenario | Steps | Violates |
+|---|---|---|---|
+| accepts_any_stop | slow_command | 17 | R1 |
+| accepts_loss_silently | old_and_declared | 7 | R4 |
+| accepts_removed_sender | move | 13 | no panic |
+| accepts_running_members | command | 10 | R1 |
+| acts_as_operator | two_empty_disks | 10 | R1 |
+| allows_lagging_voters | walks_5_voters | 12 | automatic |
+| allows_one_voter | demotion | 10 | R2 |
+| always_compares_learners | command_learner | 16 | R1 |
+| asks_muted_voter | demotion | 12 | log matching |
+| counts_absent_as_response | history | 19 | R1 |
+| counts_outdated_response | move | 15 | redundancy |
+| creates_lost_replica | history | 20 | R1 |
+| forces_in_same_term | command | 6 | log matching |
+| forces_one_voter | two_voters | 8 | R2 |
+| forces_without_token | command | 16 | R1 |
+| ignores_damaged_log | damaged_and_old | 12 | R1 |
+| ignores_floor | old_disk | 10 | R1 |
+| ignores_held_child | split_damaged_and_old | 20 | R1 |
+| ignores_initial_commit | split_damaged_and_old | 18 | no panic |
+| ignores_match_entry | old_disk | 6 | no panic |
+| ignores_metadata_epoch | history_addition_metadata | 22 | R1 |
+| ignores_missing_commit | two_old_disks | 15 | R4 |
+| ignores_newer_membership | demotion | 2 | R5 |
+| ignores_pending_changes | one_of_two | 12 | R1 |
+| ignores_pending_voters | promotion | 12 | R1 |
+| ignores_reported_term | old_disk | 6 | no panic |
+| ignores_sequence | delayed_response_and_stop | 17 | R1 |
+| never_announces_child | walks_3_servers_split | 93 | automatic |
+| never_awaits_child | split | 9 | redundancy |
+| never_compares_learners | walks_4_servers | 7 | R5 |
+| never_copies_damaged_log | damaged_store | 4 | automatic |
+| never_demotes | old_disk | 2 | target |
+| never_lowers_floor | old_disk | 9 | automatic |
+| never_mutes | demotion | 10 | R1 |
+| never_recovers_automatically | empty_disk | 4 | automatic |
+| never_retires | damaged_partner | 16 | R1 |
+| responds_while_stopped | command | 15 | R1 |
+| sends_to_learners | promotion | 13 | R1 |
+| skips_one_voter | old_disk | 9 | R1 |
+| skips_rejoin_of_child | split_damaged_and_old | 16 | no panic |
+| skips_rejoin_of_initial | first_epoch | 6 | no panic |
+| surveys_only_members | history_recovery | 17 | R1 |
+| votes_in_adopted_term | old_disk | 10 | log matching |
