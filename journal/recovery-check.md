@@ -1,0 +1,82 @@
+# An independent check of recovery
+
+The author of this check wrote none of the recovery code. Its harness is outside the repository, and shares only
+the generated gRPC stubs with it.
+
+## Promises
+
+From the brief, docs/guarantees.md, docs/recovery.md and docs/operations.md.
+
+| Promise | Check on the record |
+|---|---|
+| No acknowledged commit is lost with one faulty disk (R1) | Every committed order, capture and cancellation is in the final listing, with its contents. |
+| An order ID has one outcome, and can be resolved | All replies for an ID are equal. Every ID is resolved at the end. |
+| No overselling, one redemption, nothing half-applied | Every read's stock, balance, coupon, hold and order equal a replay of the orders at its timestamp. |
+| A fresh read sees earlier commits | No snapshot or commit precedes a commit that was acknowledged before the call. |
+| Rejections are true | The reason holds at the end, on rows that only decrease. |
+| Recovery needs no operator outside the listed cases | Orders commit, and every shard returns to three voters within 60 s. |
+| Corrupt stores lose no commit silently (R6) | The record passes, or the cluster asks for `--accept-loss`. |
+| No disk stores a declaration (R3) | Copies from before and after `declare-lost` return beside a lagging voter. |
+| `/readyz` is truthful | It does not stay 200 for 5 s while orders fail. |
+| `check-stop` and `declare-lost` (R5) are truthful | After exit status 0, orders commit within 10 s. |
+| A refusal to start names the file and the remedy | The message has the path, and says to empty the directory. |
+
+## Method
+
+Sixteen clusters run at a time on nine cores, on loopback with fsync. Each has three to five servers, two gateways, and an open
+loop of 160 orders and 80 other calls a second. Probes place an order on each of 24 items and shoppers.
+
+- Seeded schedules mix kills, SIGTERM, pauses, added servers and one disk fault per round: empty, old or damaged.
+- Directed cases cover a dead server beside a restart or a disk fault, copies from a demotion or a declaration, obsolete
+  memberships, and kills at the log line of a split, a snapshot or a forced membership.
+- Damage is flipped bits, zeroed blocks or ends, truncation, deletion, swaps and another server's files. It hits logs,
+  manifests, segments, store directories and identities, on one and on two servers.
+
+The checker can fail. It rejects each of 14 falsified records, and reports the loss when all three disks are rolled back.
+
+Not covered: partitions, power loss, I/O errors, mixed versions, two damaged logs, and high order rates.
+
+## Runs
+
+| Commit | Cases | Runs | Calls | Faults | Failed runs |
+|---|---|---|---|---|---|
+| 0fbb1c9 | first set | 40 | 300,469 | 249 | 14: finding 3, and 13 errors of the harness (invalid flags, a signal, an unhandled remedy) |
+| 0fbb1c9 | first set | 183 | 2,114,970 | 1,795 | 3: finding 1, and two ports that were in use |
+| ce11680 | splits, interrupted recoveries, damage | 170 | 1,066,525 | 2,349 | 0 |
+| ce11680 | finding 1 | 8 | 59,587 | 28 | 6 |
+| c47b5b8 | finding 2 | 16 | 225,403 | 112 | 2 |
+| 79009ef | findings 1 and 2 | 48 | 535,065 | 294 | 4, all finding 2 |
+| 79009ef | all | 94 | 968,535 | 1,030 | 1: finding 5 |
+
+With one of three servers dead for 10 s, a second was restarted. On 79009ef the probes committed 0.39, 0.78, 0.86 and 0.89 s
+after its start. Eleven runs on 0fbb1c9 took 0.13 to 0.95 s. The target is 5 s.
+
+## Findings
+
+No run within R1 or R6 gave a wrong answer or silently lost a commit.
+
+1. **A quickly replaced disk stopped the cluster while the third server was dead.** A metadata leader without a quorum admitted
+   the empty server, so the recovery had to survey the dead one. 29a1f19 fixed it: 6 of 8 runs failed before, and 0 of 12 after.
+2. **Two faulty disks change outcomes with no operator involved** (6 of 52 runs; open, outside R1). One server is paused, and
+   the shards move to two new servers. A second is decommissioned, erased and started while the new servers are down, so it cannot
+   join. The third starts on an old copy. The three force the obsolete membership, and committed orders were answered "aborted".
+   R1 counts the erased disk as faulty until it joins, although it held no replica. The first diagnosis blamed finding 1;
+   the logs showed that the forced entry came before the join.
+3. `declare-lost` exited with 1 for replaced disks after the cluster had recovered by itself, which the documents did not say. 29a1f19 addresses it.
+4. `--accept-loss` continued from a voter at entry 4/216 although an intact learner had committed 4/229. It gave up more than it had to. Open.
+5. After all three disks were rolled back, running gateways once got no timestamps for a minute while every server was ready.
+   No promise covers that fault, and the cause is not established. The control case now restarts its gateways.
+
+## Changes to fault tests since 71cff9e
+
+No timeout was raised, and no checker was removed. The random test's exclusion of small groups is gone.
+
+| Change | Verdict |
+|---|---|
+| `forEachLeader` waits for readiness between its two faults | Accepted. It no longer fails a second server before the first is promoted. A shard stops in that case, which is the documented price of S26. |
+| `TestRollingRestartFailsNoOrder` waits for `check-stop` | Accepted. That is the documented procedure, and the changelog says so. |
+| Fewer sessions under `-race` | Accepted. CI also runs the full rate without it. |
+| The replica's `TestRandomFaults` ran the operator's command for any two lost voters | Was weaker. It now needs a disk fault in that round. |
+| Tests of stored declarations are deleted | Replaced by tests of R3. |
+| `TestOldDiskWithLongerLogFromEarlierTerm` no longer asserts that the heartbeat guard is unused | Slightly weaker. The new term is still asserted. |
+| Replica tests inject `ErrCorrupt` instead of an unclassified error | Slightly weaker: `failMachine` is never given an unclassified error. |
