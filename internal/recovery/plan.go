@@ -192,6 +192,10 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID, Range: logged.Range}, Entry: source.getLastEntry()}
 	// A split that the log has lost has still given its keys to the child.
 	next.Range.End = min(g.survey.excludeListedChildren(next.Range).End, newest.Range.End)
+	// The forced entry commits every split in the log, even one that a newer membership has superseded.
+	for _, pending := range source.Report.Pending {
+		next.Range.End = min(next.Range.End, pending.Range.End)
+	}
 	reported := []keyspace.Descriptor{newest}
 	for _, m := range slices.Concat(g.members, g.overruled) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)

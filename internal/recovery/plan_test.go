@@ -119,3 +119,15 @@ func TestParentDoesNotTakeBackTheRangeOfItsChild(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, parentRange, plan.Force.Membership.Range)
 }
+
+func TestForcedMembershipKeepsASupersededSplitOfItsLog(t *testing.T) {
+	state := newState(dataShardID, replicaA, replicaB)
+	split := state.Membership.Descriptor
+	split.Epoch, split.Range = split.Epoch+1, parentRange
+	state.Log.TermEnds, state.Pending = []EntryID{{Index: 6, Term: 1}}, []keyspace.Descriptor{split}
+	state.Membership.Epoch, state.Membership.Entry = split.Epoch+1, EntryID{Index: 7, Term: 3}
+	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB)}}
+	plan, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, AcceptsLoss: true, Named: []keyspace.NodeID{replicaB.NodeID}})
+	require.NoError(t, err)
+	assert.Equal(t, parentRange, plan.Force.Membership.Range)
+}

@@ -110,10 +110,11 @@ func (m *model) applySplit(i int) bool {
 		return false
 	}
 	root := m.getChildRoot(r.commit)
-	if m.isCreatable(child, i, root) {
+	hasChild := !m.get(root).isForced
+	if hasChild && m.isCreatable(child, i, root) {
 		m.createChild(i, root)
 	}
-	if c := &child.replicas[i]; c.isIntact() && c.last == 0 && m.hasMember(child, root, i) {
+	if c := &child.replicas[i]; hasChild && c.isIntact() && c.last == 0 && m.hasMember(child, root, i) {
 		m.createStore(child, i, root)
 		m.evaluateResponses(child, i)
 	}

@@ -75,6 +75,8 @@ type entryKey struct {
 	proposer recovery.ProcessID
 	group    groupID
 	id       recovery.EntryID
+	// isForced marks a recovery's entry, which may narrow the range but creates no child.
+	isForced bool
 }
 
 type entry struct {

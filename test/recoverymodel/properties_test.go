@@ -71,7 +71,7 @@ func (m *model) recordCommit(g *group, i int, id entryID, holders serverSet) {
 	case g == child:
 		// Once the child has committed, the parent must not take its range back.
 		m.acknowledge(parent, m.get(m.findRoot(id)).origin)
-	case m.get(id).split != 0:
+	case m.get(id).split != 0 && !m.get(m.get(id).split).isForced:
 		m.acknowledge(child, m.getChildRoot(id))
 	case g.acknowledged == id && m.get(leader.last).split == 0:
 		m.endLosses(child, leader)

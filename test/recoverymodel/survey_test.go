@@ -214,7 +214,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 		source = getServer(plan.Force.Source.Address)
 	}
 	log := next.views[source].replica
-	forced := entryKey{configuration: decodeForcedMembership(plan.Force.Membership), parent: log.last, proposer: plan.Survivor.Process, group: r.group, id: plan.Force.Membership.Entry}
+	forced := entryKey{configuration: decodeForcedMembership(plan.Force.Membership), parent: log.last, proposer: plan.Survivor.Process, group: r.group, id: plan.Force.Membership.Entry, isForced: true}
 	m.checkPlan(&next, plan, source)
 	r.force = forceRequest{m.intern(forced), uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
 	r.phase, r.surveyed, r.views = phaseForcing, 0, [maxServerCount]serverView{}
