@@ -47,9 +47,10 @@ Not covered: partitions, power loss, I/O errors, mixed versions, two damaged log
 | c47b5b8 | finding 2 | 16 | 225,403 | 112 | 2 |
 | 79009ef | findings 1 and 2 | 48 | 535,065 | 294 | 4, all finding 2 |
 | 79009ef | all | 94 | 968,535 | 1,030 | 1: finding 5 |
+| 66d7f58 | all but finding 2's | 69 | 681,800 | 734 | 0 |
 
 With one of three servers dead for 10 s, a second was restarted. On 79009ef the probes committed 0.39, 0.78, 0.86 and 0.89 s
-after its start. Eleven runs on 0fbb1c9 took 0.13 to 0.95 s. The target is 5 s.
+after its start, and on 66d7f58 after 0.50, 1.22 and 1.68 s. Eleven runs on 0fbb1c9 took 0.13 to 0.95 s. The target is 5 s.
 
 ## Findings
 
@@ -61,11 +62,12 @@ No run within R1 or R6 gave a wrong answer or silently lost a commit.
    the shards move to two new servers. A second is decommissioned, erased and started while the new servers are down, so it cannot
    join. The third starts on an old copy. The three force the obsolete membership, and committed orders were answered "aborted".
    R1 counts the erased disk as faulty until it joins, although it held no replica. The first diagnosis blamed finding 1;
-   the logs showed that the forced entry came before the join.
+   the logs showed that the forced entry came before the join. The default set now restores the old copy only after the join.
 3. `declare-lost` exited with 1 for replaced disks after the cluster had recovered by itself, which the documents did not say. 29a1f19 addresses it.
 4. `--accept-loss` continued from a voter at entry 4/216 although an intact learner had committed 4/229. It gave up more than it had to. Open.
 5. After all three disks were rolled back, running gateways once got no timestamps for a minute while every server was ready.
-   No promise covers that fault, and the cause is not established. The control case now restarts its gateways.
+   The rollback had repeated a metadata term with another leader, and the gateway kept the earlier one. No promise covers that fault.
+   The control case now restarts its gateways.
 
 ## Changes to fault tests since 71cff9e
 
@@ -80,3 +82,4 @@ No timeout was raised, and no checker was removed. The random test's exclusion o
 | Tests of stored declarations are deleted | Replaced by tests of R3. |
 | `TestOldDiskWithLongerLogFromEarlierTerm` no longer asserts that the heartbeat guard is unused | Slightly weaker. The new term is still asserted. |
 | Replica tests inject `ErrCorrupt` instead of an unclassified error | Slightly weaker: `failMachine` is never given an unclassified error. |
+| The simulated operator also declares under R6, and returns a replaced disk | Accepted. Both apply only with the new faults on several stores, and it never accepts a loss. |
