@@ -34,9 +34,10 @@ The design's own checker had a private copy of the rules, one group and one vers
 
 ## Open
 
-- `walks_4_servers_split` violates R5 with `-long`. With `--accept-loss`, a survivor whose log has a split that a newer
-  membership has superseded commits that split, and then a membership with the whole range.
-- `walks_3_servers_split` violates R5 with `-long`. The model lets a forced entry that narrows the range create a child.
+- `walks_3_servers_split` and `walks_4_servers_split` violate R5 with `-long`. In both, a forced entry commits a split, and the
+  child's only store is on the survivor. That resembles the stated case in which the survivor fails before a second copy
+  exists, but this is not proved, so the property is unchanged. Their earlier counterexamples are fixed in 1f9b994: with
+  `--accept-loss` a survivor committed a superseded split and then took back the whole range, and the model let a forced entry create a child.
 - By reading: with `--accept-loss`, a survivor that has heard of a split but lacks its entry gives up the child's range, even if
   no running server has the child. No property checks that every key has a shard.
 

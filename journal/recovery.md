@@ -108,3 +108,13 @@ its registration would be wrong: S27 relies on an unjoined server being absent f
 The test for it, `TestQuickDiskReplacementBesideDeadServerNeedsNoOperator`, then found a second cause. An idle leader
 checked its quorum only when an address became silent. A new identity that appeared within the failure timeout never
 caused that, so the leader stayed, with `/readyz` at 200, and its shard missed the recovery. A new process now causes the check.
+
+## Cost to an order
+
+`bench/run.sh --binary ./jorvik -- --workload zipf --rate 300000 --duration 40s`, alternately, on a 32-vCPU AMD EPYC virtual
+machine whose host was busy. p99 follows the time that the virtual CPUs waited for the host, so only the last pair compares latency.
+
+| Commit | CPU µs per order | Bytes written per order | p99 ms | Wait for the host, s |
+|---|---|---|---|---|
+| 71cff9e | 71.3, 72.8, 77.7 | 1,465, 1,475, 1,496 | 73.7, 47.9, 35.1 | 174, 142, 25 |
+| 29a1f19 | 66.4, 73.7, 78.6 | 1,463, 1,478, 1,502 | 169.0, 68.6, 32.1 | 326, 122, 9 |
