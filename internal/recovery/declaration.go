@@ -78,6 +78,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 	if len(survey.Servers) == 0 {
 		return fmt.Errorf("%w: no server answers: %w", ErrIncomplete, survey.Failures[slices.Min(d.Seeds)])
 	}
+	var unknown keyspace.Address
 	for _, address := range d.Addresses {
 		identities, isAwaited := listIdentities(survey, address)
 		server := survey.findServer(address)
@@ -92,12 +93,16 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		case server != nil:
 			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
 		default:
-			return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v",
-				ErrInvalidDeclaration, address, slices.Sorted(maps.Keys(survey.Failures)))
+			unknown = address
 		}
 		for _, id := range identities {
 			d.progress.Named = append(d.progress.Named, Identity{address, id})
 		}
+	}
+	// The directory may list the address, and may itself wait for this declaration.
+	if unknown != "" && (survey.Directory != nil || len(d.progress.Named) == 0) {
+		return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v",
+			ErrInvalidDeclaration, unknown, slices.Sorted(maps.Keys(survey.Failures)))
 	}
 	return nil
 }
