@@ -93,7 +93,7 @@ Six of seeds 540,001 to 550,000 fail on commit 4b911b4. Each is a shard that sta
 | 543704, 546708 | A split's child has two lost voters after one disk fault: the other server never created its replica. The shard asks for `declare-lost`, which the simulated operator allows only under R6. |
 | 546271 | Two metadata stores are damaged, and the third server returns on an old disk without that replica. The group waits and reports no obstacle, although it should say what it needs. |
 | 542752, 548330 | `declare-lost` ends with "the replicas are not ready". The shard still names the dead server, but the simulated operator does not repeat the command. |
-| 544275 | The operator names two dead servers. `declare-lost` refuses the whole command each time, because no server that answers knows one of them. |
+| 544275 | Fixed since. `declare-lost` refused two dead servers because only the directory, which waited for that command, knew one of them. |
 
 ## What it missed
 
