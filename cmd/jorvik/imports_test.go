@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"replica"},
 	{"recovery"},
 	{"raftlog", "storage", "transport"},
-	{"kv"},
+	{"kv", "flow"},
 	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport"},
 }
 

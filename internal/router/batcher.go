@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
@@ -13,13 +14,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-const (
-	// targetMessageSize starts a new message, well below the transport's limit.
-	targetMessageSize = 512 << 10
-	// For wideFanOut nodes, commands gather for one reply latency (journal/scale.md).
-	wideFanOut    = 96
-	maxGatherTime = 150 * time.Millisecond
-)
+// targetMessageSize starts a new message, well below the transport's limit.
+const targetMessageSize = 512 << 10
 
 // batcher builds one message at a time in a buffer that stays in the CPU cache.
 type batcher struct {
@@ -33,16 +29,9 @@ type batcher struct {
 	replyLatency time.Duration
 }
 
-// GetGatherTime returns how long commands should gather between flushes. A flush
-// costs a packet per node and a Raft round per shard whatever it carries, so a wide
-// fan-out flushes less often, and still less when the cluster answers slowly.
+// GetGatherTime returns how long commands should gather between flushes.
 func (r *Router) GetGatherTime() time.Duration {
-	return min(r.replyLatency*time.Duration(r.flushedNodeCount)/wideFanOut, maxGatherTime)
-}
-
-// observeLatency limits each sample, so that one stalled shard does not delay the others.
-func (b *batcher) observeLatency(sample time.Duration) {
-	b.replyLatency += (min(sample, 2*b.replyLatency+time.Millisecond) - b.replyLatency) / 64
+	return flow.GetFanOutGatherTime(r.replyLatency, r.flushedNodeCount)
 }
 
 // SetTime starts a task of the owner at the given time.

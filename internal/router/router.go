@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
@@ -141,7 +142,7 @@ func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
 	case answered == nil:
 	case reply.Status != kv.StatusWrongShard:
 		if source.lag == math.MaxInt64 {
-			r.observeLatency(r.now - answered.sentAt)
+			r.replyLatency = flow.UpdateReplyLatency(r.replyLatency, r.now-answered.sentAt)
 		}
 		source.recordReply(r.now, r.now-answered.sentAt)
 		r.finish(answered, reply)

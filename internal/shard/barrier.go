@@ -5,15 +5,11 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 const (
-	// A round starts beside one in flight only after pipelineDelayPerLock for each
-	// lock, up to maxPipelineDelay. A busy shard thus makes larger, cheaper entries,
-	// and an idle one adds no delay.
-	pipelineDelayPerLock = 20 * time.Microsecond
-	maxPipelineDelay     = 3 * time.Millisecond
 	// maxDeferral is how long a round that no caller waits for stays open.
 	maxDeferral = 10 * time.Millisecond
 	// targetEntrySize starts a round at once.
@@ -60,7 +56,7 @@ func (l *leader) isBackedUp() bool {
 // scheduleFlush ends the open round after the batches already queued on the loop.
 func (l *leader) scheduleFlush() {
 	entrySize := l.evaluator.EntrySize()
-	pipelineDelay := min(time.Duration(l.evaluator.LockCount())*pipelineDelayPerLock, maxPipelineDelay)
+	pipelineDelay := flow.GetPipelineDelay(l.evaluator.LockCount())
 	switch {
 	case entrySize >= targetEntrySize:
 		l.flush()

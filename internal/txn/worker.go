@@ -5,17 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/router"
-)
-
-const (
-	// Messages gather for gatherTimePerTransaction per transaction in flight, up
-	// to maxGatherTime. An idle worker therefore adds no delay.
-	gatherTimePerTransaction = 10 * time.Microsecond
-	minGatherTime            = 300 * time.Microsecond
-	maxGatherTime            = 2 * time.Millisecond
 )
 
 // worker is one loop of a Coordinator.
@@ -65,15 +58,14 @@ func (w *worker) scheduleFlush() {
 	if !w.router.HasQueuedCommands() {
 		return
 	}
-	gatherTime := min(time.Duration(w.activeCount)*gatherTimePerTransaction, maxGatherTime)
-	gatherTime = max(gatherTime, w.router.GetGatherTime())
+	gatherTime := max(flow.GetLoadGatherTime(w.activeCount), w.router.GetGatherTime())
 	remaining := w.flushedAt + gatherTime - w.now
 	switch {
-	case gatherTime >= minGatherTime && remaining <= 0:
+	case gatherTime >= flow.MinGatherTime && remaining <= 0:
 		// Timers fire late, so a busy worker does not wait for its own.
 		w.flush()
 	case w.isFlushScheduled:
-	case gatherTime < minGatherTime:
+	case gatherTime < flow.MinGatherTime:
 		w.isFlushScheduled = true
 		w.post(w.flushOnSchedule)
 	default:

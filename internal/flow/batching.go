@@ -1,0 +1,43 @@
+package flow
+
+import "time"
+
+// Every batching delay grows with the load, so an idle cluster adds none.
+const (
+	gatherTimePerTransaction = 10 * time.Microsecond
+	maxLoadGatherTime        = 2 * time.Millisecond
+	// MinGatherTime is the shortest delay that is worth a timer.
+	MinGatherTime = 300 * time.Microsecond
+
+	// For wideFanOut nodes, commands gather for one reply latency (journal/scale.md).
+	wideFanOut          = 96
+	maxFanOutGatherTime = 150 * time.Millisecond
+
+	pipelineDelayPerLock = 20 * time.Microsecond
+	maxPipelineDelay     = 3 * time.Millisecond
+)
+
+// GetLoadGatherTime returns the time between the flushes of a coordinator loop
+// with activeCount transactions in flight.
+func GetLoadGatherTime(activeCount int) time.Duration {
+	return min(time.Duration(activeCount)*gatherTimePerTransaction, maxLoadGatherTime)
+}
+
+// GetFanOutGatherTime returns the time between flushes to nodeCount nodes. A flush
+// costs a packet per node and a Raft round per shard whatever it carries, so a wide
+// fan-out flushes less often, and still less when the cluster answers slowly.
+func GetFanOutGatherTime(replyLatency time.Duration, nodeCount int) time.Duration {
+	return min(replyLatency*time.Duration(nodeCount)/wideFanOut, maxFanOutGatherTime)
+}
+
+// UpdateReplyLatency returns the moving average after sample. It limits sample, so
+// that one stalled shard does not delay the others.
+func UpdateReplyLatency(average, sample time.Duration) time.Duration {
+	return average + (min(sample, 2*average+time.Millisecond)-average)/64
+}
+
+// GetPipelineDelay returns how long after its last round a leader with lockCount
+// locks may start another beside it. A busy shard thus makes larger, cheaper entries.
+func GetPipelineDelay(lockCount int) time.Duration {
+	return min(time.Duration(lockCount)*pipelineDelayPerLock, maxPipelineDelay)
+}
