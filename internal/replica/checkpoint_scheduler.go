@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
 // A replica checkpoints when the node's log has grown by a quarter of its budget, or by
@@ -41,14 +41,14 @@ type checkpointCandidate struct {
 // scheduleCheckpoints starts the checkpoints that are due, and
 // the truncations that have become possible.
 func (h *Host) scheduleCheckpoints() {
-	pinnedIndexes := map[keyspace.ShardID]uint64{}
+	pinnedIndexes := map[raftlog.GroupID]uint64{}
 	for _, pin := range h.log.ListPins() {
-		pinnedIndexes[pin.Group.Shard] = pin.Index
+		pinnedIndexes[pin.Group] = pin.Index
 	}
 	var candidates []checkpointCandidate
 	runningCount, waitingBytes := 0, 0
 	for _, r := range h.listReplicas() {
-		state, pinnedIndex := r.getPublishedState(), pinnedIndexes[r.shard]
+		state, pinnedIndex := r.getPublishedState(), pinnedIndexes[raftlog.GroupID{Shard: r.shard, Replica: r.id}]
 		if state.isRunning && min(max(r.retainedIndex.Load(), pinnedIndex), state.checkpointIndex) > r.log.getTruncatedIndex() {
 			r.loop.Post(func() { r.truncateLog(pinnedIndex) })
 		}

@@ -20,6 +20,7 @@
 //   - A replica's registration is durable before its store exists, and its
 //     tombstone before the store is deleted. A replica ID is used once per node.
 //   - A store is deleted only when a committed membership excludes its replica.
+//     A corrupt replica's log is deleted only when a leader has committed without it.
 //   - A replica sends no Raft message until every other voter has responded, and no
 //     message is accepted from a process whose successor has been heard (S15).
 //   - Package recovery decides who may be created, vote, leave or survive. Whatever

@@ -48,9 +48,10 @@ type Host struct {
 	tombstones     map[keyspace.ShardID]tombstone
 	peers          map[keyspace.Address]*peer
 	// retired holds the corrupt replicas that have been removed, and whose files remain.
-	retired  []raftlog.GroupID
-	isClosed bool
-	onClosed func()
+	retired      []raftlog.GroupID
+	retainedLogs []retainedLog
+	isClosed     bool
+	onClosed     func()
 }
 
 // Open blocks while it reads the Raft log, then starts every stored replica.
@@ -203,6 +204,7 @@ func (h *Host) tick() {
 	h.sendHeartbeats()
 	h.detectFailures()
 	h.superviseGroups()
+	h.superviseRetainedLogs()
 	h.scheduleCheckpoints()
 	h.scheduleTick()
 }

@@ -233,6 +233,7 @@ func (r *replica) releaseResources() {
 }
 
 // remove deletes a replica that r.membership has removed. The tombstone is durable first.
+// A corrupt replica leaves a retired store and a retained log.
 func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
@@ -240,7 +241,10 @@ func (r *replica) remove() {
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()
 	r.operations.enqueue(func(finish func()) {
-		write := raftlog.Write{Reset: &entryID{}, Metadata: tombstone.encode()}
+		write := raftlog.Write{Metadata: tombstone.encode()}
+		if !tombstone.isCorrupt {
+			write.Reset = &entryID{}
+		}
 		r.awaitLog(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {

@@ -60,6 +60,8 @@ var (
 	pathLogCopied           = coverage.NewPath("recovery_log_copied")
 	pathMembershipForced    = coverage.NewPath("recovery_membership_forced")
 	pathUnreadableEntries   = coverage.NewPath("recovery_unreadable_entries")
+	pathLogRetained         = coverage.NewPath("recovery_log_retained")
+	pathRetainedLogDeleted  = coverage.NewPath("recovery_retained_log_deleted")
 	pathRetiredStoreDeleted = coverage.NewPath("recovery_retired_store_deleted")
 
 	pathLeaderForgotten    = coverage.NewPath("replica_leader_forgotten")

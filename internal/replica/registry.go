@@ -65,10 +65,11 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 }
 
 func (h *Host) putTombstoneLocked(shard keyspace.ShardID, newer tombstone) {
-	if older, exists := h.tombstones[shard]; exists {
-		h.log.OpenGroup(raftlog.GroupID{Shard: shard, Replica: older.id}).Drop(nil)
+	if older := (raftlog.GroupID{Shard: shard, Replica: h.tombstones[shard].id}); older.Replica != 0 && !h.isLogRetainedLocked(older) {
+		h.log.OpenGroup(older).Drop(nil)
 	}
 	h.tombstones[shard] = newer
+	h.retainLogLocked(raftlog.GroupID{Shard: shard, Replica: newer.id}, newer.membership)
 }
 
 func (h *Host) startStoredReplicas(stored []storedReplica) {

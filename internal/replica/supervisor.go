@@ -13,9 +13,35 @@ const recoveryStaggerTicks = 3
 
 // supervisor runs S27 for the local groups that have no leader. The host loop owns it.
 type supervisor struct {
-	cluster   recovery.Cluster
+	cluster recovery.Cluster
+	// recovery paces superviseGroups, and retention superviseRetainedLogs.
+	recovery, retention attemptSchedule
+}
+
+// attemptSchedule runs one attempt at a time, with a random delay between two.
+type attemptSchedule struct {
 	isRunning bool
 	nextTick  int64
+}
+
+// startAttempt reports whether an attempt may start. The caller then calls finishAttempt.
+func (h *Host) startAttempt(schedule *attemptSchedule) bool {
+	if h.supervisor.cluster == nil || schedule.isRunning || h.tickCount.Load() < schedule.nextTick {
+		return false
+	}
+	schedule.isRunning = true
+	return true
+}
+
+func (h *Host) finishAttempt(schedule *attemptSchedule) {
+	*schedule = attemptSchedule{nextTick: h.tickCount.Load() + h.countTicks(h.drawDuration(h.config.RecoveryDelay/2))}
+}
+
+func (h *Host) newRun(shards []keyspace.ShardID) *recovery.Run {
+	return &recovery.Run{
+		Loop: h.loop, Cluster: h.supervisor.cluster, ID: h.config.Runtime.Uint64(),
+		Seeds: []keyspace.Address{h.config.Network.LocalAddress()}, Shards: shards,
+	}
 }
 
 // StartRecovery lets the host recover groups by itself, through cluster.
@@ -27,7 +53,7 @@ func (h *Host) StartRecovery(cluster recovery.Cluster) {
 // that have no leader: an empty disk joins as soon as the metadata group has recovered,
 // and from then on the other groups need every server in the directory.
 func (h *Host) superviseGroups() {
-	run := &recovery.Run{Loop: h.loop, Cluster: h.supervisor.cluster}
+	var shards []keyspace.ShardID
 	isDue := false
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
@@ -36,12 +62,11 @@ func (h *Host) superviseGroups() {
 			r.obstacle.Store(nil)
 			continue
 		}
-		run.Shards = append(run.Shards, r.shard)
+		shards = append(shards, r.shard)
 		isDue = r.leaderlessTicks.Add(1) > h.countTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
 	}
-	if s := &h.supervisor; isDue && s.cluster != nil && !s.isRunning && h.tickCount.Load() >= s.nextTick {
-		s.isRunning, run.ID, run.Seeds = true, h.config.Runtime.Uint64(), []keyspace.Address{h.config.Network.LocalAddress()}
-		run.Execute(h.finishRecovery)
+	if isDue && h.startAttempt(&h.supervisor.recovery) {
+		h.newRun(shards).Execute(h.finishRecovery)
 	}
 }
 
@@ -56,7 +81,7 @@ func (h *Host) countPrecedingNodes(descriptor keyspace.Descriptor) (count int64)
 }
 
 func (h *Host) finishRecovery(results []recovery.Result) {
-	h.supervisor.isRunning, h.supervisor.nextTick = false, h.tickCount.Load()+h.countTicks(h.drawDuration(h.config.RecoveryDelay/2))
+	h.finishAttempt(&h.supervisor.recovery)
 	for _, r := range h.listReplicas() {
 		index := slices.IndexFunc(results, func(result recovery.Result) bool { return result.Shard == r.shard })
 		if index < 0 {

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// removeByUnreplicatedMembership damages the store of n, and waits until a forced membership has
+// removed that replica. No Raft message or snapshot arrives, so one disk has that membership's entry.
+func (c *cluster) removeByUnreplicatedMembership(n *testNode) {
+	damaged := n.host.replicas[firstShard]
+	c.Intercept(func(message simenv.Message) bool {
+		return message.Channel != transport.ChannelRaft && getKind(message) != kindChunk
+	})
+	n.failMachine(firstShard, storage.ErrCorrupt)
+	c.waitUntil("the removal of the damaged replica", func() bool { return n.host.tombstones[firstShard].id == damaged.id })
+}
+
+func (n *testNode) openFirstLog() *raftStorage {
+	return &raftStorage{Group: n.host.log.OpenGroup(raftlog.GroupID{Shard: firstShard, Replica: 1})}
+}
+
+func TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy(t *testing.T) {
+	for name, voterCount := range map[string]int{"its server gets the spare": 2, "two intact voters remain": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{voterCount: voterCount})
+			c.writeMany(positionCount)
+			c.waitForConvergence()
+			n := c.nodes[0]
+			expected := n.getLog().getLastEntry()
+			c.removeByUnreplicatedMembership(n)
+			c.RunFor(10 * time.Second)
+			require.Equal(t, expected, n.openFirstLog().getLastEntry())
+
+			n.LosePower()
+			n.start()
+			c.RunFor(10 * time.Second)
+			require.Equal(t, expected, n.openFirstLog().getLastEntry())
+
+			c.Intercept(nil)
+			c.write(0)
+			c.waitUntil("the deletion of the log", func() bool { return n.openFirstLog().Size() == 0 })
+			c.RunFor(time.Second)
+			n.Kill()
+			n.start()
+			require.Empty(t, n.host.retainedLogs)
+			require.NotZero(t, n.host.tombstones[firstShard].id)
+		})
+	}
+}
+
+func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
+	c := newCluster(t, clusterOptions{voterCount: 2})
+	n := c.nodes[0]
+	expected := n.getLog().getLastEntry()
+	c.removeByUnreplicatedMembership(n)
+	c.waitUntil("the spare", func() bool { return n.getStatus(firstShard).ReplicaID == 3 })
+	n.host.postToReplica(firstShard, func(r *replica) { r.markLost(storage.ErrCorrupt) })
+	c.waitUntil("the removal of the spare", func() bool { return n.host.tombstones[firstShard].id == 3 })
+	c.RunFor(time.Second)
+	n.LosePower()
+	n.start()
+	require.Equal(t, expected, n.openFirstLog().getLastEntry())
+
+	c.Intercept(nil)
+	c.write(0)
+	c.waitUntil("the deletion of the log", func() bool { return len(n.host.retainedLogs) == 0 })
+	require.NotContains(t, n.host.log.ListGroups(), raftlog.GroupID{Shard: firstShard, Replica: 1})
+}
