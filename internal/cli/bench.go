@@ -22,6 +22,8 @@ var tuneBenchMemory = sync.OnceFunc(func() {
 type benchOptions struct {
 	config        workload.Config
 	workloadName  string
+	overrides     string
+	storms        []string
 	interfaceName string
 	rate          float64
 	duration      time.Duration
@@ -45,12 +47,15 @@ The rows that it creates are permanent, so do not run it on a production cluster
 		Args: cobra.NoArgs,
 		Example: `  jorvik bench --workload zipf --rate 20000 --duration 30s
   jorvik bench --workload bench/workloads/carts.yaml --json > report.json
+  jorvik bench --rate 2000 --storm 'rate: 20000, distinct_orders: 1'
   jorvik bench merge report.json --window 0-10 --window 10-30`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	o.client, o.output = addClientFlags(cmd), addReportFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.workloadName, "workload", "zipf", "zipf, hot, sellout, soldout or a YAML file, `NAME|FILE`")
+	flags.StringVar(&o.overrides, "set", "", "`FIELDS` that override the workload's, such as 'items: 100, min_lines: 20'")
+	flags.StringArrayVar(&o.storms, "storm", nil, "`FIELDS` of a second workload on other rows, reported separately; repeatable")
 	flags.Float64Var(&o.rate, "rate", 0, "`ORDERS` per second in the fastest phase, over all workers (default: the workload's, or 5000)")
 	flags.DurationVar(&o.duration, "duration", 0, "duration of all phases (default: the workload's, or 30s)")
 	flags.Int64Var(&o.accountCount, "accounts", 0, "`COUNT` of accounts (default: the workload's, or 1000000)")
@@ -107,11 +112,21 @@ func (o *benchOptions) buildConfig(cmd *cobra.Command) (config workload.Config, 
 	if config.Spec, err = workload.LoadSpec(o.workloadName); err != nil {
 		return config, err
 	}
+	if config.Spec, err = config.Spec.Override(o.overrides); err != nil {
+		return config, fmt.Errorf("--set %q: %w", o.overrides, err)
+	}
 	if config.StartAt, err = parseStartTime(o.startAt); err != nil {
 		return config, err
 	}
 	config.Spec = config.Spec.Scale(o.rate, o.duration)
 	config.Spec.Accounts = cmp.Or(o.accountCount, config.Spec.Accounts)
+	for _, fields := range o.storms {
+		storm, err := workload.ParseStorm(fields, config.Spec)
+		if err != nil {
+			return config, err
+		}
+		config.Storms = append(config.Storms, storm)
+	}
 	config.Interface = workload.Interface(o.interfaceName)
 	config.Prefix = cmp.Or(config.Prefix, workload.NewPrefix())
 	config.SkipAccounts, config.SkipCoupons = config.SkipAccounts || o.skipLoad, o.skipLoad

@@ -48,7 +48,7 @@ func (l *loader) loadShared(ctx context.Context) (accountsAreNew bool, err error
 		accountsAreNew = existingCount == 0
 	}
 	if !l.SkipCoupons {
-		_, err = l.loadTable(ctx, "coupons", l.orderCount, l.createCoupons)
+		_, err = l.loadTable(ctx, "coupons", l.couponCount, l.createCoupons)
 	}
 	return accountsAreNew, err
 }
@@ -104,7 +104,7 @@ func (l *loader) createItems(ctx context.Context, gateway *gatewaypool.Gateway, 
 func (l *loader) createAccounts(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
 	request := &jorvikv1.CreateAccountsRequest{Accounts: make([]*jorvikv1.Account, 0, end-start)}
 	for shopper := start; shopper < end; shopper++ {
-		request.Accounts = append(request.Accounts, &jorvikv1.Account{ShopperId: l.getShopperID(shopper), Balance: initialBalance})
+		request.Accounts = append(request.Accounts, &jorvikv1.Account{ShopperId: l.getShopperID(shopper), Balance: l.getInitialBalance(shopper)})
 	}
 	response, err := gateway.CreateAccounts(ctx, request)
 	return len(response.GetExistingShopperIds()), err

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ const (
 // Config describes one worker's part of a run.
 type Config struct {
 	Spec      Spec
+	Storms    []Storm
 	Interface Interface
 
 	Connection    client.Config // Only the addresses and credentials are used.
@@ -62,7 +64,6 @@ func (c Config) Validate() error {
 	if err := c.Spec.validate(); err != nil {
 		return err
 	}
-	orderCount := newSchedule(c.Spec.Phases).orderCount
 	switch {
 	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceStub && c.Interface != InterfaceHTTP:
 		return fmt.Errorf("interface is %q, expected stream, unary, stub or http", c.Interface)
@@ -78,12 +79,27 @@ func (c Config) Validate() error {
 		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.SenderCount)
 	case c.WorkerIndex < 0 || c.WorkerIndex >= c.WorkerCount:
 		return fmt.Errorf("worker index %d is not in the range of worker count %d", c.WorkerIndex, c.WorkerCount)
-	case c.WorkerCount > min(c.Spec.Accounts, orderCount):
-		return fmt.Errorf("%d workers need at least as many accounts and orders, but there are %d and %d", c.WorkerCount, c.Spec.Accounts, orderCount)
-	case orderCount/c.WorkerCount > math.MaxInt32:
-		return fmt.Errorf("%d orders are too many for %d workers", orderCount, c.WorkerCount)
+	}
+	if err := c.checkShares(c.Spec); err != nil {
+		return err
+	}
+	for index, storm := range c.Storms {
+		if err := cmp.Or(storm.Spec.validate(), c.checkShares(storm.Spec)); err != nil {
+			return fmt.Errorf("storm %d: %w", index+1, err)
+		}
 	}
 	connection := c.Connection
 	connection.Addresses = slices.Concat(connection.Addresses, c.HTTPAddresses)
 	return connection.CheckTokenTransport()
+}
+
+// checkShares checks that spec can be divided among the workers.
+func (c Config) checkShares(spec Spec) error {
+	switch orderCount := newSchedule(spec.Phases).orderCount; {
+	case c.WorkerCount > min(spec.Accounts, orderCount):
+		return fmt.Errorf("%d workers need at least as many accounts and orders, but there are %d and %d", c.WorkerCount, spec.Accounts, orderCount)
+	case orderCount/c.WorkerCount > math.MaxInt32:
+		return fmt.Errorf("%d orders are too many for %d workers", orderCount, c.WorkerCount)
+	}
+	return nil
 }

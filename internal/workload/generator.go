@@ -51,6 +51,7 @@ type orderLine struct {
 // order is an order in numeric form. Indexes of orders, shoppers and coupons are local to a worker.
 type order struct {
 	index      int64
+	original   int64 // See getOriginal.
 	due        time.Duration
 	shopper    int64
 	coupon     int64 // The index of the order for which the coupon was created.
@@ -66,6 +67,7 @@ type generator struct {
 	key          uint64 // Determines identifiers; Seed determines only the contents of orders.
 	orderCount   int64  // Of this worker.
 	accountCount int64  // Of this worker.
+	couponCount  int64  // Of this worker.
 	initialStock int64
 	saleID       string
 	itemIDs      []string
@@ -82,6 +84,13 @@ func newGenerator(config Config) *generator {
 	g.initialStock = unlimitedStock
 	if ratio := g.Spec.StockPerOrder; ratio != nil {
 		g.initialStock = int64(*ratio * float64(g.schedule.orderCount) / float64(g.Spec.Items))
+	}
+	if g.Spec.Stock != nil {
+		g.initialStock = *g.Spec.Stock
+	}
+	g.couponCount = g.orderCount
+	if g.Spec.Coupons > 0 {
+		g.couponCount = min(g.couponCount, g.Spec.Coupons)
 	}
 	// Runs that share accounts and coupons still have items of their own.
 	g.saleID = g.Prefix
@@ -112,18 +121,38 @@ func (g *generator) getDue(index int64) time.Duration {
 	return due
 }
 
+// getInitialBalance returns the balance with which an account is created.
+func (g *generator) getInitialBalance(shopper int64) int64 {
+	switch {
+	case float64(shopper) < g.Spec.UnfundedFraction*float64(g.accountCount):
+		return 0
+	case g.Spec.Balance != nil:
+		return *g.Spec.Balance
+	default:
+		return unlimitedFunds
+	}
+}
+
 // generate overwrites o with the order at index, reusing o.lines.
 func (g *generator) generate(index int64, o *order) {
-	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(index))+1))
-	due, phase := g.schedule.locate(g.toGlobal(index))
-	*o = order{index: index, due: due, coupon: index, lines: o.lines[:0]}
+	original := g.getOriginal(index)
+	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(original))+1))
+	due, phase := g.schedule.locate(g.toGlobal(original))
+	*o = order{index: index, original: original, due: due, coupon: original, lines: o.lines[:0]}
+	if original != index {
+		o.due = g.getDue(index)
+	}
 	o.shopper = source.nextBelow(g.accountCount)
 	o.amount = 100 + source.nextBelow(9900)
 	o.duplicated = source.nextFraction() < g.Spec.DuplicateFraction
 	if source.nextFraction() < g.Spec.SharedCouponFraction {
-		o.coupon -= index % couponGroupSize
+		o.coupon -= original % couponGroupSize
 	}
-	for range 1 + source.nextBelow(int64(g.Spec.MaxLines)) {
+	if o.coupon >= g.couponCount && g.couponCount > 0 {
+		o.coupon %= g.couponCount
+	}
+	minLines := int64(max(g.Spec.MinLines, 1))
+	for range minLines + source.nextBelow(max(int64(g.Spec.MaxLines)-minLines, 0)+1) {
 		item := g.pickItem(&source, due, phase)
 		for o.findLine(item) >= 0 {
 			item = (item + 1) % g.Spec.Items
@@ -152,7 +181,7 @@ func (g *generator) pickItem(source *random, due time.Duration, phase *scheduled
 }
 
 func (g *generator) appendOrderID(buffer []byte, index int64) []byte {
-	number := g.FirstOrder + g.toGlobal(index)
+	number := g.FirstOrder + g.toGlobal(g.getOriginal(index))
 	if g.Spec.OrderIDs == IDUUID {
 		return appendUUID(buffer, random(g.key^mixBits(uint64(number))))
 	}

@@ -83,9 +83,11 @@ func (l *ledger) checkOutcome(o *order, outcome *jorvikv1.Outcome, floorTS uint6
 	case outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
 		isExpected = l.checkSoldOut(o, outcome.ItemId, now)
 	case outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:
-		isExpected = l.Spec.SharedCouponFraction > 0 // Checked exactly by reconcileCoupons.
+		isExpected = l.Spec.sharesCoupons() // Checked exactly by reconcileCoupons.
 	case outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED:
 		isExpected = l.Spec.PerShopperLimit > 0 // Checked exactly by reconcileLimits.
+	case outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS:
+		isExpected = l.getInitialBalance(o.shopper) < unlimitedFunds // Checked exactly by reconcileFunds.
 	}
 	if !isExpected {
 		l.violations.add("order %s: unexpected outcome {%v}", l.getOrderID(o.index), outcome)
@@ -99,7 +101,7 @@ func (l *ledger) checkCommit(o *order, commitTS, floorTS uint64) {
 	for _, line := range o.lines {
 		item := &l.items[line.item]
 		item.sold.Add(line.quantity)
-		if int64(o.due) > item.emptyAt.Load() {
+		if emptyAt := item.emptyAt.Load(); int64(o.due) > emptyAt && int64(l.getDue(o.original)) > emptyAt {
 			l.violations.add("order %s committed, but %s was reported sold out before it was sent", l.getOrderID(o.index), l.itemIDs[line.item])
 		}
 	}
@@ -108,7 +110,7 @@ func (l *ledger) checkCommit(o *order, commitTS, floorTS uint64) {
 // checkSoldOut reports whether the orders sent so far can have exhausted the item.
 func (l *ledger) checkSoldOut(o *order, itemID string, now time.Duration) bool {
 	index := slices.IndexFunc(o.lines, func(line orderLine) bool { return l.itemIDs[line.item] == itemID })
-	if index < 0 || l.Spec.StockPerOrder == nil {
+	if index < 0 || l.initialStock == unlimitedStock {
 		return false
 	}
 	line := o.lines[index]

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,8 +24,13 @@ func (r *run) reconcile(ctx context.Context) (*Report, error) {
 	if err := r.resolveUnknowns(ctx); err != nil {
 		return nil, fmt.Errorf("resolving unknown orders: %w", err)
 	}
-	sold, spent := r.countOrders(report)
+	for index := range r.orderCount {
+		report.Seconds.getSecond(r.getDue(index)).Counts.addOrder(*r.getFinalStatus(index))
+	}
+	r.foldCopies()
+	sold, spent := r.sumActiveOrders()
 	r.reconcileCoupons()
+	r.reconcileFunds()
 	r.reconcileLimits()
 	if err := r.reconcileBalances(ctx, spent); err != nil {
 		return nil, fmt.Errorf("reading balances: %w", err)
@@ -70,18 +76,15 @@ func (r *run) resolveUnknowns(ctx context.Context) error {
 	})
 }
 
-// countOrders adds each order to the counts of its second, and returns the units sold per item and
-// the amount spent per reconciled account, both without cancelled orders.
-func (r *run) countOrders(report *Report) (sold, spent []int64) {
+// sumActiveOrders returns the units sold per item and the amount spent per reconciled account.
+func (r *run) sumActiveOrders() (sold, spent []int64) {
 	sold, spent = make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))
 	var o order
 	for index := range r.orderCount {
-		status := *r.getFinalStatus(index)
-		r.generate(index, &o)
-		report.Seconds.getSecond(o.due).Counts.addOrder(status)
-		if !isActive(status) {
+		if !isActive(*r.getFinalStatus(index)) {
 			continue
 		}
+		r.generate(index, &o)
 		for _, line := range o.lines {
 			sold[line.item] += line.quantity
 		}
@@ -98,27 +101,52 @@ func isActive(status orderStatus) bool {
 }
 
 func (r *run) reconcileCoupons() {
-	if r.Spec.SharedCouponFraction == 0 {
+	if !r.Spec.sharesCoupons() {
 		return
 	}
+	type uses struct{ orderCount, commitCount, rejectionCount int32 }
+	coupons := make([]uses, r.couponCount)
 	var o order
-	for first := int64(0); first < r.orderCount; first += couponGroupSize {
-		var commitCount, rejectionCount int
-		for index := first; index < min(first+couponGroupSize, r.orderCount); index++ {
-			status := *r.getFinalStatus(index)
-			isRejected := status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED
-			r.generate(index, &o)
-			switch {
-			case isRejected && o.coupon != first:
-				r.violations.add("order %s was rejected for a coupon that no other order has", r.getOrderID(index))
-			case isRejected:
-				rejectionCount++
-			case o.coupon == first && status.getResult() == statusCommitted:
-				commitCount++
-			}
+	for index := range r.orderCount {
+		r.generate(index, &o)
+		coupon := &coupons[o.coupon]
+		coupon.orderCount++
+		if status := *r.getFinalStatus(index); status.getResult() == statusCommitted {
+			coupon.commitCount++
+		} else if status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED {
+			coupon.rejectionCount++
 		}
-		if commitCount > 1 || commitCount == 0 && rejectionCount > 0 {
-			r.violations.add("coupon %s has %d commits and %d rejections as redeemed", r.getCouponCode(first), commitCount, rejectionCount)
+	}
+	for index, coupon := range coupons {
+		if coupon.orderCount == 1 && coupon.rejectionCount > 0 {
+			r.violations.add("an order was rejected for coupon %s, which no other order has", r.getCouponCode(int64(index)))
+		} else if coupon.commitCount > 1 || coupon.commitCount == 0 && coupon.rejectionCount > 0 {
+			r.violations.add("coupon %s has %d commits and %d rejections as redeemed", r.getCouponCode(int64(index)), coupon.commitCount, coupon.rejectionCount)
+		}
+	}
+}
+
+// reconcileFunds checks that each order rejected for its funds exceeds the lowest balance that its account can have had.
+func (r *run) reconcileFunds() {
+	if r.Spec.Balance == nil && r.Spec.UnfundedFraction == 0 {
+		return
+	}
+	lowestBalances := slices.Clone(r.initialBalances)
+	smallestRejected := map[int64]int64{}
+	var o order
+	for index := range r.orderCount {
+		r.generate(index, &o)
+		switch status := *r.getFinalStatus(index); {
+		case o.shopper >= int64(len(lowestBalances)):
+		case status.getResult() == statusCommitted:
+			lowestBalances[o.shopper] -= o.amount
+		case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS:
+			smallestRejected[o.shopper] = min(cmp.Or(smallestRejected[o.shopper], o.amount), o.amount)
+		}
+	}
+	for shopper, amount := range smallestRejected {
+		if amount <= lowestBalances[shopper] {
+			r.violations.add("%s was rejected for amount %d, but its balance was at least %d", r.getShopperID(shopper), amount, lowestBalances[shopper])
 		}
 	}
 }
@@ -165,7 +193,10 @@ func (r *run) reconcileLimits() {
 
 func (r *run) loadInitialBalances(ctx context.Context, accountsAreNew bool) (err error) {
 	if accountsAreNew {
-		r.initialBalances = slices.Repeat([]int64{initialBalance}, int(min(r.accountCount, maxNewAccountsChecked)))
+		r.initialBalances = make([]int64, min(r.accountCount, maxNewAccountsChecked))
+		for shopper := range r.initialBalances {
+			r.initialBalances[shopper] = r.getInitialBalance(int64(shopper))
+		}
 		return nil
 	}
 	r.initialBalances, err = r.readBalances(ctx, min(r.accountCount, maxReusedAccountsChecked))
@@ -197,7 +228,7 @@ func (r *run) reconcileBalances(ctx context.Context, spent []int64) error {
 		return err
 	}
 	for shopper, actual := range balances {
-		if expected := r.initialBalances[shopper] - spent[shopper]; actual != expected {
+		if expected := r.initialBalances[shopper] - spent[shopper]; actual != expected || actual < 0 {
 			r.violations.add("%s has balance %d, expected %d", r.getShopperID(int64(shopper)), actual, expected)
 		}
 	}
@@ -208,7 +239,7 @@ func (r *run) reconcileBalances(ctx context.Context, spent []int64) error {
 func (r *run) reconcileSample(ctx context.Context) error {
 	count := min(r.orderCount, sampledOrderCount)
 	return r.forEachChunk(ctx, count, 1, func(ctx context.Context, number, _ int64) error {
-		index := number * r.orderCount / count
+		index := r.getOriginal(number * r.orderCount / count)
 		status, placed := *r.getFinalStatus(index), r.newRequest(index)
 		response, err := r.gateways.ReadSnapshot(ctx, newEffectsRequest(placed))
 		if err != nil {

@@ -28,6 +28,9 @@ type Report struct {
 
 	Seconds Series      `json:"seconds"`
 	Stock   StockReport `json:"stock"`
+
+	// Storms have no violations of their own: those are in the main report.
+	Storms []*Report `json:"storms,omitempty"`
 }
 
 // RunIdentity is equal in the reports of all workers of a run.
@@ -61,6 +64,13 @@ func (r *run) newReport() *Report {
 	}
 }
 
+func (r *Report) addStorm(storm *Report) {
+	r.ViolationCount += storm.ViolationCount
+	r.Violations = append(r.Violations, storm.Violations...)
+	storm.ViolationCount, storm.Violations = 0, nil
+	r.Storms = append(r.Storms, storm)
+}
+
 // IsComplete reports whether every worker is included, and therefore stock was reconciled.
 func (r *Report) IsComplete() bool { return int64(len(r.Workers)) == r.Run.WorkerCount }
 
@@ -85,6 +95,9 @@ func Merge(reports []*Report) (*Report, error) {
 	merged := &Report{Run: first.Run, StartTime: first.StartTime, NextFirstOrder: first.NextFirstOrder, Stock: first.Stock, ErrorExamples: map[string]string{}}
 	merged.Stock.Change = make([]int64, len(first.Stock.Change))
 	for _, report := range reports {
+		if len(report.Storms) != len(first.Storms) {
+			return nil, fmt.Errorf("report of workers %v: it has %d storms, and the first report has %d", report.Workers, len(report.Storms), len(first.Storms))
+		}
 		if err := merged.add(report); err != nil {
 			return nil, fmt.Errorf("report of workers %v: %w", report.Workers, err)
 		}
@@ -94,13 +107,24 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.reconcileStock()
 	}
 	merged.summarize()
+	for index := range first.Storms {
+		storms := make([]*Report, len(reports))
+		for worker, report := range reports {
+			storms[worker] = report.Storms[index]
+		}
+		storm, err := Merge(storms)
+		if err != nil {
+			return nil, fmt.Errorf("storm %d: %w", index+1, err)
+		}
+		merged.addStorm(storm)
+	}
 	return merged, nil
 }
 
 func (r *Report) add(other *Report) error {
 	itemCount := len(r.Stock.Change)
 	switch {
-	case len(other.Workers) == 0 || other.ElapsedSeconds <= 0 || slices.Contains(other.Seconds, nil):
+	case len(other.Workers) == 0 || other.ElapsedSeconds <= 0 || slices.Contains(other.Seconds, nil) || slices.Contains(other.Storms, nil):
 		return errors.New("it is not a report of jorvik bench --json")
 	case !reflect.DeepEqual(other.Run, r.Run) || len(other.Stock.Change) != itemCount || len(other.Stock.Final) != itemCount:
 		return errors.New("its workload, interface, prefix, seed, first order or worker count differs from the first report's")

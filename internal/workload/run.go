@@ -35,6 +35,7 @@ type run struct {
 	httpPool   *httpPool // For InterfaceHTTP.
 	senders    []*sender
 	ledger     *ledger
+	copies     *copyTable // Nil unless the workload repeats orders.
 	recorder   *recorder
 	violations *violations
 	background sync.WaitGroup // Goroutines that end once ctx is cancelled.
@@ -52,43 +53,84 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}}
-	r.ledger, r.recorder = newLedger(r.generator, r.violations), &recorder{}
-	senderCount := r.chooseSenderCount()
-	var err error
-	if r.gateways, err = gatewaypool.Dial(r.Connection, max(senderCount, int(r.Spec.StockReadRate/r.WorkerCount/callSenderRate))); err != nil {
+	runs := []*run{newRun(ctx, config)}
+	for index := range config.Storms {
+		runs = append(runs, newRun(ctx, config.getStormConfig(index)))
+	}
+	for _, r := range runs {
+		defer r.close()
+		if err := r.open(ctx); err != nil {
+			return nil, err
+		}
+	}
+	main := runs[0]
+	if err := main.waitForStart(ctx); err != nil {
 		return nil, err
 	}
-	defer r.gateways.Close()
+	if onStart != nil {
+		onStart(main.itemIDs[0])
+	}
+	main.Logf("measurement started: %d orders in %v", main.orderCount, main.schedule.duration)
+	go main.abortWhenUnreachable(ctx, abort)
+	var storms sync.WaitGroup
+	for index, r := range runs[1:] {
+		r.start = main.start.Add(config.Storms[index].Delay)
+		storms.Go(func() { r.measure(ctx) })
+	}
+	main.measure(ctx)
+	storms.Wait()
+	main.Logf("measurement finished")
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	reports := make([]*Report, len(runs))
+	for index, r := range runs {
+		var err error
+		if reports[index], err = r.reconcile(ctx); err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	for _, storm := range reports[1:] {
+		reports[0].addStorm(storm)
+	}
+	return reports[0], nil
+}
+
+func newRun(ctx context.Context, config Config) *run {
+	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}, recorder: &recorder{}}
+	r.ledger = newLedger(r.generator, r.violations)
+	if r.Spec.repeatsOrders() {
+		r.copies = &copyTable{groups: map[int64]copyGroup{}}
+	}
+	senderCount := r.chooseSenderCount()
 	for number := range senderCount {
 		statuses := make([]orderStatus, countShare(r.orderCount, int64(number), int64(senderCount)))
 		r.senders = append(r.senders, &sender{run: r, number: int64(number), statuses: statuses, firstOutcomes: map[int32]*jorvikv1.Outcome{}})
 	}
+	return r
+}
+
+// open connects to the gateways and loads the rows.
+func (r *run) open(ctx context.Context) (err error) {
+	if r.gateways, err = gatewaypool.Dial(r.Connection, max(len(r.senders), int(r.Spec.StockReadRate/r.WorkerCount/callSenderRate))); err != nil {
+		return err
+	}
 	if err := r.prepare(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if r.Interface == InterfaceHTTP {
-		r.httpPool = openHTTPPool(ctx, config, r.getPeakRate())
-		defer r.httpPool.close()
+		r.httpPool = openHTTPPool(ctx, r.Config, r.getPeakRate())
 	}
-	if err := r.waitForStart(ctx); err != nil {
-		return nil, err
+	return nil
+}
+
+func (r *run) close() {
+	if r.httpPool != nil {
+		r.httpPool.close()
 	}
-	if onStart != nil {
-		onStart(r.itemIDs[0])
+	if r.gateways != nil {
+		r.gateways.Close()
 	}
-	r.Logf("measurement started: %d orders in %v", r.orderCount, r.schedule.duration)
-	go r.abortWhenUnreachable(ctx, abort)
-	r.measure(ctx)
-	r.Logf("measurement finished")
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	report, err := r.reconcile(ctx)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	return report, nil
 }
 
 func (r *run) abortWhenUnreachable(ctx context.Context, abort context.CancelCauseFunc) {
@@ -172,7 +214,7 @@ func (r *run) prepare(ctx context.Context) error {
 func (r *run) checkLoaded(ctx context.Context) error {
 	request := &jorvikv1.ReadSnapshotRequest{
 		ShopperIds:  []string{r.getShopperID(r.accountCount - 1)},
-		CouponCodes: []string{r.getCouponCode(r.orderCount - 1)},
+		CouponCodes: []string{r.getCouponCode(r.couponCount - 1)},
 	}
 	response, err := r.gateways.ReadSnapshot(ctx, request)
 	if err == nil && (len(response.Accounts) == 0 || len(response.Coupons) == 0) {
@@ -201,7 +243,7 @@ func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
-	defer time.AfterFunc(r.schedule.duration+drainTimeout, cancel).Stop()
+	defer time.AfterFunc(r.schedule.duration+drainTimeout-r.getElapsed(), cancel).Stop()
 	if r.httpPool != nil {
 		context.AfterFunc(r.ctx, r.httpPool.close)
 	}

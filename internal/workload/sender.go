@@ -96,13 +96,21 @@ func (s *sender) markSent(sends []send) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.outstandingCount += len(sends)
-	for _, sent := range sends {
+	for index := range sends {
+		sent := &sends[index]
 		*s.getStatus(int64(sent.index)) = statusUnknown
 		s.generate(int64(sent.index), &s.scratch)
-		s.ledger.recordSend(&s.scratch)
+		isFirst := true
+		if s.copies != nil {
+			sent.floorTS, isFirst = s.copies.recordSend(s.scratch.original, sent.floorTS)
+		}
+		if isFirst {
+			s.ledger.recordSend(&s.scratch)
+		}
 		if s.scratch.duplicated {
-			sent.isDuplicate = true
-			s.enqueueRetry(sent, 0)
+			duplicate := *sent
+			duplicate.isDuplicate = true
+			s.enqueueRetry(duplicate, 0)
 		}
 	}
 }
@@ -185,11 +193,20 @@ func (s *sender) handleReplies(replies []reply) {
 
 func (s *sender) handleOutcome(r *reply, now time.Duration) {
 	o := &s.scratch
-	s.ledger.checkOutcome(o, r.outcome, r.floorTS, now)
+	var earlier *jorvikv1.Outcome
+	if s.copies != nil {
+		earlier = s.copies.recordOutcome(o.original, r.outcome)
+	}
+	if earlier == nil {
+		s.ledger.checkOutcome(o, r.outcome, r.floorTS, now)
+	} else {
+		s.compareOutcomes(earlier, r)
+	}
 	result := toResult(r.outcome)
 	s.getStatus(o.index).setResult(result)
-	s.samples = append(s.samples, sample{due: o.due, isRetried: r.retryCount > 0, isCommitted: result == statusCommitted})
-	if result != statusCommitted {
+	isNewCommit := result == statusCommitted && earlier == nil
+	s.samples = append(s.samples, sample{due: o.due, isRetried: r.retryCount > 0, isCommitted: isNewCommit})
+	if !isNewCommit {
 		return
 	}
 	s.latest = committedOrder{index: o.index, commitTS: r.outcome.CommitTs}
@@ -230,6 +247,10 @@ func (s *sender) compareDuplicate(r *reply) {
 		return
 	}
 	delete(s.firstOutcomes, r.index)
+	s.compareOutcomes(first, r)
+}
+
+func (s *sender) compareOutcomes(first *jorvikv1.Outcome, r *reply) {
 	if !proto.Equal(first, r.outcome) {
 		s.violations.add("order %s has two outcomes: {%v} and {%v}", s.getOrderID(int64(r.index)), first, r.outcome)
 	}

@@ -25,7 +25,7 @@ const (
 
 const (
 	unlimitedStock = 1_000_000_000_000
-	initialBalance = 1_000_000_000_000
+	unlimitedFunds = 1_000_000_000_000
 	maxLineCount   = 100
 )
 
@@ -39,6 +39,14 @@ type Spec struct {
 	ZipfExponent   float64  `yaml:"zipf_exponent" json:"zipf_exponent"`
 	StockPerOrder  *float64 `yaml:"stock_per_order" json:"stock_per_order"` // Nil means unlimited stock.
 	HotItemSeconds float64  `yaml:"hot_item_seconds" json:"hot_item_seconds"`
+
+	Stock            *int64  `yaml:"stock" json:"stock,omitempty"`     // Of each item. It overrides StockPerOrder.
+	Balance          *int64  `yaml:"balance" json:"balance,omitempty"` // Nil means unlimited funds.
+	UnfundedFraction float64 `yaml:"unfunded_fraction" json:"unfunded_fraction,omitempty"`
+	Coupons          int64   `yaml:"coupons" json:"coupons,omitempty"` // 0 means one for each order.
+	Copies           int64   `yaml:"copies" json:"copies,omitempty"`
+	DistinctOrders   int64   `yaml:"distinct_orders" json:"distinct_orders,omitempty"`
+	MinLines         int     `yaml:"min_lines" json:"min_lines,omitempty"`
 
 	OrderIDs             IDKind  `yaml:"order_ids" json:"order_ids"`
 	MaxLines             int     `yaml:"max_lines" json:"max_lines"`
@@ -85,8 +93,8 @@ func LoadSpec(nameOrPath string) (Spec, error) {
 	return spec, nil
 }
 
-func parseSpec(data []byte) (Spec, error) {
-	spec := Spec{
+func newDefaultSpec() Spec {
+	return Spec{
 		Name:          "custom",
 		Phases:        []Phase{{Seconds: 30, Rate: 5000}},
 		Accounts:      1_000_000,
@@ -99,12 +107,24 @@ func parseSpec(data []byte) (Spec, error) {
 		OrderReadRate: 100,
 		RestockUnits:  100,
 	}
+}
+
+func decodeStrictly[T any](data []byte, target *T) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&spec); err != nil {
+	return decoder.Decode(target)
+}
+
+func parseSpec(data []byte) (Spec, error) { return newDefaultSpec().applyYAML(data) }
+
+// Override returns s with the given fields, which are a YAML flow mapping without its braces.
+func (s Spec) Override(fields string) (Spec, error) { return s.applyYAML([]byte("{" + fields + "}")) }
+
+func (s Spec) applyYAML(data []byte) (Spec, error) {
+	if err := decodeStrictly(data, &s); err != nil {
 		return Spec{}, err
 	}
-	return spec, spec.validate()
+	return s, s.validate()
 }
 
 func (s Spec) validate() error {
@@ -125,6 +145,11 @@ func (s Spec) validate() error {
 	checkRange("zipf_exponent", s.ZipfExponent, 0, 10)
 	checkRange("hot_item_seconds", s.HotItemSeconds, 0, 86400)
 	checkRange("max_lines", float64(s.MaxLines), 1, float64(min(maxLineCount, s.Items)))
+	checkRange("min_lines", float64(s.MinLines), 0, float64(min(maxLineCount, s.Items)))
+	checkRange("unfunded_fraction", s.UnfundedFraction, 0, 1)
+	checkRange("coupons", float64(s.Coupons), 0, 1e9)
+	checkRange("copies", float64(s.Copies), 0, 1e9)
+	checkRange("distinct_orders", float64(s.DistinctOrders), 0, 1e9)
 	checkRange("max_quantity", float64(s.MaxQuantity), 1, 100)
 	checkRange("per_shopper_limit", float64(s.PerShopperLimit), 0, 1e9)
 	checkRange("shared_coupon_fraction", s.SharedCouponFraction, 0, 1)
@@ -137,6 +162,12 @@ func (s Spec) validate() error {
 	checkRange("cancel_rate", float64(s.CancelRate), 0, 1e7)
 	if s.StockPerOrder != nil {
 		checkRange("stock_per_order", *s.StockPerOrder, 0, 1000)
+	}
+	if s.Stock != nil {
+		checkRange("stock", float64(*s.Stock), 0, unlimitedStock)
+	}
+	if s.Balance != nil {
+		checkRange("balance", float64(*s.Balance), 0, unlimitedFunds)
 	}
 	if !slices.Contains([]IDKind{IDUUID, IDSequential, IDLongPrefix}, s.OrderIDs) {
 		errs = append(errs, fmt.Errorf("order_ids is %q, expected uuid, sequential or long_prefix", s.OrderIDs))
@@ -164,6 +195,9 @@ func (s Spec) Scale(peakRate float64, duration time.Duration) Spec {
 	}
 	return s
 }
+
+func (s Spec) repeatsOrders() bool { return s.Copies > 1 || s.DistinctOrders > 0 }
+func (s Spec) sharesCoupons() bool { return s.SharedCouponFraction > 0 || s.Coupons > 0 }
 
 // returnsStock reports whether stock can rise during a run.
 func (s Spec) returnsStock() bool { return s.RestockRate > 0 || s.CancelRate > 0 }

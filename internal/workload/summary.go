@@ -106,10 +106,7 @@ func (r *Report) WriteText(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "workload\t%s, %s interface, %.1f s, prefix %s, next first order %d\n",
 		r.Run.Spec.Name, r.Run.Interface, r.ElapsedSeconds, r.Run.Prefix, r.NextFirstOrder)
-	r.Summary.writeRows(table)
-	for _, code := range slices.Sorted(maps.Keys(r.ErrorExamples)) {
-		fmt.Fprintf(table, "first %s\t%q\n", code, r.ErrorExamples[code])
-	}
+	r.writeTotals(table)
 	for _, message := range r.Violations {
 		fmt.Fprintf(table, "violation\t%s\n", message)
 	}
@@ -125,7 +122,23 @@ func (r *Report) WriteText(writer io.Writer) error {
 		fmt.Fprintf(table, "\nseconds\t%s\n", window.Window)
 		window.writeRows(table)
 	}
+	for index, storm := range r.Storms {
+		var rows strings.Builder
+		fmt.Fprintf(&rows, "workload\t%s, %.1f s from second %.1f\n", storm.Run.Spec.Name, storm.ElapsedSeconds, storm.StartTime.Sub(r.StartTime).Seconds())
+		storm.writeTotals(&rows)
+		fmt.Fprintln(table)
+		for row := range strings.Lines(rows.String()) {
+			fmt.Fprintf(table, "storm %d %s", index+1, row)
+		}
+	}
 	return table.Flush()
+}
+
+func (r *Report) writeTotals(table io.Writer) {
+	r.Summary.writeRows(table)
+	for _, code := range slices.Sorted(maps.Keys(r.ErrorExamples)) {
+		fmt.Fprintf(table, "first %s\t%q\n", code, r.ErrorExamples[code])
+	}
 }
 
 // WriteSeconds writes one row for each second.
