@@ -44,6 +44,11 @@ A file with an I/O error is not reused, and is deleted once it is free. A new fi
 rounds rotate through three names, so a disk that cannot delete either gains at most three files. Every other retry uses a failed file,
 because a full disk has no room for a new one. `Open` rewrites the last frame; if that fails, it copies the frame to a new file.
 
+A directory in which no file could be written was retried forever. Its server answered surveys, so a group that needed it waited and
+named nobody. The server now exits once rounds have failed for 10 s and at least six times: a count alone is slow when each error takes a
+device timeout, and a duration alone counts a pause. A shortage of space, descriptors or memory restarts the series, because on a full disk
+every other retry uses a failed file and gets its error. Marking the replicas lost instead was rejected: their removal needs a log write.
+
 ## What the property test found
 
 `TestDamageGivesTheTrueStateOrAnError` applies one to three faults to a random history, and then restarts and recycles. Its first 3,000

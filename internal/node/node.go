@@ -137,7 +137,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		config.TuneHost(&hostConfig)
 	}
 	// A node that kept running would answer every survey, so its groups would wait for it without saying so.
-	hostConfig.Log.OnDirectoryLost = func(err error) { config.OnFatal(addRemedy(err)) }
+	hostConfig.Log.OnUnwritable = func(err error) { config.OnFatal(addRemedy(err)) }
 	return hostConfig
 }
 

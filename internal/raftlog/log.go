@@ -39,9 +39,9 @@ type Config struct {
 	// Verify, if not nil, may refuse the recovered log before Open changes a file.
 	// It must not write to the log.
 	Verify func(*Log) error
-	// OnDirectoryLost, if not nil, is called after each failed write that finds Directory
-	// missing. No retry can succeed then.
-	OnDirectoryLost func(error)
+	// OnUnwritable, if not nil, is called after each failed write once Directory is missing,
+	// or writes have failed for 10 s for another reason than a shortage such as a full disk.
+	OnUnwritable func(error)
 	// SegmentSize is the size that segments grow to under load. Default 32 MiB.
 	SegmentSize int64
 	// SizeBudget is the size above which ListPins asks for truncation. Default 1 GiB.

@@ -55,3 +55,41 @@ func TestFailedDiskGetsFewFilesAndRecovers(t *testing.T) {
 	n.restartAfterPowerLoss()
 	require.Len(t, readAllEntries(t, n.log.OpenGroup(id)), 5)
 }
+
+func TestOnlyALastingWriteErrorIsReported(t *testing.T) {
+	n, id := newNodeWithEntries(t, 3), newGroupID(1)
+	var reported error
+	n.log.config.OnUnwritable = func(err error) { reported = err }
+	failWrites := func(duration time.Duration) {
+		n.faults.isUnwritable = func(string) bool { return true }
+		n.log.OpenGroup(id).Append(Write{Sync: true}, nil)
+		n.simulator.RunFor(duration)
+		require.ErrorIs(t, n.log.GetHealth().Err, syscall.EIO)
+		n.faults.isUnwritable = nil
+	}
+	for range 3 {
+		failWrites(unwritableTimeout - time.Second)
+		n.appendAndWait(id, Write{Sync: true})
+		require.NoError(t, reported)
+	}
+	failWrites(unwritableTimeout + time.Second)
+	require.ErrorIs(t, reported, syscall.EIO)
+	require.ErrorContains(t, reported, segmentFileSuffix)
+}
+
+// The files that exist fail with EIO, and a new one would work if the disk had space.
+func TestFullDiskIsNotReportedAsUnwritable(t *testing.T) {
+	n, id := newNodeWithEntries(t, 3), newGroupID(1)
+	n.simulator.RunFor(time.Second)
+	n.log.config.OnUnwritable = func(err error) { t.Error(err) }
+	files := n.listFiles()
+	n.faults.isUnwritable = func(path string) bool {
+		return slices.ContainsFunc(files, func(file fileRange) bool { return file.path == path })
+	}
+	n.host.SetDiskFull(true)
+	n.log.OpenGroup(id).Append(newEntryWrite(4, 10), nil)
+	n.simulator.RunFor(3 * unwritableTimeout)
+	require.Error(t, n.log.GetHealth().Err)
+	n.host.SetDiskFull(false)
+	n.appendAndWait(id, newEntryWrite(5, 10))
+}

@@ -2,8 +2,6 @@ package raftlog
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 )
@@ -29,6 +27,7 @@ type writer struct {
 	predecessor *segment
 	// failureCount is the number of rounds that have failed since the last success.
 	failureCount uint64
+	errorSeries  writeErrorSeries
 	spareBuffer  []byte
 	isPreparing  bool
 	isRelocating bool
@@ -189,7 +188,7 @@ func (l *Log) finishRound(r round, target *segment, now time.Duration) {
 	l.writing, l.lastSyncAt, l.lastError = batch{}, now, nil
 	l.mutex.Unlock()
 
-	l.writer.active, l.writer.spareBuffer, l.writer.failureCount = target, r.buffer, 0
+	l.writer.active, l.writer.spareBuffer, l.writer.failureCount, l.writer.errorSeries = target, r.buffer, 0, writeErrorSeries{}
 	if hasRecovered {
 		l.config.Logger.Info("raft log writes succeed again")
 	}
@@ -214,7 +213,7 @@ func (l *Log) abortRound(r round, err error) {
 	if isFirstFailure {
 		l.config.Logger.Error("raft log write failed; retrying in another segment", "error", err)
 	}
-	if _, statErr := l.config.FS.Stat(l.config.Directory); errors.Is(statErr, fs.ErrNotExist) && l.config.OnDirectoryLost != nil {
-		l.config.OnDirectoryLost(fmt.Errorf("write the raft log: %w", statErr))
+	if err := l.checkWritable(err); err != nil && l.config.OnUnwritable != nil {
+		l.config.OnUnwritable(err)
 	}
 }
