@@ -73,6 +73,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write its Raft log. Free space or replace the disk."
+      - alert: JorvikLogDamaged
+        # The counter rises before a process's first scrape, so increase() would miss it. A start that finds no damage clears it.
+        expr: jorvik_raftlog_damaged_ranges_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} skipped {{ $value }} damaged ranges of its Raft log at its start. Its log names the files; check its disk."
       - alert: JorvikLogSyncSlow
         expr: histogram_quantile(0.99, rate(jorvik_raftlog_sync_duration_seconds_bucket[5m])) > 0.025
         for: 5m
