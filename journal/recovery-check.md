@@ -80,6 +80,6 @@ No timeout was raised, and no checker was removed. The random test's exclusion o
 | Fewer sessions under `-race` | Accepted. CI also runs the full rate without it. |
 | The replica's `TestRandomFaults` ran the operator's command for any two lost voters | Was weaker. It now needs a disk fault in that round. |
 | Tests of stored declarations are deleted | Replaced by tests of R3. |
-| `TestOldDiskWithLongerLogFromEarlierTerm` no longer asserts that the heartbeat guard is unused | Slightly weaker. The new term is still asserted. |
-| Replica tests inject `ErrCorrupt` instead of an unclassified error | Slightly weaker: `failMachine` is never given an unclassified error. |
+| `TestOldDiskWithLongerLogFromEarlierTerm` no longer asserts that the heartbeat guard is unused | Was weaker, and is restored. The guard had also counted heartbeats of an earlier term, which Raft rejects by itself. |
+| Replica tests inject `ErrCorrupt` instead of an unclassified error | Was weaker. `TestRandomFaults` and a test of its own now inject both. |
 | The simulated operator also declares under R6, and returns a replaced disk | Accepted. Both apply only with the new faults on several stores, and it never accepts a loss. |

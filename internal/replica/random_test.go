@@ -111,7 +111,7 @@ func (r *faultRun) injectFault(n *testNode) {
 		n.start()
 		return
 	}
-	switch r.Random().IntN(16) {
+	switch r.Random().IntN(17) {
 	case 0:
 		n.Crash(mode)
 	case 1:
@@ -135,6 +135,8 @@ func (r *faultRun) injectFault(n *testNode) {
 		r.BreakConnection(n.Host, other.Host)
 	case 11, 12, 13:
 		r.loseData(n)
+	case 14:
+		n.failMachines(errUnclassified)
 	default:
 		r.heal()
 	}
@@ -155,9 +157,7 @@ func (r *faultRun) loseData(n *testNode) {
 	r.mayLoseData = false
 	switch images, choice := r.images[n], r.Random().IntN(5); {
 	case choice == 0 && n.Process() != nil:
-		for _, shard := range slices.Sorted(maps.Keys(n.machines)) {
-			n.failMachine(shard, storage.ErrCorrupt)
-		}
+		n.failMachines(storage.ErrCorrupt)
 		return
 	case choice == 1 || len(images) == 0:
 		n.eraseDisk()

@@ -94,9 +94,11 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 }
 
 func (r *replica) receiveFromLeader(message *raftpb.Message) {
-	if message.GetTerm() >= r.term {
-		r.leaderContactTick.Store(r.host.tickCount.Load())
+	if message.GetTerm() < r.term {
+		r.node.step(message) // Raft only tells the sender of the newer term.
+		return
 	}
+	r.leaderContactTick.Store(r.host.tickCount.Load())
 	// Raft trusts a heartbeat's commit index without comparing logs. One that was delayed may rest on
 	// an acknowledgement that this disk has forgotten, and its sender may have stepped down before
 	// S15 asked it. An entry of the sender's term proves that the logs match up to there.

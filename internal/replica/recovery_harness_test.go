@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -135,8 +136,17 @@ func (c *cluster) registerNodes() {
 	}
 }
 
+// errUnclassified is neither corruption nor a read error.
+var errUnclassified = errors.New("defect")
+
 // failMachine reports err as a read of the node's replica of shard would.
 func (n *testNode) failMachine(shard keyspace.ShardID, err error) {
 	group := n.machines[shard].group
 	group.Loop().Post(func() { group.Fail(err) })
+}
+
+func (n *testNode) failMachines(err error) {
+	for _, shard := range slices.Sorted(maps.Keys(n.machines)) {
+		n.failMachine(shard, err)
+	}
 }

@@ -179,16 +179,7 @@ func TestBystandersDiskHoldsNoDeclaration(t *testing.T) {
 	c.addVoter(c.nodes[3])
 	c.waitForConvergence()
 	image := c.nodes[3].copyDisk()
-
-	c.changeMember(Remove, c.nodes[1])
-	c.waitForConvergence()
-	c.partition(c.nodes[2])
-	c.write(0)
-	c.nodes[0].Kill()
-	c.nodes[3].restoreDisk(image)
-	c.nodes[3].start()
-	c.Heal()
-	require.False(t, c.tryWrite(0, 10*time.Second), "nodes 2 and 3 commit without an acknowledged write")
+	c.requireWaitForNode0(image)
 	c.nodes[0].start()
 	c.waitForConvergence()
 }

@@ -76,12 +76,13 @@ func TestOldDiskWithLongerLogFromEarlierTerm(t *testing.T) {
 	c.waitForConvergence()
 	require.Less(t, c.nodes[0].getLog().getLastIndex(), staleLastIndex)
 
-	getBumpCount := watchPath("rejoin_old_disk")
+	getBumpCount, getGuardCount := watchPath("rejoin_old_disk"), watchPath("rejoin_unverified_commit")
 	c.nodes[0].restoreDisk(image)
 	c.nodes[0].start()
 	c.waitForConvergence()
 	c.write(0)
 	require.NotZero(t, getBumpCount())
+	require.Zero(t, getGuardCount(), "rule 1 deposes the leader before its first heartbeat")
 }
 
 func TestFiveVotersWaitForLeadersAnswer(t *testing.T) {
@@ -200,10 +201,9 @@ func TestOldDiskSwitchesToNewerMembership(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestOldDiskWithoutReplicaIsLost(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 4})
-	image := c.nodes[3].copyDisk()
-	c.addVoter(c.nodes[3])
+// requireWaitForNode0 leaves an acknowledged write on voters 0 and 3 only, kills node 0 and restarts node 3 on image.
+func (c *cluster) requireWaitForNode0(image diskImage) {
+	c.t.Helper()
 	c.changeMember(Remove, c.nodes[1])
 	c.waitForConvergence()
 	c.partition(c.nodes[2])
@@ -212,7 +212,14 @@ func TestOldDiskWithoutReplicaIsLost(t *testing.T) {
 	c.nodes[3].restoreDisk(image)
 	c.nodes[3].start()
 	c.Heal()
-	require.False(t, c.tryWrite(0, 10*time.Second))
+	require.False(c.t, c.tryWrite(0, 10*time.Second), "nodes 2 and 3 commit without an acknowledged write")
+}
+
+func TestOldDiskWithoutReplicaIsLost(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	image := c.nodes[3].copyDisk()
+	c.addVoter(c.nodes[3])
+	c.requireWaitForNode0(image)
 	require.Empty(t, c.nodes[3].host.GetReplicas())
 	require.Equal(t, []keyspace.Address{"node-0"}, keyspace.ListAddresses(c.nodes[2].getStatus(firstShard).AwaitedVoters))
 	c.nodes[0].start()
@@ -324,7 +331,28 @@ func TestCorruptReplicaIsRebuiltUnderNewID(t *testing.T) {
 	c.rebuildLostMember(c.nodes[0])
 }
 
-func TestFailureOfEveryReplicaDeletesNoData(t *testing.T) {
+func TestUnclassifiedFailureOfEveryReplicaOnlyRestartsThem(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	expected := c.waitForLeader(0).group.Descriptor()
+	for range 2 * maxReadFailureCount {
+		former := map[*testNode]*listMachine{}
+		for _, n := range c.nodes {
+			former[n] = n.machines[firstShard]
+			n.failMachine(firstShard, errUnclassified)
+		}
+		c.RunFor(time.Millisecond)
+		require.Empty(t, c.listLeaders(0))
+		c.write(0)
+		c.waitForConvergence()
+		for _, n := range c.nodes {
+			require.NotSame(t, former[n], n.machines[firstShard])
+		}
+	}
+	require.Equal(t, expected, c.waitForLeader(0).group.Descriptor())
+}
+
+func TestCorruptionOfEveryReplicaDeletesNoData(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)
 	for _, n := range c.nodes {
