@@ -116,7 +116,7 @@ func (a *agent) poll() {
 	}
 	beat := &heartbeat{
 		NodeID: s.config.NodeID, Zone: s.config.Zone, Incarnation: a.incarnation, Challenge: a.challenge,
-		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(),
+		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), RecordedVersions: s.recordedVersions,
 	}
 	if a.reportVersion != a.acknowledgedVersion {
 		report := a.report
@@ -155,9 +155,13 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 		a.answeredAt = now
 	}
 	a.isLeaderUnreachable.Store(now-a.answeredAt > leaderWaitHeartbeats*s.config.HeartbeatInterval)
+	if errors.Is(err, ErrRefused) {
+		s.config.OnFatal(err)
+	}
 	if err != nil {
 		return
 	}
+	s.recordVersions()
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
 	if a.acknowledgedVersion != beat.ReportVersion {
 		a.nextHeartbeatAt = now

@@ -31,6 +31,9 @@ type ClientConfig struct {
 	// that rarely route, and is off by default because a gateway needs every route
 	// before its first order. See journal/metadata-group.md.
 	IsDirectoryLazy bool
+	// Version is what the process reports to support. The default is
+	// keyspace.LatestClusterVersion; a simulation of an upgrade starts lower.
+	Version keyspace.ClusterVersion
 }
 
 // Client is a process's access to the metadata group. It implements
@@ -63,6 +66,7 @@ type call struct {
 // NewClient returns the process's client, which takes transport.ChannelMetaReply.
 func NewClient(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Version = cmp.Or(config.Version, keyspace.LatestClusterVersion)
 	c := &Client{
 		config:  config,
 		loop:    config.Runtime.NewLoop("meta-client"),
@@ -70,6 +74,7 @@ func NewClient(config ClientConfig) *Client {
 		// A random first ID keeps replies to an earlier process from matching.
 		lastID: config.Runtime.Uint64() >> 1,
 	}
+	c.locator.versions.Store(&Versions{})
 	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
 	config.Network.Handle(transport.ChannelMetaReply, func(_ keyspace.Address, message []byte) {
 		if decoded, err := decode[reply](message); err == nil {
@@ -128,7 +133,7 @@ func (c *Client) startCall(destination keyspace.Address, r request, timeout time
 		return
 	}
 	c.lastID++
-	r.ID = c.lastID
+	r.ID, r.Version = c.lastID, c.config.Version
 	started := &call{request: r, destination: destination, deadline: c.config.Runtime.Now() + timeout, done: done}
 	started.resendDelay = c.getFirstResendDelay(started)
 	c.calls = append(c.calls, started)

@@ -2,8 +2,8 @@
 // agent through which every storage node reports to it.
 //
 // The group replicates the nodes, the shard directory, the next shard ID, the
-// oracle's bound and the safe point. Liveness, snapshot holds and placement steps
-// in flight exist only on its leader, which rebuilds them from heartbeats.
+// oracle's bound, the safe point and the versions. Liveness, snapshot holds and placement
+// steps in flight exist only on its leader, which rebuilds them from heartbeats.
 //
 // Invariants:
 //   - A shard's own Raft log decides its range and members. The directory follows
@@ -11,6 +11,7 @@
 //   - A shard ID is durable before a split uses it, and is never reused.
 //   - The safe point stays at or below every timestamp that was issued or held
 //     during the last Config.Retention of monotonic time.
+//   - Versions never decrease, and no server below Versions.Cluster is registered.
 //   - Only Client.Initialize creates a cluster, and a node joins at most one.
 //
 // The metadata group's loop owns machine and leader. The client's loop owns the

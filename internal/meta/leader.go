@@ -31,6 +31,7 @@ type leader struct {
 
 	executor  executor
 	collector collector
+	upgrader  upgrader
 }
 
 func startLeader(m *machine) *leader {
@@ -41,6 +42,7 @@ func startLeader(m *machine) *leader {
 		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
 		collector: collector{safePoint: m.state.SafePoint},
+		upgrader:  upgrader{versions: m.state.Versions, oldGateways: map[keyspace.Address]gatewayContact{}},
 	}
 	if m.formerLeader != nil {
 		l.continueObservation(m.formerLeader)
@@ -65,6 +67,7 @@ func startLeader(m *machine) *leader {
 // pause, the first tick restarts the observation.
 func (l *leader) continueObservation(former *leader) {
 	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
+	l.upgrader.oldGateways = former.upgrader.oldGateways
 	for _, node := range l.state.Nodes {
 		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
 	}
@@ -101,6 +104,7 @@ func (l *leader) tick() {
 	}
 	l.lastTickAt = now
 	l.oracle.Advance()
+	l.advanceVersions()
 	l.announceToSilentNodes()
 	l.requestPlan()
 }
@@ -109,8 +113,10 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	// Confirm waits for the proposals made before it, and excludes a deposed leader.
 	respondConfirmed := func(err error) { l.group.Confirm(func() { respond(newErrorReply(err)) }) }
 	switch {
+	case r.Heartbeat != nil && normalizeVersion(r.Version) < l.upgrader.versions.Cluster:
+		respondConfirmed(newOldServerError(r.Version, l.upgrader.versions.Cluster))
 	case r.Heartbeat != nil:
-		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
+		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Version, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
 			respond(answer)
 		} else {
 			// An empty server joins on this reply. S27 relies on its epoch, and from then on waits for every server.
@@ -119,6 +125,7 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Directory != nil && r.Directory.IsPartial:
 		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:
+		l.observeGateway(from, r.Version)
 		if changes := l.state.getDirectoryChanges(r.Directory.AfterVersion); len(changes.Routes) == 0 {
 			respond(reply{Directory: changes})
 		} else {

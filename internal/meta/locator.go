@@ -3,6 +3,7 @@ package meta
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -19,6 +20,8 @@ type Locator struct {
 	network  transport.Network
 	seeds    []keyspace.Address
 	isServer bool
+	// versions is a copy of hint.Versions that needs no lock.
+	versions atomic.Pointer[Versions]
 
 	mutex        sync.Mutex
 	hint         leaderHint
@@ -88,6 +91,14 @@ func (l *Locator) setCluster(id ClusterID) {
 func (l *Locator) adoptClusterLocked(id ClusterID) {
 	l.hint = leaderHint{ClusterID: id}
 	l.network.SetClusterID(uint64(id))
+	l.setVersionsLocked(Versions{})
+}
+
+func (l *Locator) getVersions() Versions { return *l.versions.Load() }
+
+func (l *Locator) setVersionsLocked(versions Versions) {
+	l.hint.Versions = versions
+	l.versions.Store(&versions)
 }
 
 // observe merges what is newer in hint. A locator without a cluster adopts that
@@ -99,6 +110,9 @@ func (l *Locator) observe(hint leaderHint) {
 		l.adoptClusterLocked(hint.ClusterID)
 	}
 	if hint.ClusterID != 0 && hint.ClusterID == l.hint.ClusterID {
+		if versions := l.hint.Versions.merge(hint.Versions); versions != l.hint.Versions {
+			l.setVersionsLocked(versions)
+		}
 		if hint.Epoch > l.hint.Epoch {
 			l.hint.Members, l.hint.Epoch = hint.Members, hint.Epoch
 		}

@@ -42,7 +42,11 @@ func (m *machine) Apply(data []byte) {
 		m.group.Fail(fmt.Errorf("%w: metadata command: %w", storage.ErrCorrupt, err))
 		return
 	}
+	formerVersions := m.state.Versions
 	m.state.apply(decoded)
+	if m.state.Versions != formerVersions {
+		m.server.client.locator.observe(leaderHint{ClusterID: m.state.ClusterID, Versions: m.state.Versions})
+	}
 	m.appliedBytes += len(data)
 	m.startLeaderIfInitialized()
 }
@@ -83,7 +87,7 @@ func (m *machine) Close() {
 // publishHint passes this replica's knowledge of its group to the locator.
 func (m *machine) publishHint() {
 	descriptor := m.group.Descriptor()
-	hint := leaderHint{ClusterID: m.state.ClusterID, Epoch: descriptor.Epoch}
+	hint := leaderHint{ClusterID: m.state.ClusterID, Epoch: descriptor.Epoch, Versions: m.state.Versions}
 	if hint.ClusterID == 0 {
 		hint.ClusterID = m.server.getMembership().ClusterID
 	}

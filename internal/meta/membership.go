@@ -37,7 +37,7 @@ func (s *Server) join(offered Membership, done func()) {
 			return
 		}
 		var err error
-		s.client.loop.Background(func() { err = s.config.SaveMembership(offered) }, func() {
+		s.client.loop.Background(func() { err = s.config.SaveIdentity(offered, Versions{}) }, func() {
 			if err != nil {
 				s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", offered.ClusterID, err))
 				return

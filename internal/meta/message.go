@@ -33,6 +33,8 @@ type request struct {
 	ID uint64 `json:",omitzero"`
 	// ClusterID is zero if the sender has none yet.
 	ClusterID ClusterID `json:",omitzero"`
+	// Version is the highest that the sender supports.
+	Version keyspace.ClusterVersion `json:",omitzero"`
 
 	// Any server answers these.
 	Locate    *locateRequest    `json:",omitzero"`
@@ -79,6 +81,8 @@ type leaderHint struct {
 	// Members were the group's at Epoch.
 	Members []keyspace.Address
 	Epoch   uint64
+	// Versions have been committed.
+	Versions Versions `json:",omitzero"`
 }
 
 type locateRequest struct {
@@ -108,6 +112,8 @@ type heartbeat struct {
 	Report        *nodeReport `json:",omitzero"`
 	// IsStarting asks for heartbeatReply.Recovering.
 	IsStarting bool `json:",omitzero"`
+	// RecordedVersions are durable in the node's directory.
+	RecordedVersions Versions `json:",omitzero"`
 }
 
 type nodeReport struct {

@@ -32,10 +32,11 @@ type ServerConfig struct {
 	Client *Client
 	NodeID keyspace.NodeID
 	Zone   string
-	// Membership is what the data directory holds. SaveMembership replaces it
-	// durably, and may block on the disk.
-	Membership     Membership
-	SaveMembership func(Membership) error
+	// Membership and Versions are what the data directory holds. SaveIdentity replaces
+	// them durably, and may block on the disk. Its calls do not overlap.
+	Membership   Membership
+	Versions     Versions
+	SaveIdentity func(Membership, Versions) error
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
 	// OnFatal reports a condition with which the node must not continue.
@@ -56,6 +57,9 @@ type Server struct {
 	membership atomic.Pointer[Membership]
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
+	// The client's loop also owns these.
+	recordedVersions    Versions
+	isRecordingVersions bool
 
 	searcherMutex sync.Mutex
 	searchedAt    map[keyspace.Address]time.Duration
@@ -69,6 +73,8 @@ func NewServer(config ServerConfig) *Server {
 	s.membership.Store(&config.Membership)
 	s.client.locator.isServer = true
 	s.client.locator.setCluster(config.Membership.ClusterID)
+	s.recordedVersions = config.Versions
+	s.client.locator.observe(leaderHint{ClusterID: config.Membership.ClusterID, Versions: config.Versions})
 	return s
 }
 
@@ -172,7 +178,7 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	}
 	slices.Sort(peers)
 	return reply{Probe: probeReply{
-		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone},
+		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: s.client.config.Version},
 		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
 	}}
 }

@@ -14,13 +14,14 @@ type session struct {
 	challenge   uint64
 	incarnation uint64
 	// proposedNode is the registration that this leadership has proposed or found.
-	proposedNode   nodeRecord
-	heardAt        time.Duration
-	isConnected    bool
-	isDeclaredDead bool
-	reportVersion  uint64
-	report         nodeReport
-	readySince     time.Duration
+	proposedNode     nodeRecord
+	heardAt          time.Duration
+	isConnected      bool
+	isDeclaredDead   bool
+	reportVersion    uint64
+	report           nodeReport
+	readySince       time.Duration
+	recordedVersions Versions
 	// nextBalancingAt is the earliest time of another balancing step on the node.
 	nextBalancingAt time.Duration
 }
@@ -30,14 +31,14 @@ func (l *leader) getSession(address keyspace.Address) *session {
 	if s == nil {
 		s = &session{challenge: l.runtime.Uint64() | 1}
 		if node := l.state.findNode(address); node != nil {
-			s.proposedNode = nodeRecord{Address: address, ID: node.ID, Zone: node.Zone}
+			s.proposedNode = nodeRecord{Address: address, ID: node.ID, Zone: node.Zone, Version: node.Version}
 		}
 		l.sessions[address] = s
 	}
 	return s
 }
 
-func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbeatReply {
+func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.ClusterVersion, beat *heartbeat) heartbeatReply {
 	s := l.getSession(from)
 	if beat.Incarnation != s.incarnation {
 		if beat.Challenge != s.challenge {
@@ -46,12 +47,15 @@ func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbe
 		*s = session{challenge: l.runtime.Uint64() | 1, incarnation: beat.Incarnation, proposedNode: s.proposedNode}
 	}
 	s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
-	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone}); node != s.proposedNode {
-		l.logger.Info("registering node", "address", from, "zone", node.Zone, "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
+	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: version}); node != s.proposedNode {
+		l.logger.Info("registering node", "address", from, "zone", node.Zone, "version", normalizeVersion(version), "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
 		s.proposedNode = node
 		l.propose(command{Register: &node})
 		l.group.Confirm(l.requestPlan)
 	}
+	// The node's versions are ahead only if this group has lost entries (R4).
+	s.recordedVersions = beat.RecordedVersions
+	l.raiseVersions(beat.RecordedVersions)
 	if beat.Report != nil && beat.ReportVersion > s.reportVersion {
 		l.acceptReport(from, s, beat)
 	}

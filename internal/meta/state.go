@@ -33,6 +33,7 @@ type state struct {
 	NextShardID      keyspace.ShardID
 	TimestampBound   keyspace.Timestamp
 	SafePoint        keyspace.Timestamp
+	Versions         Versions `json:",omitzero"`
 }
 
 // nodeRecord is the current identity at an address. A replica at that address with
@@ -42,6 +43,8 @@ type nodeRecord struct {
 	ID                keyspace.NodeID
 	Zone              string `json:",omitzero"`
 	IsDecommissioning bool   `json:",omitzero"`
+	// Version is the highest that the node supports. An older binary does not open its directory.
+	Version keyspace.ClusterVersion `json:",omitzero"`
 }
 
 func (n nodeRecord) toPlacement() placement.Node {
@@ -59,13 +62,14 @@ type shardRecord struct {
 // command is one log entry. Its fields apply independently.
 type command struct {
 	Initialize *initialization `json:",omitzero"`
-	// Register sets the identity and zone at an address.
+	// Register sets the identity, zone and version at an address.
 	Register       *nodeRecord          `json:",omitzero"`
 	Decommission   *decommissionRequest `json:",omitzero"`
 	Shards         []shardRecord        `json:",omitzero"`
 	NextShardID    keyspace.ShardID     `json:",omitzero"`
 	TimestampBound keyspace.Timestamp   `json:",omitzero"`
 	SafePoint      keyspace.Timestamp   `json:",omitzero"`
+	Versions       Versions             `json:",omitzero"`
 }
 
 type initialization struct {
@@ -96,6 +100,7 @@ func (s *state) apply(c command) {
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
 	s.SafePoint = max(s.SafePoint, c.SafePoint)
+	s.Versions = s.Versions.merge(c.Versions)
 }
 
 func (s *state) initialize(initial *initialization) {
@@ -104,6 +109,11 @@ func (s *state) initialize(initial *initialization) {
 	s.NextShardID = keyspace.MetaShardID + 1
 	for _, node := range initial.Nodes {
 		s.registerNode(node)
+	}
+	if len(s.Nodes) > 0 {
+		// A new cluster has no older gateways to wait for.
+		oldest := slices.MinFunc(s.Nodes, func(a, b nodeRecord) int { return cmp.Compare(a.Version, b.Version) })
+		s.Versions = newUniformVersions(oldest.Version)
 	}
 	for _, descriptor := range initial.Shards {
 		s.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})

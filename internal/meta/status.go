@@ -19,6 +19,8 @@ type Status struct {
 	SafePoint keyspace.Timestamp
 	// IsForRestore reports that Client.InitializeForRestore created the cluster.
 	IsForRestore bool `json:",omitzero"`
+	// Upgrade is zero from a leader of version 1.
+	Upgrade UpgradeStatus `json:",omitzero"`
 }
 
 // NodeStatus describes the current identity at one address.
@@ -27,6 +29,8 @@ type NodeStatus struct {
 	Address                   keyspace.Address
 	Zone                      string
 	IsLive, IsDecommissioning bool
+	// Version is the highest that the node supports, or zero from a leader of version 1.
+	Version keyspace.ClusterVersion `json:",omitzero"`
 	// ReplicaCount and LeaderCount cover the data shards.
 	ReplicaCount, LeaderCount int
 	// Awaited lists the nodes that this node's replicas wait for (S15).
@@ -58,7 +62,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 
 func (l *leader) getStatus() Status {
 	status := Status{
-		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
+		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore, Upgrade: l.getUpgradeStatus(),
 		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
@@ -87,7 +91,7 @@ func (l *leader) getStatus() Status {
 		s := l.getSession(record.Address)
 		node := NodeStatus{
 			ID: record.ID, Address: record.Address, Zone: record.Zone, IsLive: l.isLive(s), IsDecommissioning: record.IsDecommissioning,
-			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address],
+			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
 		}
 		if node.IsLive {
 			node.Awaited = s.report.Awaited

@@ -32,6 +32,7 @@ type identity struct {
 	// version 1 has none.
 	Address keyspace.Address `json:"address,omitzero"`
 	meta.Membership
+	Versions meta.Versions `json:"versions,omitzero"`
 	// Checksum is the CRC-32 of the encoding in which Checksum is zero.
 	Checksum uint32 `json:"checksum"`
 }

@@ -39,10 +39,12 @@ type Config struct {
 	// MemoryBudget is in bytes; see PlanMemory. Default 256 MiB.
 	MemoryBudget int64
 	Meta         meta.Config
+	// Version is meta.ClientConfig.Version.
+	Version keyspace.ClusterVersion
 	// TuneHost, if not nil, may change the host's limits and timings.
 	TuneHost func(*replica.Config)
 	// OnFatal reports that the node must stop, because its directory belongs to
-	// another cluster or cannot be written. It must not block. The default logs.
+	// another cluster or cannot be written, or its version is too old. It must not block. The default logs.
 	OnFatal func(error)
 }
 
@@ -87,16 +89,16 @@ func (n *Node) start(config *Config) error {
 	n.id = loaded.NodeID
 	n.loop = config.Runtime.NewLoop("node")
 	n.metaClient = meta.NewClient(meta.ClientConfig{
-		Runtime: config.Runtime, Network: config.Network, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true,
+		Runtime: config.Runtime, Network: config.Network, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true, Version: config.Version,
 	})
 	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: config.Network, Locator: n.metaClient.Locator()})
 	n.coordinator = txn.NewCoordinator(txn.Config{Runtime: config.Runtime, Network: config.Network, Directory: n.metaClient, Oracle: n.oracle})
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, Client: n.metaClient,
-		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership,
+		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, Versions: loaded.Versions,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal,
-		SaveMembership: func(membership meta.Membership) error {
-			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
+		SaveIdentity: func(membership meta.Membership, versions meta.Versions) error {
+			loaded.Address, loaded.Membership, loaded.Versions = config.Network.LocalAddress(), membership, versions
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
 				return addRemedy(err)
 			}
@@ -154,6 +156,9 @@ func (m reportingMachine) StartLeading() {
 
 // ID returns the identity of the data directory.
 func (n *Node) ID() keyspace.NodeID { return n.id }
+
+// GetClusterVersion returns the cluster version that the node has learned.
+func (n *Node) GetClusterVersion() keyspace.ClusterVersion { return n.metaClient.GetClusterVersion() }
 
 // Host returns the host of the node's replicas.
 func (n *Node) Host() *replica.Host { return n.host }
