@@ -63,6 +63,10 @@ func (o Op) IsSecondary() bool { return o == OpCommitSecondary || o == OpRollbac
 // RequestID pairs a command with its reply, within one router session.
 type RequestID uint64
 
+// WaitNotice is set in the ID of a reply that only says that the command waits for
+// a lock. No request has such an ID, so a router that predates it ignores the reply.
+const WaitNotice RequestID = 1 << 63
+
 // Command is a request to the shard that holds Key. Operations other than
 // prewrites use only Key, StartTS and Value of the embedded Lock.
 type Command struct {

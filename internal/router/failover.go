@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -19,10 +20,7 @@ const (
 	// probeIntervalPerShard bounds the rate of all probes together. An overloaded
 	// cluster makes every shard silent, and probes would keep it overloaded.
 	probeIntervalPerShard = time.Millisecond
-	// resendInterval recovers from a lost message, and keeps a waiter in its queue. It
-	// counts from when the shard's backlog should have let the command through.
-	resendInterval = time.Second
-	// scanInterval is how often deadlines and resendInterval are checked.
+	// scanInterval is how often deadlines and flow.ResendInterval are checked.
 	scanInterval = 100 * time.Millisecond
 )
 
@@ -40,7 +38,7 @@ func (r *Router) observeLeader(source *shard, from keyspace.Address, header kv.R
 		}
 		// A replica that the directory does not list yet is found only by a hint.
 		hint := header.LeaderHint
-		if hint != "" && hint != from && source.isSuspect && (wasLeader || source.isMember(from) && !source.isMember(hint)) {
+		if hint != "" && hint != from && source.isSuspect() && (wasLeader || source.isMember(from) && !source.isMember(hint)) {
 			r.sendProbe(source.route.ID, hint)
 		}
 		return
@@ -49,7 +47,7 @@ func (r *Router) observeLeader(source *shard, from keyspace.Address, header kv.R
 		return
 	}
 	hasChanged := from != source.leader || header.Term != source.term && source.term != 0
-	source.leader, source.term, source.heardAt, source.isSuspect = from, header.Term, r.now, false
+	source.leader, source.term, source.heardAt, source.window.IsStalled = from, header.Term, r.now, false
 	if hasChanged {
 		pathLeaderChange.Record()
 		r.requeue(source)
@@ -75,8 +73,8 @@ func (r *Router) forgetLeader(target *shard) {
 }
 
 func (r *Router) markSuspect(target *shard) {
-	if !target.isSuspect {
-		target.isSuspect, target.probeInterval = true, 0
+	if !target.isSuspect() {
+		target.window.IsStalled, target.probeInterval = true, 0
 	}
 	r.startTicking()
 }
@@ -113,9 +111,9 @@ func (r *Router) tick() {
 	r.isTicking = false
 	r.reroute(&r.unrouted)
 	minProbeInterval := time.Duration(r.silentCount) * probeIntervalPerShard
-	r.silentCount, r.stalledCount = 0, 0
+	r.silentCount = 0
 	for _, known := range r.shards {
-		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect && r.now-known.neededAt < resendInterval {
+		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect() && r.now-known.neededAt < flow.ResendInterval {
 			r.checkLeader(known, minProbeInterval)
 			r.startTicking()
 		}
@@ -123,38 +121,32 @@ func (r *Router) tick() {
 	if r.now-r.scannedAt >= scanInterval {
 		r.scannedAt = r.now
 		r.scanRequests()
+		r.pruneContendedKeys()
 	}
-	if r.requests.getCount() > 0 {
+	if r.requests.getCount() > 0 || len(r.contendedKeys) > 0 {
 		r.startTicking()
 	}
 }
-
-// StalledCount returns the number of commands whose shard had failed at the last tick,
-// as opposed to being slow.
-func (r *Router) StalledCount() int { return r.stalledCount }
 
 func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 	silence := r.now - target.heardAt
 	if target.sentCount > 0 && silence >= 2*silenceTimeout {
 		r.markSuspect(target)
 	}
-	if target.isSuspect || target.sentCount > 0 && silence >= silenceTimeout {
+	if target.isSuspect() || target.sentCount > 0 && silence >= silenceTimeout {
 		r.silentCount++
-	}
-	if target.leader == "" || silence >= resendInterval {
-		r.stalledCount += target.sentCount + len(target.queue)
 	}
 	switch sinceProbe := r.now - target.probedAt; {
 	case sinceProbe < minProbeInterval:
-	case target.isSuspect && sinceProbe >= target.probeInterval:
+	case target.isSuspect() && sinceProbe >= target.probeInterval:
 		target.probedAt, target.probeInterval = r.now, min(max(2*target.probeInterval, tickInterval), maxProbeInterval)
 		for _, member := range target.route.Replicas {
 			r.sendProbe(target.route.ID, member.Address)
 		}
-		if silence >= resendInterval {
+		if silence >= flow.ResendInterval {
 			r.config.Directory.Refresh(target.route.Range.Start)
 		}
-	case !target.isSuspect && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
+	case !target.isSuspect() && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
 		target.probedAt = r.now
 		r.sendProbe(target.route.ID, target.leader)
 	}
@@ -166,7 +158,7 @@ func (r *Router) scanRequests() {
 		case scanned.handler == nil:
 		case r.now >= scanned.deadline:
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.isSuspect && r.now-scanned.sentAt-resendInterval >= max(scanned.sentTo.lag, scanned.sentTo.meanLag):
+		case scanned.sentTo != nil && !scanned.sentTo.isSuspect() && scanned.sentTo.backlog.IsResendDue(r.now, scanned.sentAt):
 			pathResend.Record()
 			scanned.clearSent()
 			r.route(scanned)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/router"
@@ -135,7 +136,7 @@ func newRequests(count int) []*request {
 func (h *harness) sendRequests(timeout time.Duration, requests ...*request) {
 	h.runTask(func() {
 		for _, each := range requests {
-			each.id = h.router.Send(each.position, each, 0, h.process.Now()+timeout)
+			each.id = h.router.SendWrite(each.position, each, 0, h.process.Now()+timeout)
 		}
 	})
 }
@@ -160,6 +161,8 @@ func (h *harness) answerProbe(from keyspace.Address, header kv.ReplyHeader) {
 }
 
 func (h *harness) isReachable(position keyspace.Position) (isReachable bool) {
-	h.runTask(func() { isReachable = h.router.IsReachable(position) })
+	h.runTask(func() {
+		isReachable = h.router.GetShardWindow(position).GetState(h.process.Now(), flow.PriorityHigh) == flow.StateOpen
+	})
 	return isReachable
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
@@ -15,10 +16,12 @@ type request struct {
 	position keyspace.Position
 	deadline time.Duration
 	// sentTo is the shard whose reply is awaited, or nil while queued.
-	sentTo  *shard
-	sentAt  time.Duration
-	tag     int32
-	wasSent bool
+	sentTo *shard
+	sentAt time.Duration
+	// window counts a write: its shard's, or its key's once isWaiting is set.
+	window             *flow.Window
+	tag                int32
+	wasSent, isWaiting bool
 }
 
 func (r *request) clearSent() {
@@ -50,7 +53,7 @@ func (t *requestTable) add() *request {
 	prefetch.Object(&t.slots[t.freeSlots[max(last-prefetch.GroupSize/2, 0)]])
 	added := &t.slots[t.freeSlots[last]]
 	t.freeSlots = t.freeSlots[:last]
-	added.id += 1 << slotBits
+	added.id = (added.id + 1<<slotBits) &^ kv.WaitNotice
 	return added
 }
 

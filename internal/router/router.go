@@ -6,7 +6,6 @@
 package router
 
 import (
-	"math"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/flow"
@@ -55,16 +54,33 @@ type Router struct {
 	isTicking bool
 	scannedAt time.Duration
 	// silentCount is the number of shards that needed probes at the last tick.
-	silentCount  int
-	stalledCount int
+	silentCount int
+
+	// unroutedWindow stands for the shards that the directory lacks.
+	unroutedWindow flow.Window
+	contendedKeys  map[keyspace.Position]*contendedKey
 }
 
 // New returns a Router. Its owner passes it replies and disconnections.
-func New(config Config) *Router { return &Router{config: config} }
+func New(config Config) *Router {
+	return &Router{config: config, unroutedWindow: flow.Window{IsStalled: true}, contendedKeys: map[keyspace.Position]*contendedKey{}}
+}
 
 // Send queues a command for the shard that holds position until the next Flush.
 func (r *Router) Send(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
+	return r.send(position, handler, tag, deadline, nil)
+}
+
+// SendWrite is Send for the command of a transaction, which counts against its
+// shard's window. Reads do not: fast ones would hide a backlog of writes.
+func (r *Router) SendWrite(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
+	r.unroutedWindow.Acquire(1)
+	return r.send(position, handler, tag, deadline, &r.unroutedWindow)
+}
+
+func (r *Router) send(position keyspace.Position, handler Handler, tag int, deadline time.Duration, window *flow.Window) kv.RequestID {
 	added := r.requests.add()
+	added.window = window
 	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), position, deadline
 	r.route(added)
 	return added.id
@@ -77,7 +93,7 @@ func (r *Router) Cancel(id kv.RequestID) (wasSent bool) {
 		return false
 	}
 	wasSent = cancelled.wasSent
-	r.remove(cancelled)
+	r.remove(cancelled, false)
 	return wasSent
 }
 
@@ -89,6 +105,9 @@ func (r *Router) route(routed *request) {
 		r.startTicking()
 		return
 	}
+	if routed.window != nil && !routed.isWaiting {
+		r.moveToWindow(routed, &target.window, false)
+	}
 	target.queue = append(target.queue, routed.id)
 	if !target.isPending {
 		target.isPending = true
@@ -96,14 +115,17 @@ func (r *Router) route(routed *request) {
 	}
 }
 
-func (r *Router) remove(removed *request) {
+func (r *Router) remove(removed *request, isAnswered bool) {
+	if removed.window != nil {
+		removed.window.Release(r.now, 1, isAnswered)
+	}
 	removed.clearSent()
 	r.requests.remove(removed)
 }
 
 func (r *Router) finish(finished *request, reply kv.Reply) {
 	handler, tag := finished.handler, int(finished.tag)
-	r.remove(finished)
+	r.remove(finished, reply.Status != kv.StatusTimeout)
 	handler.HandleReply(tag, reply)
 }
 
@@ -114,12 +136,7 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		return
 	}
 	r.observeLeader(source, from, header)
-	// The answer to a probe has passed the whole backlog, and carries no replies.
-	if len(replies) > 0 {
-		source.lag = math.MaxInt64
-	} else {
-		source.lag, source.meanLag = 0, 0
-	}
+	isSampled := false
 	var ids [prefetch.GroupSize]kv.RequestID
 	var group [prefetch.GroupSize]kv.Reply
 	for reader := wire.NewReader(replies); reader.Len() > 0; {
@@ -132,19 +149,25 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		}
 		r.requests.prefetch(ids[:count])
 		for i, id := range ids[:count] {
-			r.handleReply(source, id, group[i])
+			answered := r.requests.find(id)
+			if answered != nil && !group[i].HasWaited {
+				latency := r.now - answered.sentAt
+				source.backlog.RecordLatency(r.now, latency)
+				if !isSampled {
+					r.replyLatency, isSampled = flow.UpdateReplyLatency(r.replyLatency, latency), true
+				}
+			}
+			r.handleReply(answered, id, group[i])
 		}
 	}
 }
 
-func (r *Router) handleReply(source *shard, id kv.RequestID, reply kv.Reply) {
-	switch answered := r.requests.find(id); {
+func (r *Router) handleReply(answered *request, id kv.RequestID, reply kv.Reply) {
+	switch {
+	case id&kv.WaitNotice != 0:
+		r.handleWaitNotice(r.requests.find(id &^ kv.WaitNotice))
 	case answered == nil:
 	case reply.Status != kv.StatusWrongShard:
-		if source.lag == math.MaxInt64 {
-			r.replyLatency = flow.UpdateReplyLatency(r.replyLatency, r.now-answered.sentAt)
-		}
-		source.recordReply(r.now, r.now-answered.sentAt)
 		r.finish(answered, reply)
 	case answered.sentTo != nil:
 		answered.clearSent()

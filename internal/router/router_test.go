@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -193,7 +194,7 @@ func TestLostCommandIsRepeatedWhileTheShardStaysCongested(t *testing.T) {
 	h.takeBatches()
 	var steps [][]*request
 	for step := range 30 {
-		requests := newRequests(100)
+		requests := newRequests(400)
 		h.sendRequests(defaultTimeout, requests...)
 		steps = append(steps, requests)
 		h.RunFor(50 * time.Millisecond)
@@ -245,11 +246,11 @@ func TestBacklogIsFoundWhileOtherCommandsPassIt(t *testing.T) {
 	h := newOneShardHarness(t)
 	var slowRequests [][]*request
 	for step := range 4 * lagSteps {
-		requests := newRequests(100)
+		requests := newRequests(400)
 		h.sendRequests(defaultTimeout, requests...)
 		h.RunFor(50 * time.Millisecond)
-		answered := requests[50:]
-		if slowRequests = append(slowRequests, requests[:50]); step >= lagSteps {
+		answered := requests[200:]
+		if slowRequests = append(slowRequests, requests[:200]); step >= lagSteps {
 			answered = append(answered, slowRequests[step-lagSteps]...)
 		}
 		h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, answered...)
@@ -273,5 +274,16 @@ func TestShardGetsABoundedBurstAfterItsBacklog(t *testing.T) {
 	for ; sentCount < 10*len(requests) && h.isReachable(0); sentCount++ {
 		h.sendRequest(0)
 	}
-	require.InEpsilon(t, len(requests), sentCount, 0.01)
+	require.InEpsilon(t, len(requests)+flow.ShardFloor, sentCount, 0.01)
+}
+
+func TestReplyToCancelledRequestLeavesShardReachable(t *testing.T) {
+	h := newOneShardHarness(t)
+	requests := newRequests(300)
+	h.sendRequests(defaultTimeout, requests...)
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[0])
+	require.True(t, h.isReachable(0), "before the reply to the cancelled request")
+	h.runTask(func() { h.router.Cancel(requests[1].id) })
+	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[1])
+	require.True(t, h.isReachable(0), "after the reply to the cancelled request, with zero latency")
 }

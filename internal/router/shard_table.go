@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -21,15 +22,17 @@ type shard struct {
 	sentCount int
 
 	// heardAt is when the leader last answered, or when an answer became due.
-	heardAt time.Duration
-	// isSuspect is set from a failure or a silence until a leader answers.
-	isSuspect     bool
+	heardAt       time.Duration
 	probedAt      time.Duration
 	probeInterval time.Duration
-	congestion
+	window        flow.Window
+	backlog       flow.Backlog
 	// neededAt is when a caller last found the shard suspect.
 	neededAt time.Duration
 }
+
+// isSuspect holds from a failure or a silence until a leader answers.
+func (s *shard) isSuspect() bool { return s.window.IsStalled }
 
 // shardTable is the router's copy of the directory. It creates a shard's state
 // on first use, because a server's router uses few of a large cluster's shards.
@@ -63,7 +66,7 @@ func (r *Router) attachShard(index int) *shard {
 	route := r.routes[index]
 	attached := r.shardByID[route.ID]
 	if attached == nil {
-		attached = &shard{leader: route.Leader}
+		attached = &shard{leader: route.Leader, window: flow.Window{Floor: flow.ShardFloor}}
 		if r.shardByID == nil {
 			r.shardByID = map[keyspace.ShardID]*shard{}
 		}
@@ -87,20 +90,4 @@ func (r *Router) updateRoutes() {
 			r.attachShard(i)
 		}
 	}
-}
-
-// IsReachable reports whether a command for position can expect a prompt answer. If
-// not, the router looks for the shard's leader.
-func (r *Router) IsReachable(position keyspace.Position) bool {
-	target := r.findShard(position)
-	if target != nil && !target.isSuspect && !target.checkCongestion(r.now, target.sentCount+len(target.queue)) {
-		return true
-	}
-	if target == nil {
-		r.config.Directory.Refresh(position)
-	} else {
-		target.neededAt = r.now
-	}
-	r.startTicking()
-	return false
 }

@@ -39,6 +39,7 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 		}
 		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
 	}
+	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, kv.Reply{Status: kv.StatusOK})
 	added := new(*r)
 	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))

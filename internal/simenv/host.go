@@ -27,6 +27,8 @@ type Host struct {
 	clockOffset time.Duration
 	links       []*link // Outgoing, by the index of the destination.
 
+	getServiceTime func(Message) time.Duration
+
 	isDiskFull         bool
 	diskStallEndTime   time.Duration
 	readFailureRate    float64

@@ -180,9 +180,11 @@ func (s *Simulator) scheduleDelivery(receiver *Host, delay time.Duration, messag
 			return
 		}
 		process.runAction(func() {
-			if handler := process.handlers[message.Channel]; handler != nil {
-				handler(message.From, bytes.Clone(message.Data))
-			}
+			process.serveMessage(message, func() {
+				if handler := process.handlers[message.Channel]; handler != nil {
+					handler(message.From, bytes.Clone(message.Data))
+				}
+			})
 		})
 	})
 }

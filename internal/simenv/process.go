@@ -28,6 +28,9 @@ type Process struct {
 	handlers            [transport.ChannelCount]transport.Handler
 	disconnectCallbacks []func(keyspace.Address)
 
+	// busyEndTime is when the messages received so far have had their service time.
+	busyEndTime time.Duration
+
 	diskOperationCount int
 	crashCountdown     int
 	crash              func()

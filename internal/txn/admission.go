@@ -5,190 +5,119 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
-)
-
-const (
-	// The window admits what the worker recently finished in the latency of an
-	// unloaded cluster, doubled, plus targetQueueing. Under overload that keeps the
-	// cluster busy, and its queues and locks short.
-	targetQueueing = 50 * time.Millisecond
-	minWindow      = 2048
-	// A transaction stops counting against the window after cohortCount periods,
-	// so those stuck on a failed shard do not keep out the others.
-	cohortPeriod = 25 * time.Millisecond
-	cohortCount  = 16
-	// Those that are merely slow still count against what the worker finishes in
-	// maxBacklog. A backlog above the lock sweep's age would roll back live attempts,
-	// and their retries would lengthen it (journal/admission.md).
-	maxBacklog = 600 * time.Millisecond
-	// maxActiveCount bounds all started transactions, stuck ones included.
-	maxActiveCount = 1 << 16
-
-	maxQueueLength = 1 << 16
-	// A burst may queue for burstQueueTimeout. Once the queue has not been empty
-	// for that long, the load is above capacity, and waiting would help no one.
-	burstQueueTimeout    = time.Second
-	overloadQueueTimeout = 30 * time.Millisecond
-	// parkTimeout outlasts a failover.
-	parkTimeout = 2 * time.Second
+	"github.com/jorvik-market/jorvik/internal/flow"
 )
 
 var (
-	errQueueFull   = fmt.Errorf("%w: the gateway's admission queue is full", ErrOverloaded)
-	errUnreachable = fmt.Errorf("%w: a shard that the request needs is overloaded or has no leader", ErrOverloaded)
+	errQueueFull   = fmt.Errorf("%w: the request needs a shard or a key that has more requests than it can serve", ErrOverloaded)
+	errUnreachable = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
+	errContended   = fmt.Errorf("%w: a key that the request needs stayed locked or unreachable", ErrOverloaded)
 
 	pathRefused = coverage.NewPath("admission_refused")
-	pathParked  = coverage.NewPath("admission_awaited_leader")
+	pathStalled = coverage.NewPath("admission_awaited_leader")
 )
 
-// admission decides when a transaction starts. It refuses only before the first
-// prewrite, and never delays the commits and rollbacks of those that started.
+// admission connects a worker to flow.Admission, which decides when a transaction
+// starts. It never delays the commits and rollbacks of those that started.
 type admission struct {
-	interactive, bulk []*transaction
-	// parked transactions need a shard that has a backlog or no known leader. They
-	// lock nothing elsewhere until it has recovered.
-	parked       []*transaction
-	queueEmptyAt time.Duration
-	isTicking    bool
+	queues       flow.Admission
+	oracleWindow flow.Window
+	activeCount  int
+	isPollDue    bool
+}
 
-	activeCount int
-	// cohorts counts the active transactions by the period of their start.
-	cohorts       [cohortCount]int
-	cohort        int64
-	windowUsed    int
-	finishedCount int
-	// finishRate is a slowly decaying maximum of finishedCount per period.
-	finishRate float64
-	// baseLatency is a slowly growing minimum of the time from start to commit.
-	baseLatency time.Duration
+// heldWindows is what a started transaction has acquired. The router charges its commands.
+type heldWindows struct {
+	// keyWindow belongs to a key that was contended at the start.
+	keyWindow         *flow.Window
+	holdsOracleWindow bool
 }
 
 func (w *worker) submit(transactions []transaction) {
-	if len(w.interactive) == 0 {
-		w.queueEmptyAt = w.now
-	}
 	for i := range transactions {
-		t := &transactions[i]
-		t.worker, t.submittedAt = w, w.now
+		t, priority := &transactions[i], flow.PriorityHigh
 		if t.Class == ClassBulk {
-			w.enqueue(&w.bulk, t, errQueueFull)
-		} else {
-			w.enqueue(&w.interactive, t, errQueueFull)
+			priority = flow.PriorityLow
 		}
+		t.worker, t.submittedAt = w, w.now
+		w.queues.Submit(w.now, t, len(t.positions), priority)
 	}
-}
-
-func (w *worker) enqueue(queue *[]*transaction, t *transaction, errIfFull error) {
-	if len(*queue) >= maxQueueLength {
-		t.refuse(errIfFull)
-		return
-	}
-	*queue = append(*queue, t)
-}
-
-func (t *transaction) refuse(err error) {
-	pathRefused.Record()
-	t.Handler.Finish(Result{Err: err})
 }
 
 func (w *worker) admitQueued() {
-	if len(w.interactive)+len(w.bulk)+len(w.parked) == 0 {
+	if w.queues.GetQueuedCount() == 0 {
 		return
 	}
-	w.advanceCohort()
-	timeout := burstQueueTimeout
-	if w.now-w.queueEmptyAt > burstQueueTimeout {
-		timeout = overloadQueueTimeout
-	}
-	w.admitFrom(&w.interactive, timeout)
-	w.admitFrom(&w.bulk, w.config.Timeout/2)
-	if !w.isTicking && len(w.interactive)+len(w.bulk)+len(w.parked) > 0 {
-		w.isTicking = true
-		w.loop.After(cohortPeriod/2, func() { w.run(w.unpark) })
+	w.queues.Poll(w.now)
+	if !w.isPollDue {
+		w.isPollDue = true
+		w.loop.After(flow.PollInterval, func() { w.run(func() { w.isPollDue = false }) })
 	}
 }
 
-func (w *worker) admitFrom(queue *[]*transaction, timeout time.Duration) {
-	window := max(w.predictFinishCount(2*w.baseLatency+targetQueueing), minWindow)
-	activeLimit := min(max(w.predictFinishCount(maxBacklog), window+minWindow)+w.router.StalledCount(), maxActiveCount)
-	for ; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
-		switch t := (*queue)[0]; {
-		case w.windowUsed < window && w.activeCount < activeLimit:
-			w.startOrPark(t)
-		case w.now-t.submittedAt > timeout:
-			t.refuse(errQueueFull)
-		default:
-			return
+// FindClosedWindow implements flow.Transaction.
+func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
+	w := t.worker
+	t.keyWindow = nil
+	for _, position := range t.positions {
+		if window := w.router.FindKeyWindow(position); window != nil {
+			if t.keyWindow = window; window.GetState(w.now, priority) != flow.StateOpen {
+				return window
+			}
+		}
+		if window := w.router.GetShardWindow(position); window.GetState(w.now, priority) != flow.StateOpen {
+			if window.IsStalled {
+				pathStalled.Record()
+			}
+			return window
 		}
 	}
-}
-
-func (w *worker) predictFinishCount(period time.Duration) int {
-	return int(w.finishRate * float64(period) / float64(cohortPeriod))
-}
-
-func (w *worker) startOrPark(t *transaction) {
-	if !w.isReachable(t) {
-		pathParked.Record()
-		w.enqueue(&w.parked, t, errUnreachable)
-		return
+	if w.oracleWindow.GetState(w.now, priority) != flow.StateOpen {
+		return &w.oracleWindow
 	}
-	t.startedAt = w.now
-	w.cohorts[w.cohort%cohortCount]++
-	w.windowUsed++
-	w.activeCount++
+	return nil
+}
+
+// Start implements flow.Transaction.
+func (t *transaction) Start() {
+	t.worker.activeCount++
+	if t.keyWindow != nil {
+		t.keyWindow.Acquire(1)
+	}
+	t.holdsOracleWindow = true
+	t.worker.oracleWindow.Acquire(len(t.positions))
 	t.start()
 }
 
-func (w *worker) isReachable(t *transaction) bool {
-	for _, position := range t.positions {
-		if !w.router.IsReachable(position) {
-			return false
-		}
+// Refuse implements flow.Transaction.
+func (t *transaction) Refuse(state flow.State) {
+	pathRefused.Record()
+	err := errQueueFull
+	if state == flow.StateStalled {
+		err = errUnreachable
 	}
-	return true
+	t.Handler.Finish(Result{Err: err})
 }
 
-// unpark moves transactions whose shards have leaders again into the bulk queue,
-// so that the backlog of a failover does not delay new orders.
-func (w *worker) unpark() {
-	w.isTicking = false
-	parked := w.parked[:0]
-	for _, t := range w.parked {
-		switch {
-		case w.isReachable(t):
-			w.enqueue(&w.bulk, t, errQueueFull)
-		case w.now-t.submittedAt > parkTimeout:
-			t.refuse(errUnreachable)
-		default:
-			parked = append(parked, t)
-		}
-	}
-	clear(w.parked[len(parked):])
-	w.parked = parked
-}
-
-func (w *worker) advanceCohort() {
-	const decayPerPeriod = 0.95
-	current := int64(w.now / cohortPeriod)
-	for w.cohort = max(w.cohort, current-cohortCount); w.cohort < current; {
-		w.cohort++
-		w.windowUsed -= w.cohorts[w.cohort%cohortCount]
-		w.cohorts[w.cohort%cohortCount] = 0
-		w.finishRate, w.finishedCount = max(w.finishRate*decayPerPeriod, float64(w.finishedCount)), 0
-		w.baseLatency += w.baseLatency / 256
+// releaseOracleWindow is called once the transaction has a start_ts, or never will.
+// From then on the windows of its shards count it.
+func (t *transaction) releaseOracleWindow(isAnswered bool) {
+	if t.holdsOracleWindow {
+		t.holdsOracleWindow = false
+		t.worker.oracleWindow.Release(t.worker.now, len(t.positions), isAnswered)
 	}
 }
 
-func (w *worker) recordFinish(t *transaction, isCommitted bool) {
-	w.advanceCohort()
-	if latency := w.now - t.startedAt; isCommitted && (w.baseLatency == 0 || latency < w.baseLatency) {
-		w.baseLatency = min(latency, cohortCount*cohortPeriod)
-	}
+// getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted
+// no attempt can commit, so its timeout is a refusal.
+func (t *transaction) getWaitDeadline() time.Duration {
+	return min(t.worker.now+flow.GetKeyWaitTimeout(t.worker.config.Timeout), t.getDeadline())
+}
+
+func (w *worker) recordFinish(t *transaction, isAnswered bool) {
 	w.activeCount--
-	w.finishedCount++
-	if cohort := int64(t.startedAt / cohortPeriod); w.cohort-cohort < cohortCount {
-		w.cohorts[cohort%cohortCount]--
-		w.windowUsed--
+	t.releaseOracleWindow(false)
+	if t.keyWindow != nil {
+		t.keyWindow.Release(w.now, 1, isAnswered)
 	}
 }

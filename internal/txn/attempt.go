@@ -28,7 +28,7 @@ type transaction struct {
 	Transaction
 	worker      *worker
 	submittedAt time.Duration
-	startedAt   time.Duration
+	heldWindows
 	// priority is the start_ts of the first attempt.
 	priority keyspace.Timestamp
 	fence    []byte
@@ -95,13 +95,14 @@ func (a *attempt) initialize(t *transaction, retryCount uint8, firstKey int) {
 
 func (a *attempt) prewrite(startTS keyspace.Timestamp) {
 	a.startTS = startTS
+	a.releaseOracleWindow(true)
 	if a.priority == 0 {
 		a.priority = startTS
 	}
 	if a.firstKey == noKey {
 		a.prewriteUnlockedKeys()
 	} else {
-		a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.getDeadline())
+		a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.getWaitDeadline())
 	}
 }
 
@@ -126,7 +127,11 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 	switch reply.Status {
 	case kv.StatusTimeout:
 		a.keys[index] = keyLocked
-		a.abort(Result{Err: a.describeTimeout("prewrite", index)})
+		if index == a.firstKey {
+			a.abort(Result{Err: errContended})
+		} else {
+			a.abort(Result{Err: a.describeTimeout("prewrite", index)})
+		}
 	case kv.StatusInvalid:
 		a.abort(newResult(reply))
 	case kv.StatusBlocked:
@@ -238,7 +243,7 @@ func (a *attempt) releaseKey(index int) (mayBeLocked bool) {
 }
 
 func (t *transaction) finish(result Result) {
-	t.worker.recordFinish(t, result.Status == kv.StatusCommitted)
+	t.worker.recordFinish(t, result.Err == nil)
 	t.Handler.Finish(result)
 }
 

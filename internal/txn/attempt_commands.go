@@ -19,7 +19,7 @@ func selectOp(index int, primaryOp, secondaryOp kv.Op) kv.Op {
 }
 
 func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID {
-	return a.worker.router.Send(a.positions[index], a, index<<opBits|int(op), deadline)
+	return a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
 }
 
 // FillCommand implements router.Handler.

@@ -159,6 +159,7 @@ func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
 func TestSlowClusterGetsABoundedBacklog(t *testing.T) {
 	const loopCount, limitPerLoop, submittedCount = 2, 4096, 15_000
 	c := newStockedCluster(t, simenv.Config{}, submittedCount)
+	c.RunFor(time.Second) // The prefetched start_ts expire.
 	c.oracleDelay = 1200 * time.Millisecond
 	require.Equal(t, loopCount*limitPerLoop, c.countStatuses(submitMany(c.coordinator, submittedCount, takeUnit)...)[kv.StatusCommitted])
 }

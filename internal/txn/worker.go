@@ -33,6 +33,7 @@ type worker struct {
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
 	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}}
+	w.queues.Timeout, w.oracleWindow.Floor = config.Timeout, flow.OracleFloor
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
 		Session: session, RunTask: w.run,
@@ -51,7 +52,7 @@ func (w *worker) run(task func()) {
 	w.admitQueued()
 	w.requestTimestamps()
 	w.scheduleFlush()
-	w.openCount.Store(int64(w.activeCount + len(w.interactive) + len(w.bulk)))
+	w.openCount.Store(int64(w.activeCount + w.queues.GetQueuedCount()))
 }
 
 func (w *worker) scheduleFlush() {

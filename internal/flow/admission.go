@@ -1,0 +1,161 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	burstTimeout = time.Second
+	// stallTimeout outlasts a failover.
+	stallTimeout = 2 * time.Second
+	// maxQueuedKeys bounds the queues of each Priority together.
+	maxQueuedKeys = 5 << 16
+	// PollInterval is the longest time between calls of Poll while anything is queued.
+	PollInterval = 10 * time.Millisecond
+)
+
+// GetQueueTimeout returns how much of a transaction's timeout it may spend queued
+// at PriorityLow.
+func GetQueueTimeout(timeout time.Duration) time.Duration { return timeout / 2 }
+
+// GetKeyWaitTimeout returns how much of a transaction's timeout it may spend
+// waiting for one key, before it is refused.
+func GetKeyWaitTimeout(timeout time.Duration) time.Duration { return timeout / 4 }
+
+// Transaction is what an Admission either starts or refuses, once.
+type Transaction interface {
+	// FindClosedWindow returns a Window that the transaction needs and that is not
+	// in StateOpen, or nil.
+	FindClosedWindow(Priority) *Window
+	Start()
+	// Refuse gets the state of the Window that caused the refusal.
+	Refuse(State)
+}
+
+// Admission starts a transaction once all of its windows are open. Until then it
+// queues at one closed window, so it delays no transaction that avoids that window.
+type Admission struct {
+	// Timeout is how long a transaction may take, queueing included.
+	Timeout time.Duration
+	// queues lists queueByID in a deterministic order.
+	queues          []*queue
+	queueByID       map[queueID]*queue
+	queuedKeyCounts [priorityCount]int
+	queuedCount     int
+}
+
+type queueID struct {
+	window   *Window
+	priority Priority
+}
+
+type queue struct {
+	queueID
+	entries []entry
+}
+
+type entry struct {
+	Transaction
+	submittedAt time.Duration
+	keyCount    int
+}
+
+// GetQueuedCount returns the number of transactions that wait to start.
+func (a *Admission) GetQueuedCount() int { return a.queuedCount }
+
+// Submit starts, queues or refuses a transaction on keyCount keys.
+func (a *Admission) Submit(now time.Duration, transaction Transaction, keyCount int, priority Priority) {
+	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(transaction, priority))
+}
+
+// findQueue returns an ID without a window if the transaction can start.
+func findQueue(transaction Transaction, priority Priority) queueID {
+	window := transaction.FindClosedWindow(priority)
+	if window != nil && window.IsStalled {
+		// The backlog of a failover must not delay the transactions after it.
+		priority = PriorityLow
+	}
+	return queueID{window, priority}
+}
+
+func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
+	if id.window == nil {
+		dispatched.Start()
+		return
+	}
+	state := id.window.GetState(now, id.priority)
+	if state == StateOverloaded || a.queuedKeyCounts[id.priority] >= maxQueuedKeys {
+		id.refuse(dispatched, state)
+		return
+	}
+	target := a.queueByID[id]
+	if target == nil {
+		if a.queueByID == nil {
+			a.queueByID = map[queueID]*queue{}
+		}
+		target = &queue{queueID: id}
+		a.queues, a.queueByID[id] = append(a.queues, target), target
+	}
+	target.entries = append(target.entries, dispatched)
+	a.queuedKeyCounts[id.priority] += dispatched.keyCount
+	a.queuedCount++
+}
+
+func (id queueID) refuse(refused entry, state State) {
+	if id.priority == PriorityHigh && state == StateFull {
+		id.window.isOverloaded = true
+	}
+	refused.Refuse(state)
+}
+
+// Poll starts or refuses queued transactions. Call it after windows were released.
+func (a *Admission) Poll(now time.Duration) {
+	for _, polled := range a.queues {
+		a.pollQueue(now, polled)
+	}
+	a.queues = slices.DeleteFunc(a.queues, func(each *queue) bool {
+		if len(each.entries) == 0 {
+			delete(a.queueByID, each.queueID)
+		}
+		return len(each.entries) == 0
+	})
+}
+
+func (a *Admission) pollQueue(now time.Duration, q *queue) {
+	for len(q.entries) > 0 {
+		first, state := q.entries[0], q.window.GetState(now, q.priority)
+		if now-first.submittedAt > a.getTimeout(q.priority, state) {
+			a.removeFirst(q)
+			q.refuse(first, state)
+			continue
+		}
+		if state == StateFull || state == StateOverloaded {
+			return
+		}
+		// A stalled window may stand for a missing route, which only a new search finds.
+		next := findQueue(first.Transaction, q.priority)
+		if next == q.queueID {
+			return
+		}
+		a.removeFirst(q)
+		a.dispatch(now, first, next)
+	}
+}
+
+func (a *Admission) removeFirst(q *queue) {
+	a.queuedKeyCounts[q.priority] -= q.entries[0].keyCount
+	a.queuedCount--
+	q.entries[0], q.entries = entry{}, q.entries[1:]
+}
+
+func (a *Admission) getTimeout(priority Priority, state State) time.Duration {
+	switch {
+	case state == StateStalled:
+		return stallTimeout
+	case priority == PriorityLow:
+		return GetQueueTimeout(a.Timeout)
+	default:
+		return burstTimeout
+	}
+}

@@ -1,0 +1,73 @@
+package router
+
+import (
+	"maps"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// contentionTimeout forgets a contended key. Each resend of a waiter renews it.
+const contentionTimeout = 2 * flow.ResendInterval
+
+// contendedKey is a position at which a shard has reported a waiter.
+type contendedKey struct {
+	window    flow.Window
+	noticedAt time.Duration
+}
+
+// GetShardWindow returns the window of the shard that holds position. If that is
+// stalled, the router looks for the shard's leader.
+func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
+	target := r.findShard(position)
+	if target == nil {
+		r.config.Directory.Refresh(position)
+		return &r.unroutedWindow
+	}
+	if target.isSuspect() {
+		target.neededAt = r.now
+		r.startTicking()
+	}
+	return &target.window
+}
+
+// FindKeyWindow returns the window of the key at position, or nil unless it is contended.
+func (r *Router) FindKeyWindow(position keyspace.Position) *flow.Window {
+	if len(r.contendedKeys) > 0 {
+		if key := r.contendedKeys[position]; key != nil {
+			return &key.window
+		}
+	}
+	return nil
+}
+
+// handleWaitNotice moves a write from its shard's window to its key's, because a
+// waiter is no backlog of the shard.
+func (r *Router) handleWaitNotice(waiter *request) {
+	if waiter == nil || waiter.window == nil {
+		return
+	}
+	key := r.contendedKeys[waiter.position]
+	if key == nil {
+		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor}}
+		r.contendedKeys[waiter.position] = key
+	}
+	key.noticedAt = r.now
+	r.moveToWindow(waiter, &key.window, !waiter.isWaiting)
+	waiter.isWaiting = true
+}
+
+func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bool) {
+	if moved.window != window {
+		moved.window.Release(r.now, 1, isAnswered)
+		moved.window = window
+		window.Acquire(1)
+	}
+}
+
+func (r *Router) pruneContendedKeys() {
+	maps.DeleteFunc(r.contendedKeys, func(_ keyspace.Position, key *contendedKey) bool {
+		return r.now-key.noticedAt > contentionTimeout
+	})
+}
