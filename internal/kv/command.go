@@ -45,11 +45,20 @@ const (
 	OpCollectGarbage
 	// OpGetStatistics returns the encoded ShardStatistics.
 	OpGetStatistics
+
+	// The operations below need keyspace.ClusterVersion2.
+
+	// OpCheck answers as OpPrewrite would if the condition fails however the key's
+	// locks settle, and with StatusOK otherwise. It neither locks nor waits.
+	OpCheck
 	opCount
 )
 
-// IsPrewrite reports whether the operation carries a whole Lock.
+// IsPrewrite reports whether the operation takes a lock.
 func (o Op) IsPrewrite() bool { return o <= OpPrewriteFirst }
+
+// HasMutation reports whether the operation carries a whole Lock.
+func (o Op) HasMutation() bool { return o.IsPrewrite() || o == OpCheck }
 
 // IsCommit reports whether the operation carries a CommitTS.
 func (o Op) IsCommit() bool { return o == OpCommitPrimary || o == OpCommitSecondary }
@@ -67,8 +76,8 @@ type RequestID uint64
 // a lock. No request has such an ID, so a router that predates it ignores the reply.
 const WaitNotice RequestID = 1 << 63
 
-// Command is a request to the shard that holds Key. Operations other than
-// prewrites use only Key, StartTS and Value of the embedded Lock.
+// Command is a request to the shard that holds Key. Operations without a
+// mutation use only Key, StartTS and Value of the embedded Lock.
 type Command struct {
 	ID RequestID
 	Op Op
@@ -97,7 +106,7 @@ func encodeWait(isSet bool) byte {
 // Append appends the command's encoding.
 func (c *Command) Append(buffer []byte) []byte {
 	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op)|encodeWait(c.HasWaited))
-	if c.Op.IsPrewrite() {
+	if c.Op.HasMutation() {
 		buffer, start := wire.BeginSection(buffer)
 		return wire.EndSection(c.Lock.Append(buffer), start)
 	}
@@ -119,7 +128,7 @@ func (c *Command) Decode(reader *wire.Reader) error {
 	*c = Command{ID: id, Op: Op(op &^ flagHasWaited), HasWaited: op&flagHasWaited != 0}
 	isValid := OpPrewrite <= c.Op && c.Op < opCount
 	switch {
-	case c.Op.IsPrewrite():
+	case c.Op.HasMutation():
 		c.EncodedLock = reader.Section()
 		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil
 	case c.Op.IsCommit():

@@ -32,8 +32,8 @@ func (k MutationKind) IsEscrow() bool { return k >= Add }
 type Mutation struct {
 	Kind MutationKind
 	// MayExhaust marks a counter that stays at its bound for many transactions.
-	// After its condition fails, the coordinator prewrites it before the other
-	// keys, which a rejected transaction then never locks.
+	// After its condition fails, the coordinator checks it before any prewrite,
+	// so a rejected transaction locks nothing.
 	MayExhaust bool
 	Key        []byte
 	Value      []byte

@@ -148,6 +148,8 @@ func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) k
 	switch command.Op {
 	case kv.OpPrewrite, kv.OpPrewriteFirst:
 		return e.prewrite(row, command, now)
+	case kv.OpCheck:
+		return e.checkCondition(row, command.Lock)
 	case kv.OpCommitPrimary:
 		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpCommitSecondary:

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
@@ -22,15 +23,7 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 	if e.FindLock(row, command.StartTS) != nil {
 		return kv.Reply{Status: kv.StatusOK}
 	}
-	var reply kv.Reply
-	switch {
-	case command.StartTS < e.safePoint:
-		reply.Status = kv.StatusConflict
-	case command.Kind.IsCounter():
-		reply.Status = e.checkCounter(row, &command.Lock)
-	default:
-		reply = checkValue(row, &command.Lock)
-	}
+	reply := e.checkLock(row, &command.Lock)
 	if reply.Status == kv.StatusOK {
 		lock := e.allocateLock()
 		e.addLock(row, lock, &command.Lock, now)
@@ -40,6 +33,26 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 		reply.Status = kv.StatusBlocked
 	}
 	return reply
+}
+
+// checkCondition evaluates request for an attempt that is newer than all others.
+func (e *Evaluator) checkCondition(row *Row, request kv.Lock) kv.Reply {
+	request.StartTS = math.MaxUint64
+	if reply := e.checkLock(row, &request); reply.Status != MustWait {
+		return reply
+	}
+	return kv.Reply{Status: kv.StatusOK}
+}
+
+func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {
+	switch {
+	case request.StartTS < e.safePoint:
+		return kv.Reply{Status: kv.StatusConflict}
+	case request.Kind.IsCounter():
+		return kv.Reply{Status: e.checkCounter(row, request)}
+	default:
+		return checkValue(row, request)
+	}
 }
 
 func checkValue(row *Row, request *kv.Lock) kv.Reply {

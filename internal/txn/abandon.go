@@ -7,19 +7,14 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// step is a point of the protocol at which Config.AbandonRate stops an attempt,
-// as a crash of its coordinator would.
+// step is a group of an attempt's commands.
 type step uint8
 
 const (
 	stepNone step = iota
 	stepPrewrite
-	stepGetCommitTS
-	stepCommitPrimary
-	stepCommitSecondaries
-	// stepFence replaces all steps after stepPrewrite when a condition fails.
-	stepFence
-	stepAbandoned
+	stepPrimary
+	stepSecondaries
 )
 
 var (
@@ -27,36 +22,47 @@ var (
 	pathAbandoned = coverage.NewPath("attempt_abandoned")
 )
 
-func (w *worker) chooseAbandonStep(class Class) step {
-	if class != ClassFaultInjected || w.config.AbandonRate == 0 || w.random.Float64() >= w.config.AbandonRate {
-		return stepNone
-	}
-	return stepPrewrite + step(w.random.IntN(int(stepCommitSecondaries)))
+// abandonment is the fault that Config.AbandonRate injects. It acts as a crash of the
+// coordinator would, and only on commands and replies: the attempt does not know of it.
+type abandonment struct {
+	// step, unless stepNone, is the last whose commands are sent, each by chance.
+	step     step
+	hasBegun bool
 }
 
-// abandonAt reports whether the attempt stops at next. If so, it has sent a random
-// part of that step's commands, and ignores all replies.
-func (a *attempt) abandonAt(next step) bool {
-	if a.abandonStep == stepNone || a.abandonStep != next && next != stepFence {
-		return false
+func getStep(op kv.Op) step {
+	switch {
+	case op == kv.OpCheck || op == kv.OpPrewriteFirst:
+		return stepNone
+	case op.IsPrewrite():
+		return stepPrewrite
+	case op.IsSecondary():
+		return stepSecondaries
+	default:
+		return stepPrimary
 	}
-	pathAbandoned.Record()
-	a.abandonStep = stepAbandoned
-	random, deadline := a.worker.random, a.getDeadline()
-	certainIndex := random.IntN(len(a.keys))
-	for i := range a.keys {
-		isChosen := random.IntN(2) == 0
-		switch {
-		case next == stepPrewrite && (isChosen || i == certainIndex):
-			a.send(kv.OpPrewrite, i, deadline)
-		case next == stepCommitPrimary && isChosen && i == 0:
-			a.send(kv.OpCommitPrimary, i, deadline)
-		case next == stepCommitSecondaries && isChosen && i > 0:
-			a.send(kv.OpCommitSecondary, i, deadline)
-		case next == stepFence && isChosen && i == 0:
-			a.send(kv.OpFence, i, deadline)
-		}
+}
+
+// drawAbandonment decides the fault of the transaction's next attempt.
+func (t *transaction) drawAbandonment() {
+	rate := t.worker.config.AbandonRate
+	if rate == 0 || t.Class != ClassFaultInjected || t.abandonment.hasBegun {
+		return
 	}
-	a.finish(Result{Err: errAbandoned})
-	return true
+	if t.abandonment.step = stepNone; t.worker.random.Float64() < rate {
+		t.abandonment.step = stepPrewrite + step(t.worker.random.IntN(int(stepSecondaries)))
+	}
+}
+
+// dropsCommand reports whether the fault keeps a command from being sent.
+func (a *attempt) dropsCommand(op kv.Op, index int) bool {
+	current := getStep(op)
+	if !a.abandonment.hasBegun && current == a.abandonment.step {
+		pathAbandoned.Record()
+		a.abandonment.hasBegun = true
+		a.finish(Result{Err: errAbandoned})
+	}
+	// One prewrite is certain, or the fault would leave nothing behind.
+	isCertain := current == stepPrewrite && index == int(uint64(a.startTS)%uint64(len(a.keys)))
+	return a.abandonment.hasBegun && (current != a.abandonment.step || !isCertain && a.worker.random.IntN(2) == 0)
 }

@@ -116,7 +116,7 @@ func (t *transaction) getWaitDeadline() time.Duration {
 
 func (w *worker) recordFinish(t *transaction, isAnswered bool) {
 	w.activeCount--
-	t.releaseOracleWindow(false)
+	t.releaseOracleWindow(isAnswered)
 	if t.keyWindow != nil {
 		t.keyWindow.Release(w.now, 1, isAnswered)
 	}

@@ -19,6 +19,9 @@ func selectOp(index int, primaryOp, secondaryOp kv.Op) kv.Op {
 }
 
 func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID {
+	if a.abandonment.step != stepNone && a.dropsCommand(op, index) {
+		return 0
+	}
 	return a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
 }
 
@@ -26,7 +29,7 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 func (a *attempt) FillCommand(tag int, command *kv.Command) {
 	index := tag >> opBits
 	command.Op, command.StartTS, command.CommitTS, command.HasWaited = kv.Op(tag), a.startTS, a.commitTS, a.hasWaited
-	if !command.Op.IsPrewrite() {
+	if !command.Op.HasMutation() {
 		command.Key, command.Value, command.Primary = a.Mutations[index].Key, nil, nil
 		if command.Op == kv.OpFence {
 			command.Value = a.fence
@@ -46,10 +49,12 @@ func (a *attempt) Prefetch(tag int) {
 }
 
 // HandleReply implements router.Handler. A prewrite is cancelled when its
-// attempt moves on, so every reply belongs to the current step.
+// attempt moves on, so its reply belongs to the current state.
 func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 	switch op := kv.Op(tag); {
-	case a.abandonStep == stepAbandoned:
+	case a.state == stateEnded || a.abandonment.hasBegun:
+	case op == kv.OpCheck && a.state < stateLocking:
+		a.handleCheck(tag>>opBits, reply)
 	case op.IsPrewrite():
 		a.handlePrewrite(tag>>opBits, reply)
 	case op == kv.OpCommitPrimary:

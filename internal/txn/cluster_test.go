@@ -39,13 +39,14 @@ type cluster struct {
 	*simenv.Simulator
 	t           *testing.T
 	routes      []keyspace.Route
+	version     keyspace.ClusterVersion
 	timestamp   keyspace.Timestamp
 	oracleDelay time.Duration
 	coordinator *txn.Coordinator
 }
 
 func newCluster(t *testing.T, config simenv.Config) *cluster {
-	c := &cluster{Simulator: simenv.New(1, config), t: t, timestamp: 1}
+	c := &cluster{Simulator: simenv.New(1, config), t: t, version: keyspace.LatestClusterVersion, timestamp: 1}
 	for _, table := range tables {
 		process := c.AddHost(keyspace.Address(fmt.Sprint("server-", table))).Start()
 		descriptor := keyspace.Descriptor{
@@ -73,6 +74,8 @@ func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *
 }
 
 func (c *cluster) GetRoutes() ([]keyspace.Route, uint64) { return c.routes, 1 }
+
+func (c *cluster) GetClusterVersion() keyspace.ClusterVersion { return c.version }
 
 func (c *cluster) Refresh(keyspace.Position) {}
 
@@ -170,16 +173,30 @@ func (c *cluster) countLocks() (count int) {
 	return count
 }
 
+// countCommands counts, from now on, the commands that are sent, by operation.
+func (c *cluster) countCommands() map[kv.Op]int {
+	counts := map[kv.Op]int{}
+	c.Intercept(func(message simenv.Message) bool {
+		visitCommands(message, func(command *kv.Command) { counts[command.Op]++ })
+		return true
+	})
+	return counts
+}
+
 // containsOp reports whether message is a shard request with a command of op.
 func containsOp(message simenv.Message, op kv.Op) (isFound bool) {
+	visitCommands(message, func(command *kv.Command) { isFound = isFound || command.Op == op })
+	return isFound
+}
+
+func visitCommands(message simenv.Message, visit func(*kv.Command)) {
 	if message.Channel != transport.ChannelShardRequest {
-		return false
+		return
 	}
 	_ = kv.VisitBatches(message.Data, func(_ kv.SessionID, _ keyspace.ShardID, commands []byte) {
 		var command kv.Command
 		for reader := wire.NewReader(commands); reader.Len() > 0 && command.Decode(&reader) == nil; {
-			isFound = isFound || command.Op == op
+			visit(&command)
 		}
 	})
-	return isFound
 }

@@ -24,11 +24,17 @@ const (
 	busyWorkerOpenCount = 4096
 )
 
+// Directory tells where the shards are, and which commands they all know.
+type Directory interface {
+	router.Directory
+	GetClusterVersion() keyspace.ClusterVersion
+}
+
 // Config holds the dependencies and settings of a Coordinator.
 type Config struct {
 	Runtime   loop.Runtime
 	Network   transport.Network
-	Directory router.Directory
+	Directory Directory
 	Oracle    Oracle
 	// LoopCount is the number of workers; the default is 1.
 	LoopCount int

@@ -5,8 +5,8 @@ import "github.com/jorvik-market/jorvik/internal/kv"
 const maxExhaustedKeys = 1 << 16
 
 // exhaustedKeys remembers MayExhaust counters that were at their bound. Such a
-// key is prewritten first, so a transaction that fails there locks nothing. The
-// set only chooses the order of the prewrites; the shard still gives the answer.
+// key is checked first, so a transaction that fails there locks nothing. The
+// set only chooses the path; the shard still gives the answer.
 type exhaustedKeys map[string]struct{}
 
 // find returns the index of a mutation on an exhausted key, or noKey.

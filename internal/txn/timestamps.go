@@ -41,13 +41,14 @@ type timestampBatch struct {
 	reads   []*snapshotRead
 }
 
-func (w *worker) takePrefetched() (keyspace.Timestamp, bool) {
+// takePrefetched returns an unused start_ts, or zero.
+func (w *worker) takePrefetched() keyspace.Timestamp {
 	w.prefetchUses++
 	if w.prefetched == w.prefetchEnd || w.now-w.prefetchedAt > maxPrefetchAge {
-		return 0, false
+		return 0
 	}
 	w.prefetched++
-	return w.prefetched - 1, true
+	return w.prefetched - 1
 }
 
 // getPrefetchCount returns how many start_ts to add to the next call: none while
@@ -102,7 +103,7 @@ func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp
 	w.startReads(batch.reads, first)
 	next := first + 1 + keyspace.Timestamp(len(batch.reads))
 	for i, starting := range batch.starts {
-		starting.prewrite(next + keyspace.Timestamp(i))
+		starting.handleStartTS(next + keyspace.Timestamp(i))
 	}
 }
 

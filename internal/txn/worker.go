@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/router"
@@ -24,6 +25,7 @@ type worker struct {
 
 	admission
 	timestamps
+	slowAttempts
 	exhausted    exhaustedKeys
 	readKeyCount int
 
@@ -89,3 +91,7 @@ func (w *worker) flush() {
 
 // getDeadline returns the deadline of a call that starts now.
 func (w *worker) getDeadline() time.Duration { return w.now + w.config.Timeout }
+
+func (w *worker) hasVersion2() bool {
+	return w.config.Directory.GetClusterVersion() >= keyspace.ClusterVersion2
+}

@@ -1,0 +1,83 @@
+package txn_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+)
+
+// holdCoupon locks the coupon with an attempt that cannot be settled until the interception ends.
+func (c *cluster) holdCoupon(observe func(simenv.Message)) *outcome {
+	c.Intercept(func(message simenv.Message) bool {
+		observe(message)
+		isHolder := false
+		visitCommands(message, func(command *kv.Command) {
+			isHolder = isHolder || !command.Op.HasMutation() && string(command.Key) == string(makeKey(primaryTable, "holder"))
+		})
+		return !isHolder
+	})
+	holder := submitTransaction(c.newCoordinator(c.AddHost("holder").Start(), 0), "holder", redeem)
+	c.RunFor(10 * time.Millisecond)
+	return holder
+}
+
+func TestFailingTransactionsDoNotQueueForAContendedKey(t *testing.T) {
+	const count = 500
+	c := newStockedCluster(t, simenv.Config{}, 4)
+	queuedCount := 0
+	c.holdCoupon(func(message simenv.Message) {
+		if containsOp(message, kv.OpPrewriteFirst) {
+			queuedCount++
+		}
+	})
+	c.RunFor(200 * time.Millisecond) // The contenders' start_ts are then younger.
+	overdraw := kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: -5}
+	require.Equal(t, map[kv.Status]int{kv.StatusFenced: count}, c.countStatuses(submitMany(c.coordinator, count, redeem, overdraw)...))
+	require.Zero(t, queuedCount)
+}
+
+func TestQueuedTransactionFailsOnceAnotherKeyRunsOut(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 1)
+	c.holdCoupon(func(simenv.Message) {})
+	c.RunFor(200 * time.Millisecond)
+	waiters := submitMany(c.coordinator, 100, redeem, takeUnit)
+	c.RunFor(time.Second)
+	require.Zero(t, waiters[0].finishCount)
+
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(submitTransaction(c.coordinator, "last unit", takeUnit)))
+	require.Equal(t, map[kv.Status]int{kv.StatusFenced: len(waiters)}, c.countStatuses(waiters...))
+}
+
+func TestExhaustedKeyIsCheckedWithoutAnyLock(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 0)
+	for i := range 4 { // Each worker learns of the bound.
+		c.countStatuses(submitTransaction(c.coordinator, fmt.Sprint("first-", i), takeUnit))
+	}
+	c.RunFor(time.Second)
+	counts := c.countCommands()
+	require.Equal(t, map[kv.Status]int{kv.StatusFenced: 10}, c.countStatuses(submitMany(c.coordinator, 10, takeUnit, redeem)...))
+	require.Equal(t, map[kv.Op]int{kv.OpCheck: 10, kv.OpFence: 10}, counts)
+}
+
+func TestVersion1ClusterGetsNoNewCommand(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 4)
+	c.version = keyspace.ClusterVersion1
+	counts := c.countCommands()
+	for round := range 3 {
+		var outcomes []*outcome
+		for i := range 50 {
+			outcomes = append(outcomes, submitTransaction(c.coordinator, fmt.Sprint(round, "-", i), takeUnit))
+		}
+		require.Zero(t, c.countStatuses(outcomes...)[0])
+	}
+	require.Positive(t, counts[kv.OpPrewriteFirst])
+	for op := range counts {
+		require.LessOrEqual(t, op, kv.OpGetStatistics)
+	}
+}
