@@ -10,13 +10,15 @@ import (
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
-// orderBatch is a decoded PlaceOrdersRequest, and the handler of its orders.
+// orderBatch is a decoded part of a PlaceOrdersRequest, and the handler of its orders.
+// They share allocations, so memory is released with the last result.
 type orderBatch struct {
-	// orders is empty if orderCount exceeds jorvikv1.MaxBatchSize.
-	orders     []*jorvikv1.PlaceOrderRequest
-	orderCount int
-	// resultCost estimates the memory that one unsent result keeps alive.
+	orders []*jorvikv1.PlaceOrderRequest
+	memory reservation
+	// resultCost is one order's share of memory.
 	resultCost int
+	// sentCount belongs to the stream's sender.
+	sentCount int
 
 	stream        *orderStream
 	firstSequence uint64
@@ -28,25 +30,53 @@ func (b *orderBatch) FinishPlacement(index int, outcome order.Outcome, err error
 	b.stream.queueResult(placementResult{batch: b, index: index, outcome: outcome, err: err})
 }
 
-// UnmarshalVT decodes a PlaceOrdersRequest for jorvikv1.Codec, with five
-// allocations where the generated decoder makes seven per order. Of an order
-// with too many lines it keeps one line more than validation accepts.
-func (b *orderBatch) UnmarshalVT(data []byte) error {
-	fields := fieldReader{data: data, end: len(data)}
-	for fields.next() {
+// countOrders counts the orders of a PlaceOrdersRequest, up to one more than the limit.
+func countOrders(message []byte) (orderCount int, err error) {
+	fields := fieldReader{data: message, end: len(message)}
+	for orderCount <= jorvikv1.MaxBatchSize && fields.next() {
 		if fields.tag == tagBatchOrder {
-			b.orderCount++
+			orderCount++
 		}
 	}
-	if fields.err != nil || b.orderCount == 0 || b.orderCount > jorvikv1.MaxBatchSize {
-		return fields.err
+	return orderCount, fields.err
+}
+
+// batchExtent describes a prefix of an encoded PlaceOrdersRequest.
+type batchExtent struct {
+	size, orderCount int
+	cost             int64
+}
+
+// measureBatch returns the longest prefix of message that costs at most maxCost, and has at
+// least one order if there is any. countOrders has found message well formed.
+func measureBatch(message []byte, maxCost int64) (extent batchExtent) {
+	for fields := (fieldReader{data: message, end: len(message)}); fields.next(); {
+		if fields.tag != tagBatchOrder {
+			continue
+		}
+		lineCount := 0
+		for order := fields.enterMessage(); lineCount <= jorvikv1.MaxLineCount && order.next(); {
+			if order.tag == tagLine {
+				lineCount++
+			}
+		}
+		cost := extent.cost + int64(orderCost+lineCost*lineCount+requestByteCost*(fields.offset-extent.size))
+		if cost > maxCost && extent.orderCount > 0 {
+			break
+		}
+		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, cost: cost}
 	}
-	const decodedOrderSize = 512
-	b.resultCost = decodedOrderSize + len(data)/b.orderCount
-	b.orders = make([]*jorvikv1.PlaceOrderRequest, 0, b.orderCount)
-	orders := make([]jorvikv1.PlaceOrderRequest, b.orderCount)
-	decoder := orderDecoder{text: string(data), slabSize: b.orderCount, linePointers: make([]*jorvikv1.OrderLine, 0, b.orderCount)}
-	for fields.offset = 0; fields.next(); {
+	return extent
+}
+
+// decode decodes a PlaceOrdersRequest of orderCount orders, with five allocations where
+// the generated decoder makes seven per order. Of an order with too many lines it keeps
+// one line more than validation accepts.
+func (b *orderBatch) decode(data []byte, orderCount int) error {
+	b.orders = make([]*jorvikv1.PlaceOrderRequest, 0, orderCount)
+	orders := make([]jorvikv1.PlaceOrderRequest, orderCount)
+	decoder := orderDecoder{text: string(data), slabSize: orderCount, linePointers: make([]*jorvikv1.OrderLine, 0, orderCount)}
+	for fields := (fieldReader{data: data, end: len(data)}); fields.next(); {
 		if fields.tag != tagBatchOrder {
 			continue
 		}

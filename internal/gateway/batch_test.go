@@ -28,6 +28,17 @@ func encodeOrders(tb testing.TB, orderCount, lineCount int) []byte {
 	return data
 }
 
+// decodeMessage decodes message as a stream does, and returns the orders of all its batches.
+func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrderRequest, err error) {
+	orderCount, err := countOrders(message)
+	for err == nil && len(orders) < orderCount {
+		batch, extent := new(orderBatch), measureBatch(message, maxCost)
+		err = batch.decode(message[:extent.size], extent.orderCount)
+		orders, message = append(orders, batch.orders...), message[extent.size:]
+	}
+	return orders, err
+}
+
 // FuzzOrderBatch compares the decoder with the standard one.
 func FuzzOrderBatch(f *testing.F) {
 	f.Add(encodeOrders(f, 3, 2))
@@ -36,17 +47,16 @@ func FuzzOrderBatch(f *testing.F) {
 	f.Add([]byte{0x0a, 0x07, 0x08, 0x01, 0x7d, 1, 2, 3, 4, 0x13, 0x14}) // A wrong wire type, unknown fields and a group.
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected jorvikv1.PlaceOrdersRequest
-		var batch orderBatch
 		input := slices.Clone(data)
-		err := batch.UnmarshalVT(input)
+		orders, err := decodeMessage(input, 4*orderCost)
 		clear(input) // gRPC reuses the buffer.
 		// The standard decoder is stricter: it also validates UTF-8.
-		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, &expected) != nil {
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, &expected) != nil || len(expected.Orders) > jorvikv1.MaxBatchSize {
 			return
 		}
 		require.NoError(t, err)
-		require.Len(t, expected.Orders, batch.orderCount)
-		for index, actual := range batch.orders {
+		require.Len(t, orders, len(expected.Orders))
+		for index, actual := range orders {
 			expectedOrder := expected.Orders[index]
 			expectedOrder.Lines = expectedOrder.Lines[:min(len(expectedOrder.Lines), jorvikv1.MaxLineCount+1)]
 			require.True(t, proto.Equal(expectedOrder, actual), "expected %v, actual %v", expectedOrder, actual)
@@ -57,8 +67,19 @@ func FuzzOrderBatch(f *testing.F) {
 func TestTruncatedBatchIsAnError(t *testing.T) {
 	data := encodeOrders(t, 1, 2)
 	for size := 1; size < len(data); size++ {
-		require.Error(t, new(orderBatch).UnmarshalVT(data[:size]), "size %d", size)
+		_, err := decodeMessage(data[:size], maxBatchCost)
+		require.Error(t, err, "size %d", size)
 	}
+}
+
+func TestBatchStaysWithinItsCost(t *testing.T) {
+	usual := encodeOrders(t, 2048, 1)
+	require.Equal(t, 2048, measureBatch(usual, int64(batchByteCost*len(usual))).orderCount)
+	carts := encodeOrders(t, 1000, jorvikv1.MaxLineCount)
+	extent := measureBatch(carts, maxBatchCost)
+	require.LessOrEqual(t, extent.cost, int64(maxBatchCost))
+	require.Greater(t, extent.cost, int64(extent.orderCount*jorvikv1.MaxLineCount*lineCost))
+	require.Equal(t, 1, measureBatch(carts, 0).orderCount)
 }
 
 // discardingCoordinator leaves only the gateway's own work to measure.
@@ -72,11 +93,11 @@ func BenchmarkOrderBatch(b *testing.B) {
 	service := order.NewService(order.Config{Runtime: loop.NewSystem(), Coordinator: discardingCoordinator{}})
 	defer service.Close()
 	batch := new(orderBatch)
-	require.NoError(b, batch.UnmarshalVT(data))
+	require.NoError(b, batch.decode(data, 1000))
 	for name, run := range map[string]func() error{
 		"decode with the standard decoder":  func() error { return proto.Unmarshal(data, new(jorvikv1.PlaceOrdersRequest)) },
 		"decode with the generated decoder": func() error { return new(jorvikv1.PlaceOrdersRequest).UnmarshalVT(data) },
-		"decode into slabs":                 func() error { return new(orderBatch).UnmarshalVT(data) },
+		"decode into slabs":                 func() error { _, err := decodeMessage(data, maxBatchCost); return err },
 		"validate and build mutations":      func() error { service.PlaceOrders(batch.orders, batch); return nil },
 	} {
 		b.Run(name, func(b *testing.B) {

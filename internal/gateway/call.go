@@ -78,6 +78,11 @@ func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asy
 
 // runMethod admits an authorized call, and waits for its result.
 func runMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	memory := getCallMemory(ctx)
+	if err := memory.beginWork(estimateReadCost(request)); err != nil {
+		return nil, err
+	}
+	defer memory.beginClientWait()
 	if !admitCall(&g.callCount, g.limits.callCount) {
 		return nil, status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", g.limits.callCount)
 	}
@@ -87,7 +92,20 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 		g.callCount.Add(-1)
 		results <- callResult[*Response]{response, err}
 	})
-	return receiveResult(ctx, results)
+	select {
+	case result := <-results:
+		return result.value, result.err
+	case <-ctx.Done():
+		work := memory.detachWork()
+		go func() {
+			defer work.release()
+			select {
+			case <-results:
+			case <-g.draining.Done(): // A closed coordinator calls no callback.
+			}
+		}()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
 }
 
 type callResult[Value any] struct {
@@ -96,13 +114,9 @@ type callResult[Value any] struct {
 }
 
 // awaitResult calls start, and blocks until its callback runs or ctx ends.
-func awaitResult[Value any](ctx context.Context, start func(done func(Value, error))) (Value, error) {
+func awaitResult[Value any](ctx context.Context, start func(done func(Value, error))) (value Value, err error) {
 	results := make(chan callResult[Value], 1)
 	start(func(value Value, err error) { results <- callResult[Value]{value, err} })
-	return receiveResult(ctx, results)
-}
-
-func receiveResult[Value any](ctx context.Context, results <-chan callResult[Value]) (value Value, err error) {
 	select {
 	case result := <-results:
 		return result.value, result.err

@@ -54,7 +54,10 @@ func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config
 	configure(&config)
 	f := &fixture{t: t, ctx: t.Context(), gateway: Start(config), baseURL: "http://" + config.HTTPListener.Addr().String()}
 	f.closeGateway = sync.OnceValue(f.gateway.Close)
-	t.Cleanup(func() { require.NoError(t, f.closeGateway()) })
+	t.Cleanup(func() {
+		require.NoError(t, f.closeGateway())
+		waitUntil(t, func() bool { return f.gateway.memory.usedBytes.Load() == 0 && f.gateway.memory.overdraft.Load() == nil })
+	})
 
 	var err error
 	f.connection, err = grpc.NewClient(config.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))

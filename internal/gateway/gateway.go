@@ -46,7 +46,7 @@ type Config struct {
 	Seeds         []keyspace.Address
 	Credentials   security.Credentials
 	Authenticator *security.Authenticator
-	// MemoryBudget determines the limits on connections, streams and calls.
+	// MemoryBudget determines the limits on connections, streams, calls and their bytes.
 	MemoryBudget process.ByteSize
 	// AbandonRate is the share of placement attempts that stop as in a crash. It
 	// lets tests measure the settlement of orphaned locks (journal/gateway.md), and
@@ -75,6 +75,7 @@ type Gateway struct {
 	reachedAt atomic.Pointer[time.Time]
 
 	limits                 limits
+	memory                 *memoryPool
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
 	// draining is done once Close has been called.
@@ -90,7 +91,7 @@ func Start(config Config) *Gateway {
 	system, limits := loop.NewSystem(), computeLimits(config.MemoryBudget)
 	g := &Gateway{
 		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits, gracePeriod: defaultGracePeriod,
-		pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
+		memory: newMemoryPool(limits.poolCapacity), pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
 	}
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
@@ -105,15 +106,15 @@ func Start(config Config) *Gateway {
 
 	g.grpcServer = g.newGRPCServer()
 	g.updateHealth()
-	listener := limitConnections(grpcListener{config.Listener}, limits.connectionCount)
+	listener := &limitedListener{Listener: grpcListener{config.Listener}, memory: g.memory, limit: limits.connectionCount, isGRPC: true}
 	g.goroutines.Go(func() {
 		if err := g.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			config.Logger.Error("the gRPC listener failed", "error", err)
 			g.startDrain()
 		}
 	})
-	g.httpListener = limitConnections(config.HTTPListener, limits.connectionCount)
-	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.newHTTPHandler(), config.Logger)
+	g.httpListener = &limitedListener{Listener: config.HTTPListener, memory: g.memory, limit: limits.connectionCount}
+	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, accountForRequests(g.newHTTPHandler()), config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)
 	return g
@@ -127,6 +128,8 @@ func (g *Gateway) runPeriodicTasks() {
 			g.updateHealth()
 		case now := <-sampleTicks:
 			g.traffic.closeSample(now)
+			g.memory.evictStalled()
+			reservedBytes.Set(float64(g.memory.usedBytes.Load()))
 		case <-g.draining.Done():
 			g.health.Shutdown()
 			return

@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	// A stream carries about 50 MB/s at full rate. Fixed windows spare it the
-	// ramp-up of gRPC's estimate in the first second of a sale.
-	streamWindowSize     = 2 << 20
+	// Fixed windows spare a stream the ramp-up of gRPC's estimate in the first second of a sale.
+	// gRPC refills a connection's window on receipt, so only the streams' windows bound memory.
 	connectionWindowSize = 16 << 20
 	socketBufferSize     = 128 << 10
 	maxHeaderSize        = 16 << 10
@@ -41,12 +40,12 @@ var serviceNames = []string{
 
 func (g *Gateway) newGRPCServer() *grpc.Server {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(jorvikv1.Codec{}),
-		grpc.MaxRecvMsgSize(jorvikv1.MaxMessageSize),
+		grpc.ForceServerCodecV2(replyCodec{}),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(uint32(g.limits.callCount)),
-		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticStreamWindowSize(int32(g.limits.windowSize)),
 		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.ReadBufferSize(readQuantum),
 		grpc.WriteBufferSize(socketBufferSize),
 		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(g.limits.callCount)/8))),
 		grpc.ConnectionTimeout(10 * time.Second),
@@ -59,13 +58,13 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 	if tlsConfig := g.config.Credentials.Public; tlsConfig != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
 	}
-	server := grpc.NewServer(options...)
+	server := accountingServer{grpc.NewServer(options...), g.limits.windowSize}
 	jorvikv1.RegisterOrderServiceServer(server, orderServer{Gateway: g})
 	jorvikv1.RegisterCatalogServiceServer(server, catalogServer{Gateway: g})
 	jorvikv1.RegisterAdminServiceServer(server, adminServer{Gateway: g})
 	healthpb.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
-	return server
+	return server.Server
 }
 
 // authenticateStream refuses a caller without a valid token before its message

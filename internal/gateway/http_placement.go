@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"io"
 	"net/http"
 
 	"google.golang.org/grpc/codes"
@@ -11,7 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
-// maxSmallBodySize bounds what is allocated for a body before it has arrived.
+// maxSmallBodySize exceeds the body of a usual order.
 const maxSmallBodySize = 4 << 10
 
 var jsonContentType = []string{"application/json"}
@@ -23,8 +22,8 @@ func isSmallPlacement(r *http.Request) bool {
 }
 
 // servePlacement answers as the transcoder's PlaceOrder route does.
-func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request) {
-	body, err := g.runPlacement(r)
+func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request, requestBody []byte) {
+	body, err := g.runPlacement(r, requestBody)
 	if err != nil {
 		writeCallError(w, err)
 		return
@@ -33,16 +32,15 @@ func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(body) // A failed write means that the client has gone.
 }
 
-func (g *Gateway) runPlacement(r *http.Request) (responseBody []byte, err error) {
+func (g *Gateway) runPlacement(r *http.Request, body []byte) (responseBody []byte, err error) {
 	if err := g.authorize(r.Header["Authorization"], security.RoleOrder); err != nil {
 		return nil, err
 	}
-	body, request := make([]byte, r.ContentLength), new(jorvikv1.PlaceOrderRequest)
-	if _, err = io.ReadFull(r.Body, body); err == nil && !decodePlainOrder(string(body), request) {
-		err = decodeRequestJSON(body, request)
-	}
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+	request := new(jorvikv1.PlaceOrderRequest)
+	if !decodePlainOrder(string(body), request) {
+		if err := decodeRequestJSON(body, request); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
 	}
 	response, err := runWrite(r.Context(), g, g.placeOrder, request)
 	if err != nil {

@@ -14,6 +14,9 @@ const (
 	// The limits are proportional to the memory budget between these two.
 	minScaledMemory = 256 * process.MiB
 	maxScaledMemory = 4 * process.GiB
+
+	// A stream carries at least three quarters of its window per round trip, and about 50 MB/s at full rate.
+	minWindowSize, maxWindowSize = 128 << 10, 2 << 20
 )
 
 // limits are those that docs/api.md states. The coordinator limits the transactions.
@@ -25,20 +28,26 @@ type limits struct {
 	// progress. Further calls wait, rather than overflow the coordinator's queues
 	// and fail halfway.
 	pageRowCount, writtenRowCount int64
-	// backlogBytes is shared by the unsent results of all streams.
-	backlogBytes int64
+	// poolCapacity leaves the other half of the budget to garbage and the runtime.
+	poolCapacity int64
+	// windowSize is what a gRPC stream can receive unasked, and is reserved for it. The most
+	// connections and streams together leave a fifth of poolCapacity for requests.
+	windowSize int64
 }
 
 func computeLimits(memoryBudget process.ByteSize) limits {
-	memoryBudget = min(max(memoryBudget, minScaledMemory), maxScaledMemory)
-	scale := func(maxLimit int64) int64 { return maxLimit * int64(memoryBudget) / int64(maxScaledMemory) }
+	memoryBudget = max(memoryBudget, minScaledMemory)
+	scale := func(maxLimit int64) int64 {
+		return maxLimit * int64(min(memoryBudget, maxScaledMemory)) / int64(maxScaledMemory)
+	}
 	return limits{
 		connectionCount: scale(16_384),
 		streamCount:     scale(4_096),
 		callCount:       scale(65_536),
 		pageRowCount:    scale(320_000),
 		writtenRowCount: max(scale(60_000), jorvikv1.MaxBatchSize),
-		backlogBytes:    scale(512 << 20),
+		poolCapacity:    int64(memoryBudget / 2),
+		windowSize:      min(max(minWindowSize*int64(memoryBudget/maxScaledMemory), minWindowSize), maxWindowSize),
 	}
 }
 

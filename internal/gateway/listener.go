@@ -1,48 +1,181 @@
 package gateway
 
 import (
+	"cmp"
 	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-// limitedListener closes the connections above its limit at once, so that their
-// clients try another gateway. netutil.LimitListener would leave them waiting.
+const (
+	// A connection above the limit lasts for healthOnlyTimeout, or until healthOnlyCount newer ones have arrived.
+	healthOnlyCount   = 128
+	healthOnlyTimeout = 5 * time.Second
+	// After it has refused a gRPC call, it lasts only for refusalFlushTimeout.
+	refusalFlushTimeout = 100 * time.Millisecond
+
+	// net/http parses up to maxHTTPHeaderSize bytes before it calls a handler, into a map that
+	// can be httpHeaderByteCost times as large. httpConnectionCost covers a usual header.
+	usualHTTPHeaderSize = 4 << 10
+	maxHTTPHeaderSize   = 68 << 10
+	httpHeaderByteCost  = 24
+
+	// gRPC queues a status for each call that it reads while a write is blocked, without a bound.
+	// Reads therefore stop after maxBlockedInputSize bytes, which hold up to 2,000 calls.
+	maxBlockedInputSize = 64 << 10
+	blockedInputCost    = 2 << 20
+)
+
+// limitedListener gives each connection a memory account. A connection above the limit serves
+// only health checks, and briefly, so that its client tries another gateway.
+// netutil.LimitListener would leave both waiting.
 type limitedListener struct {
 	net.Listener
-	limit     int64
-	openCount atomic.Int64
+	memory *memoryPool
+	limit  int64
+	isGRPC bool
+	// openCount excludes the connections of healthOnly, a ring that only Accept uses.
+	openCount       atomic.Int64
+	healthOnly      [healthOnlyCount]net.Conn
+	healthOnlyIndex int
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &limitedConnection{Conn: socket, listener: l}
+	c.mutex.Lock() // An eviction must not close c before it is complete.
+	defer c.mutex.Unlock()
+	closeConnection := func() { _ = c.Close() }
+	c.account = l.memory.openAccount(closeConnection)
+	c.buffers.account, c.input.account = c.account, c.account
+	cost := int64(httpConnectionCost)
+	if l.isGRPC {
+		cost = grpcConnectionCost
+	}
+	if l.openCount.Load() < l.limit && c.buffers.tryResize(cost) {
+		l.openCount.Add(1)
+		return c, nil
+	}
+	refusedConnections.Inc()
+	c.isHealthOnly, c.expiry = true, time.AfterFunc(healthOnlyTimeout, closeConnection)
+	if oldest := l.healthOnly[l.healthOnlyIndex]; oldest != nil {
+		_ = oldest.Close()
+	}
+	l.healthOnly[l.healthOnlyIndex], l.healthOnlyIndex = c, (l.healthOnlyIndex+1)%healthOnlyCount
+	return c, nil
 }
 
 type limitedConnection struct {
 	net.Conn
-	release func()
+	listener     *limitedListener
+	account      *account
+	isHealthOnly bool
+	expiry       *time.Timer
+	buffers      reservation
+	// input pays for inputSize bytes that no call accounts for: an incomplete HTTP
+	// header, or what gRPC has read during the current write.
+	input     reservation
+	inputSize atomic.Int64
+
+	httpRequestCount atomic.Int64
+	// writeMutex is held during a write to a gRPC connection.
+	writeMutex sync.Mutex
+	isWriting  atomic.Bool
+
+	mutex    sync.Mutex
+	isClosed bool
 }
 
-func limitConnections(listener net.Listener, limit int64) *limitedListener {
-	return &limitedListener{Listener: listener, limit: limit}
+// connectionAddress leads from a call to its connection, which neither server exposes otherwise.
+type connectionAddress struct {
+	net.Addr
+	connection *limitedConnection
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.openCount.Load() < l.limit {
-			l.openCount.Add(1)
-			return &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.openCount.Add(-1) })}, nil
-		}
-		refusedConnections.Inc()
-		_ = connection.Close()
+func (c *limitedConnection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
+
+func getConnection(localAddress net.Addr) *limitedConnection {
+	return localAddress.(connectionAddress).connection
+}
+
+func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if c.listener.isGRPC {
+		c.waitForBlockedWrite(count)
+		return count, err
+	}
+	if headerError := c.chargeHTTPHeader(count); headerError != nil {
+		return 0, cmp.Or(err, headerError)
+	}
+	return count, err
+}
+
+func (c *limitedConnection) chargeHTTPHeader(readSize int) error {
+	if c.httpRequestCount.Load() > 0 {
+		return nil
+	}
+	size := c.inputSize.Add(int64(readSize))
+	if size <= usualHTTPHeaderSize {
+		return nil
+	}
+	if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
+		return errNoMemory
+	}
+	c.input.beginClientWait()
+	return nil
+}
+
+// beginHTTPRequest increments httpRequestCount, which the caller decrements later.
+func (c *limitedConnection) beginHTTPRequest() {
+	c.httpRequestCount.Add(1)
+	if c.inputSize.Swap(0) > usualHTTPHeaderSize {
+		c.input.release()
 	}
 }
 
+func (c *limitedConnection) waitForBlockedWrite(readSize int) {
+	if !c.isWriting.Load() || c.inputSize.Add(int64(readSize)) <= maxBlockedInputSize {
+		return
+	}
+	c.input.forceGrowth(blockedInputCost)
+	c.input.beginClientWait()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.input.release()
+}
+
+func (c *limitedConnection) Write(data []byte) (int, error) {
+	if c.listener.isGRPC {
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
+		c.inputSize.Store(0)
+		c.isWriting.Store(true)
+		defer c.isWriting.Store(false)
+	}
+	return c.Conn.Write(data)
+}
+
 func (c *limitedConnection) Close() error {
-	c.release()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.isClosed = true
+		c.account.close()
+		c.buffers.release()
+		c.input.release()
+		if c.isHealthOnly {
+			c.expiry.Stop()
+		} else {
+			c.listener.openCount.Add(-1)
+		}
+	}
 	return c.Conn.Close()
 }
 

@@ -25,3 +25,34 @@ func TestYieldingConnectionDeliversABacklogInQuanta(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, append(first[:count], rest...))
 }
+
+// pipeListener accepts one end of a pipe.
+type pipeListener struct {
+	net.Listener
+	connection net.Conn
+}
+
+func (l pipeListener) Accept() (net.Conn, error) { return l.connection, nil }
+
+func TestGRPCConnectionStopsReadingWhileAWriteIsBlocked(t *testing.T) {
+	client, server := net.Pipe()
+	pool := newMemoryPool(1 << 30)
+	connection, err := (&limitedListener{Listener: pipeListener{connection: server}, memory: pool, limit: 1, isGRPC: true}).Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	go func() { _, _ = connection.Write([]byte{1, 2}) }()
+	_, err = client.Read(make([]byte, 1))
+	require.NoError(t, err)
+	go func() { _, _ = client.Write(make([]byte, 2*maxBlockedInputSize)) }()
+	readErrors := make(chan error, 1)
+	go func() {
+		_, err := io.CopyN(io.Discard, connection, 2*maxBlockedInputSize)
+		readErrors <- err
+	}()
+	waitUntil(t, func() bool { return pool.usedBytes.Load() == grpcConnectionCost+blockedInputCost })
+	require.Empty(t, readErrors)
+	_, err = client.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, <-readErrors)
+	require.EqualValues(t, grpcConnectionCost, pool.usedBytes.Load())
+}

@@ -10,12 +10,22 @@ import (
 
 var refusedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_gateway_refused_connections_total",
-	Help: "Connections closed at once because the listener was at its limit.",
+	Help: "Connections that served only health checks because the gateway was at its limit of connections or memory.",
 })
 
 var refusedCalls = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_gateway_refused_calls_total",
-	Help: "Calls and streams refused because the gateway was at its limit of either.",
+	Help: "Calls and streams refused because the gateway was at its limit of either, or of memory.",
+})
+
+var evictedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_evicted_connections_total",
+	Help: "Connections closed because their clients had stalled while other requests needed their memory.",
+})
+
+var reservedBytes = metrics.Gateway.NewGauge(prometheus.GaugeOpts{
+	Name: "jorvik_gateway_reserved_bytes",
+	Help: "Memory reserved for connections, requests and replies. The limit is half of the memory budget.",
 })
 
 var (

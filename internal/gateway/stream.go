@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -18,14 +19,21 @@ import (
 )
 
 const (
-	// A stream stops reading while its unsent results cost more than its share of
-	// limits.backlogBytes. Orders in progress do not count: those that wait for one
-	// unavailable shard must not delay the others.
+	// A stream stops reading while its unsent results cost more than maxStreamBacklogBytes.
+	// Orders in progress do not count: those that wait for one unavailable shard must not
+	// delay the others.
 	maxStreamBacklogBytes = 32 << 20
+
+	// A message is decoded in batches that cost at most batchByteCost times its size, and at
+	// most maxBatchCost. A usual message is one batch.
+	batchByteCost = 32
+	maxBatchCost  = 8 << 20
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
 )
+
+var errTooManyOrders = status.Errorf(codes.InvalidArgument, "a message has more than the maximum of %d orders, none of which was placed", jorvikv1.MaxBatchSize)
 
 // placementResult is the result of batch.orders[index].
 type placementResult struct {
@@ -37,16 +45,33 @@ type placementResult struct {
 
 func (r *placementResult) getRequest() *jorvikv1.PlaceOrderRequest { return r.batch.orders[r.index] }
 
+// resultQueue holds the results of one round of a stream's sender. An idle stream has none.
+type resultQueue struct {
+	results []placementResult
+	encoder resultEncoder
+}
+
+var resultQueues = sync.Pool{New: func() any { return new(resultQueue) }}
+
+// messageStream is the part of grpcCall that an orderStream uses.
+type messageStream interface {
+	Context() context.Context
+	readMessageSize() (int, error)
+	readMessage(size int) (mem.Buffer, error)
+	SendMsg(response any) error
+}
+
 // orderStream serves one PlaceOrders call. One goroutine receives orders; the
 // call's own goroutine sends, in each message, the results queued since the last.
 type orderStream struct {
 	gateway *Gateway
-	stream  grpc.ServerStream
+	stream  messageStream
+	account *account
 
 	// mutex guards the fields below it.
 	mutex               sync.Mutex
 	canSend, canReceive sync.Cond
-	queue               []placementResult
+	queue               *resultQueue
 	backlogBytes        int
 	// acceptedCount is also the sequence of the next order.
 	acceptedCount, sentCount uint64
@@ -65,13 +90,15 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", s.limits.streamCount)
 	}
 	defer s.streamCount.Add(-1)
-	orders := newOrderStream(s.Gateway, stream)
+	call := stream.(*grpc.GenericServerStream[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]).ServerStream.(*grpcCall)
+	call.memory.endClientWait() // A stream may be idle.
+	orders := newOrderStream(s.Gateway, call, call.memory.account)
 	defer context.AfterFunc(s.draining, orders.startDrain)()
 	return orders.serve()
 }
 
-func newOrderStream(gateway *Gateway, stream grpc.ServerStream) *orderStream {
-	s := &orderStream{gateway: gateway, stream: stream}
+func newOrderStream(gateway *Gateway, stream messageStream, account *account) *orderStream {
+	s := &orderStream{gateway: gateway, stream: stream, account: account}
 	s.canSend.L, s.canReceive.L = &s.mutex, &s.mutex
 	return s
 }
@@ -82,26 +109,63 @@ func (s *orderStream) serve() error {
 }
 
 func (s *orderStream) receiveOrders() error {
+	memory := &reservation{account: s.account}
 	for {
-		batch := &orderBatch{stream: s}
-		if err := s.stream.RecvMsg(batch); errors.Is(err, io.EOF) {
+		size, err := s.stream.readMessageSize()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if batch.orderCount > jorvikv1.MaxBatchSize {
-			return status.Errorf(codes.InvalidArgument, "a message has %d orders, none of which was placed; the maximum is %d", batch.orderCount, jorvikv1.MaxBatchSize)
-		}
-		// The token may have been revoked since the stream was opened.
-		if err := s.gateway.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
+		err = s.receiveMessage(size, memory)
+		memory.release()
+		if err != nil {
 			return err
 		}
-		batch.receivedAt = time.Now()
+	}
+}
+
+// receiveMessage reserves memory for the message and prepays one batch, so that a stream
+// that has read a message never waits for another stream's memory.
+func (s *orderStream) receiveMessage(size int, memory *reservation) error {
+	batchCost := int64(min(batchByteCost*size, maxBatchCost))
+	if err := memory.resize(s.stream.Context(), int64(requestByteCost*size)+batchCost, 0); err != nil {
+		return err
+	}
+	memory.beginClientWait()
+	buffer, err := s.stream.readMessage(size)
+	if err != nil {
+		return err
+	}
+	defer buffer.Free()
+	memory.endClientWait()
+	receivedAt, message := time.Now(), buffer.ReadOnlyData()
+	orderCount, err := countOrders(message)
+	if err != nil {
+		return convertDecodingError(err)
+	} else if orderCount > jorvikv1.MaxBatchSize {
+		return errTooManyOrders
+	}
+	// The token may have been revoked since the stream was opened.
+	if err := s.gateway.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
+		return err
+	}
+	for orderCount > 0 {
+		extent := measureBatch(message, batchCost)
+		batch := &orderBatch{stream: s, receivedAt: receivedAt, memory: reservation{account: s.account}, resultCost: int(extent.cost) / extent.orderCount}
+		s.reserveBatch(batch, extent.cost)
+		if err := batch.decode(message[:extent.size], extent.orderCount); err != nil {
+			batch.memory.release()
+			return convertDecodingError(err)
+		}
 		if !s.acceptBatch(batch) {
-			return nil
+			batch.memory.release()
+			return errDraining // The stream ends with its earlier error.
 		}
 		s.placeBatch(batch)
+		message, orderCount = message[extent.size:], orderCount-extent.orderCount
 	}
+	return nil
 }
 
 func (s *orderStream) placeBatch(batch *orderBatch) {
@@ -114,14 +178,24 @@ func (s *orderStream) placeBatch(batch *orderBatch) {
 	s.gateway.orders.PlaceOrders(batch.orders, batch)
 }
 
-// acceptBatch waits while the client is behind in reading, and numbers the orders.
-func (s *orderStream) acceptBatch(batch *orderBatch) bool {
-	backlogLimit := min(int(s.gateway.limits.backlogBytes/max(s.gateway.streamCount.Load(), 1)), maxStreamBacklogBytes)
+// reserveBatch waits while the client is behind in reading, or while memory is short and
+// the stream has earlier orders. A batch without earlier orders is the prepaid one.
+func (s *orderStream) reserveBatch(batch *orderBatch, cost int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.backlogBytes > backlogLimit && !s.isEnding {
+	for s.sentCount < s.acceptedCount && !s.isEnding {
+		if s.backlogBytes <= maxStreamBacklogBytes && batch.memory.tryResize(cost) {
+			return
+		}
 		s.canReceive.Wait()
 	}
+	batch.memory.forceGrowth(cost)
+}
+
+// acceptBatch numbers the orders, unless the stream is ending.
+func (s *orderStream) acceptBatch(batch *orderBatch) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isEnding {
 		return false
 	}
@@ -152,9 +226,12 @@ func (s *orderStream) stopAccepting(err error) {
 
 func (s *orderStream) queueResult(result placementResult) {
 	s.mutex.Lock()
-	s.queue = append(s.queue, result)
+	isFirst := s.queue == nil
+	if isFirst {
+		s.queue = resultQueues.Get().(*resultQueue)
+	}
+	s.queue.results = append(s.queue.results, result)
 	s.backlogBytes += result.batch.resultCost
-	isFirst := len(s.queue) == 1
 	s.mutex.Unlock()
 	if isFirst {
 		s.canSend.Signal()
@@ -164,8 +241,6 @@ func (s *orderStream) queueResult(result placementResult) {
 // sendResults continues after a failed send, so that the metrics, and a drain,
 // cover the orders of a client that has disconnected.
 func (s *orderStream) sendResults() error {
-	var results []placementResult
-	var encoder resultEncoder
 	var sendError error
 	sendResponse := func(response *jorvikv1.PlaceOrdersResponse) {
 		if sendError != nil {
@@ -176,25 +251,45 @@ func (s *orderStream) sendResults() error {
 		}
 	}
 	for {
-		var needsDrainNotice bool
-		if results, needsDrainNotice = s.exchangeResults(results); needsDrainNotice {
+		queue, needsDrainNotice := s.takeResults()
+		if needsDrainNotice {
 			sendResponse(&jorvikv1.PlaceOrdersResponse{Draining: true})
-		} else if len(results) == 0 {
+		} else if queue == nil {
 			return s.endError
 		}
-		s.gateway.traffic.recordResults(results)
-		for chunk := range slices.Chunk(results, maxResultCount) {
-			sendResponse(encoder.buildResponse(chunk))
+		if queue != nil {
+			s.gateway.traffic.recordResults(queue.results)
+			for chunk := range slices.Chunk(queue.results, maxResultCount) {
+				sendResponse(queue.encoder.buildResponse(chunk))
+				s.releaseResults(chunk)
+			}
+			queue.encoder.buildResponse(nil) // It drops the encoder's references to the batches.
+			queue.results = queue.results[:0]
+			resultQueues.Put(queue)
 		}
 	}
 }
 
-// exchangeResults releases sent, whose memory becomes the queue, and waits for
-// more results or the start of a drain. It returns neither at the end of the stream.
-func (s *orderStream) exchangeResults(sent []placementResult) (results []placementResult, needsDrainNotice bool) {
+// takeResults waits for results or the start of a drain. It returns neither at the end of the stream.
+func (s *orderStream) takeResults() (queue *resultQueue, needsDrainNotice bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.queue == nil && !s.needsDrainNotice && (!s.isEnding || s.sentCount < s.acceptedCount) {
+		s.canSend.Wait()
+	}
+	queue, needsDrainNotice = s.queue, s.needsDrainNotice
+	s.queue, s.needsDrainNotice = nil, false
+	return queue, needsDrainNotice
+}
+
+func (s *orderStream) releaseResults(sent []placementResult) {
 	sentBytes := 0
 	for index := range sent {
-		sentBytes += sent[index].batch.resultCost
+		batch := sent[index].batch
+		sentBytes += batch.resultCost
+		if batch.sentCount++; batch.sentCount == len(batch.orders) {
+			batch.memory.release()
+		}
 	}
 	clear(sent)
 
@@ -203,10 +298,4 @@ func (s *orderStream) exchangeResults(sent []placementResult) (results []placeme
 	s.sentCount += uint64(len(sent))
 	s.backlogBytes -= sentBytes
 	s.canReceive.Signal()
-	for len(s.queue) == 0 && !s.needsDrainNotice && (!s.isEnding || s.sentCount < s.acceptedCount) {
-		s.canSend.Wait()
-	}
-	results, needsDrainNotice = s.queue, s.needsDrainNotice
-	s.queue, s.needsDrainNotice = sent[:0], false
-	return results, needsDrainNotice
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,11 +18,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -151,15 +150,16 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 
 // blockedStream is a client that sends without end, and reads only once unblocked.
 type blockedStream struct {
-	grpc.ServerStream
 	message       []byte
 	receivedCount atomic.Int64
 	unblocked     chan error
 }
 
-func (s *blockedStream) RecvMsg(message any) error {
+func (s *blockedStream) readMessageSize() (int, error) { return len(s.message), nil }
+
+func (s *blockedStream) readMessage(int) (mem.Buffer, error) {
 	s.receivedCount.Add(1)
-	return message.(*orderBatch).UnmarshalVT(s.message)
+	return mem.SliceBuffer(s.message), nil
 }
 
 func (s *blockedStream) Context() context.Context { return context.Background() }
@@ -167,27 +167,37 @@ func (s *blockedStream) Context() context.Context { return context.Background() 
 func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
 
 func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// Orders without lines are answered at once, with no cluster.
-		client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-		gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder(), limits: computeLimits(maxScaledMemory)}
-		gateway.config.Authenticator = new(security.Authenticator)
-		gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
-		stream := newOrderStream(gateway, client)
-		ended := make(chan error)
-		go func() { ended <- stream.serve() }()
-		synctest.Wait()
-		blockedCount := client.receivedCount.Load()
-		require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
-
-		for client.receivedCount.Load() == blockedCount {
-			client.unblocked <- nil
+	for _, capacity := range []int64{1 << 30, 32 << 20, 1 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			// Orders without lines are answered at once, with no cluster.
+			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
+			gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder()}
+			gateway.config.Authenticator = new(security.Authenticator)
+			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
+			pool := newMemoryPool(capacity)
+			stream := newOrderStream(gateway, client, pool.openAccount(nil))
+			ended := make(chan error)
+			go func() { ended <- stream.serve() }()
 			synctest.Wait()
-		}
-		client.unblocked <- io.ErrClosedPipe
-		require.ErrorIs(t, <-ended, io.ErrClosedPipe)
-		require.Equal(t, stream.acceptedCount, stream.sentCount)
-	})
+			blockedCount := client.receivedCount.Load()
+			if batchCost := measureBatch(client.message, maxBatchCost).cost; capacity/2 > maxStreamBacklogBytes {
+				require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
+			} else {
+				require.LessOrEqual(t, pool.usedBytes.Load(), max(capacity/2, batchCost))
+			}
+
+			for client.receivedCount.Load() == blockedCount {
+				client.unblocked <- nil
+				synctest.Wait()
+			}
+			client.unblocked <- io.ErrClosedPipe
+			require.ErrorIs(t, <-ended, io.ErrClosedPipe)
+			synctest.Wait()
+			require.Equal(t, stream.acceptedCount, stream.sentCount)
+			require.Zero(t, pool.usedBytes.Load())
+			require.Nil(t, pool.overdraft.Load())
+		})
+	}
 }
 
 func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
@@ -214,28 +224,9 @@ func TestLimitsFollowTheMemoryBudget(t *testing.T) {
 	smallest := computeLimits(0)
 	require.EqualValues(t, 4_096, smallest.callCount)
 	require.GreaterOrEqual(t, min(smallest.pageRowCount, smallest.writtenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
-}
-
-func TestConnectionsAboveTheLimitAreClosed(t *testing.T) {
-	listener := limitConnections(freeporttest.Listen(t), 1)
-	defer listener.Close()
-	accepted := make(chan net.Conn)
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			accepted <- connection
-		}
-	}()
-	dial := func() net.Conn {
-		connection, err := net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		return connection
+	for _, budget := range []process.ByteSize{0, process.GiB, 4 * process.GiB, 7 * process.GiB, 64 * process.GiB} {
+		l := computeLimits(budget)
+		idleCost := l.connectionCount*(grpcConnectionCost+httpConnectionCost) + l.streamCount*(callCost+l.windowSize)
+		require.LessOrEqual(t, idleCost, l.poolCapacity*4/5, "idle clients would starve the others at a budget of %v", budget)
 	}
-	dial()
-	first := <-accepted
-	_, err := dial().Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-	require.NoError(t, first.Close())
-	dial()
-	require.NoError(t, (<-accepted).Close())
 }

@@ -47,13 +47,22 @@ func (g *Gateway) newTranscoder() http.Handler {
 				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
 		case r.Method == http.MethodPost && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
-		case isSmallPlacement(r):
-			g.servePlacement(w, r)
 		default:
-			r.Body = http.MaxBytesReader(w, r.Body, jorvikv1.MaxMessageSize)
-			mux.ServeHTTP(w, r)
+			g.serveCall(w, r, mux)
 		}
 	})
+}
+
+func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, transcoder http.Handler) {
+	switch body, err := readBody(w, r); {
+	case err != nil:
+		writeCallError(w, err)
+	case isSmallPlacement(r):
+		g.servePlacement(w, r, body)
+	default:
+		r.Body = bufferedBody{http.NoBody, body}
+		transcoder.ServeHTTP(w, r)
+	}
 }
 
 // strictJSON parses a body once, where JSONPb parses it twice. Unknown fields
@@ -64,9 +73,9 @@ type strictJSON struct {
 
 func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
-		data, err := io.ReadAll(body)
-		if err != nil || len(data) == 0 {
-			return err
+		data := body.(bufferedBody).data
+		if len(data) == 0 {
+			return nil
 		}
 		return decodeRequestJSON(data, message.(proto.Message))
 	})

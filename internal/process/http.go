@@ -17,6 +17,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
+// HTTP2WindowSize bounds the unread request bodies of one HTTP/2 connection.
+const HTTP2WindowSize = 256 << 10
+
 // Check is one condition of readiness. Run must return promptly.
 type Check struct {
 	Name string
@@ -91,6 +94,7 @@ func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handle
 		WriteTimeout:      2 * time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: HTTP2WindowSize},
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	go func() {

@@ -19,6 +19,9 @@ type Codec struct{}
 // 32 KiB and 1 MiB, and zeroes a buffer's whole capacity on every use.
 var bufferPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
 
+// GetBufferPool returns the pool of Codec's buffers.
+func GetBufferPool() mem.BufferPool { return bufferPool }
+
 type marshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)

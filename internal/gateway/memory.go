@@ -1,0 +1,268 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// A reservation is stalled once it has waited for its client during stallTickCount calls of evictStalled.
+	stallTickCount = 3
+	// Stalled connections may keep 1/stalledShare of the capacity.
+	stalledShare = 8
+	// Health checks may exceed the capacity by 1/healthShare.
+	healthShare = 32
+
+	minRetryDelay, maxRetryDelay = time.Millisecond, 32 * time.Millisecond
+)
+
+var errNoMemory = status.Error(codes.ResourceExhausted, "the gateway has no memory for this connection's request; nothing was changed")
+
+// memoryPool accounts for the memory that clients make the gateway hold (journal/memory.md).
+// A connection that holds h bytes gets n more only while h + 3n are free. So one connection
+// gets at most half, greedy ones converge on equal shares, and every grant leaves room for a
+// smaller request. A semaphore would queue that request behind the greedy ones.
+type memoryPool struct {
+	capacity  int64
+	usedBytes atomic.Int64
+	// overdraft is the one reservation that may grow without being charged. It admits a
+	// request that exceeds every share, and breaks a deadlock of partly granted requests.
+	overdraft atomic.Pointer[reservation]
+	// isExhausted is set by a denied request, and cleared by evictStalled.
+	isExhausted atomic.Bool
+	tickCount   atomic.Int64
+
+	mutex    sync.Mutex
+	accounts map[*account]struct{}
+}
+
+func newMemoryPool(capacity int64) *memoryPool {
+	return &memoryPool{capacity: capacity, accounts: map[*account]struct{}{}}
+}
+
+// account is one connection's part of the pool.
+type account struct {
+	pool  *memoryPool
+	evict func()
+	// retryTurn lets one waiting request at a time poll the pool, in order of arrival.
+	retryTurn *semaphore.Weighted
+
+	// mutex guards the fields below it, and those of the account's reservations.
+	mutex     sync.Mutex
+	heldBytes int64
+	isClosed  bool
+	// waitStarts has the tickCount at which each reservation began to wait for the client.
+	waitStarts map[*reservation]int64
+}
+
+func (p *memoryPool) openAccount(evict func()) *account {
+	a := &account{pool: p, evict: evict, retryTurn: semaphore.NewWeighted(1), waitStarts: map[*reservation]int64{}}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.accounts[a] = struct{}{}
+	return a
+}
+
+// close releases the replies, which gRPC drops without freeing them. Work in progress stays charged.
+func (a *account) close() {
+	a.pool.mutex.Lock()
+	delete(a.pool.accounts, a)
+	a.pool.mutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isClosed = true
+	for r := range a.waitStarts {
+		if r.isQueuedReply {
+			r.releaseLocked()
+		}
+	}
+}
+
+// evictStalled is called once per second. If a request was denied since the last call, it
+// closes the connections with the most stalled bytes until the rest are within their share.
+func (p *memoryPool) evictStalled() {
+	lastStalledStart := p.tickCount.Add(1) - stallTickCount
+	if !p.isExhausted.Swap(false) {
+		return
+	}
+	p.mutex.Lock()
+	accounts := slices.Collect(maps.Keys(p.accounts))
+	p.mutex.Unlock()
+	stalledBytes, total := map[*account]int64{}, int64(0)
+	for _, a := range accounts {
+		if size := a.countStalledBytes(lastStalledStart); size > 0 {
+			stalledBytes[a], total = size, total+size
+		}
+	}
+	for _, a := range slices.SortedFunc(maps.Keys(stalledBytes), func(a, b *account) int { return cmp.Compare(stalledBytes[b], stalledBytes[a]) }) {
+		if total <= p.capacity/stalledShare {
+			return
+		}
+		total -= stalledBytes[a]
+		evictedConnections.Inc()
+		a.evict()
+	}
+}
+
+func (a *account) countStalledBytes(lastStalledStart int64) (size int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	overdraft := a.pool.overdraft.Load()
+	for r, start := range a.waitStarts {
+		switch {
+		case start > lastStalledStart:
+		case overdraft == r || r.isQueuedReply && overdraft != nil && overdraft.account == a:
+			return a.pool.capacity
+		case r.isQueuedReply: // It blocks the results behind it.
+			size += a.heldBytes
+		default:
+			size += r.size
+		}
+	}
+	return min(size, a.heldBytes)
+}
+
+// reservation is the memory of one connection, call, message or reply. It starts empty.
+type reservation struct {
+	account       *account
+	isHealthCheck bool
+	isQueuedReply bool
+	size          int64
+}
+
+// tryResize always succeeds if size is no larger than before.
+func (r *reservation) tryResize(size int64) bool {
+	a, pool := r.account, r.account.pool
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	growth := size - r.size
+	if growth <= 0 {
+		r.addLocked(growth)
+		return true
+	}
+	if a.isClosed {
+		return false
+	}
+	if pool.overdraft.Load() == r {
+		return true
+	}
+	maxUsedBytes := pool.capacity - a.heldBytes - 3*growth
+	if r.isHealthCheck {
+		maxUsedBytes += pool.capacity / healthShare
+	}
+	for usedBytes := pool.usedBytes.Load(); usedBytes <= maxUsedBytes; usedBytes = pool.usedBytes.Load() {
+		if pool.usedBytes.CompareAndSwap(usedBytes, usedBytes+growth) {
+			r.size, a.heldBytes = size, a.heldBytes+growth
+			return true
+		}
+	}
+	pool.isExhausted.Store(true)
+	return false
+}
+
+// resize waits for memory, or for the overdraft. A timeout of 0 means none. If it had to
+// wait, the reservation no longer counts as waiting for the client.
+func (r *reservation) resize(ctx context.Context, size int64, timeout time.Duration) error {
+	if r.tryResize(size) {
+		return nil
+	}
+	r.endClientWait()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errNoMemory)
+		defer cancel()
+	}
+	if r.account.retryTurn.Acquire(ctx, 1) == nil {
+		defer r.account.retryTurn.Release(1)
+		for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+			if r.tryResize(size) || r.account.pool.overdraft.CompareAndSwap(nil, r) {
+				return nil
+			}
+			time.Sleep(delay)
+		}
+	}
+	if cause := context.Cause(ctx); status.Code(cause) == codes.ResourceExhausted {
+		refusedCalls.Inc()
+		return cause
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+// forceGrowth charges memory that exists already, or that another reservation has prepaid.
+func (r *reservation) forceGrowth(growth int64) {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	r.addLocked(growth)
+}
+
+// queueReply charges an encoded reply, which waits for the client until it is released.
+func (r *reservation) queueReply(size int64) {
+	a := r.account
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isClosed {
+		r.addLocked(size)
+		r.isQueuedReply, a.waitStarts[r] = true, a.pool.tickCount.Load()
+	}
+}
+
+// beginClientWait makes the connection evictable unless endClientWait or release follows soon.
+func (r *reservation) beginClientWait() {
+	a := r.account
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if _, isWaiting := a.waitStarts[r]; !isWaiting {
+		a.waitStarts[r] = a.pool.tickCount.Load()
+	}
+}
+
+func (r *reservation) endClientWait() {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	delete(r.account.waitStarts, r)
+}
+
+// transferTo empties r into target, or releases it if target has been released.
+func (r *reservation) transferTo(target *reservation) {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	if target.size > 0 {
+		target.size, r.size = target.size+r.size, 0
+		if overdraft := &r.account.pool.overdraft; overdraft.Load() == r {
+			overdraft.Store(target)
+		}
+	}
+	r.releaseLocked()
+}
+
+// release may be called more than once.
+func (r *reservation) release() {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	r.releaseLocked()
+}
+
+func (r *reservation) releaseLocked() {
+	r.addLocked(-r.size)
+	delete(r.account.waitStarts, r)
+	if overdraft := &r.account.pool.overdraft; overdraft.Load() == r {
+		overdraft.Store(nil)
+	}
+}
+
+func (r *reservation) addLocked(growth int64) {
+	if growth != 0 {
+		r.size += growth
+		r.account.heldBytes += growth
+		r.account.pool.usedBytes.Add(growth)
+	}
+}
