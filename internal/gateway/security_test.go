@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,6 +26,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -170,4 +172,14 @@ func TestBothListenersUseTLS(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expected, response.StatusCode, scheme)
 	}
+
+	client.Transport = &http.Transport{TLSClientConfig: clientTLS.Clone(), DisableKeepAlives: true, ForceAttemptHTTP2: true}
+	body := strings.NewReader(strings.Repeat(" ", 4*process.HTTP2WindowSize) + `{"misspelt": 1}`)
+	response, err := client.Post("https://"+config.HTTPListener.Addr().String()+"/v1/orders", "application/json", body)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	message, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, 2, response.ProtoMajor)
+	require.Contains(t, string(message), "misspelt")
 }
