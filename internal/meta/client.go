@@ -158,8 +158,7 @@ func (c *Client) send(open *call) {
 	switch {
 	case destination == "":
 		c.locator.Search()
-	case open.request.Locate != nil || open.request.Probe:
-		// These change nothing, and their answers do not depend on the name that was dialed.
+	case open.request.isToSeed():
 		c.config.Network.SendToSeed(destination, transport.ChannelMetaRequest, encode(open.request))
 	default:
 		c.config.Network.Send(destination, transport.ChannelMetaRequest, encode(open.request))

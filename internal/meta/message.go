@@ -55,6 +55,11 @@ type request struct {
 	DeadNodes    []recovery.Identity  `json:",omitzero"`
 }
 
+// isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
+func (r request) isToSeed() bool {
+	return r.Locate != nil || r.Probe || r.Recovery != nil && r.Recovery.Survey != nil && r.Recovery.Survey.IsToSeed
+}
+
 // reply is a message of transport.ChannelMetaReply.
 type reply struct {
 	ID    uint64       `json:",omitzero"`

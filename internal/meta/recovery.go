@@ -126,7 +126,9 @@ func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
 	s.host.HandleRecovery(step, func(response recovery.Response) {
 		if membership := s.getMembership(); step.Survey != nil {
-			response.Server.HasJoined = membership.ClusterID != 0
+			if response.Server.HasJoined = membership.ClusterID != 0; !response.Server.HasJoined {
+				response.Server.Seeds = s.getOtherSeeds()
+			}
 			response.Server.MetadataEpoch = max(membership.JoinEpoch, s.client.locator.getHint().Epoch)
 		} else {
 			s.NotifyChange()

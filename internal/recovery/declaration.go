@@ -92,6 +92,8 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
 		case server != nil:
 			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
+		case survey.isUnknownSeed(address):
+			d.run.Authority.NamedSeeds = append(d.run.Authority.NamedSeeds, address)
 		default:
 			unknown = address
 		}
@@ -100,7 +102,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		}
 	}
 	// The directory may list the address, and may itself wait for this declaration.
-	if unknown != "" && (survey.Directory != nil || len(d.progress.Named) == 0) {
+	if unknown != "" && (survey.Directory != nil || len(d.progress.Named)+len(d.run.Authority.NamedSeeds) == 0) {
 		return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v",
 			ErrInvalidDeclaration, unknown, slices.Sorted(maps.Keys(survey.Failures)))
 	}

@@ -11,6 +11,8 @@ type Authority struct {
 	IsOperator bool
 	// Named holds the identities that the operator has declared lost (R3).
 	Named []keyspace.NodeID
+	// NamedSeeds holds the declared addresses at which no server knows an identity.
+	NamedSeeds []keyspace.Address
 	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4).
 	AcceptsLoss bool
 }
@@ -117,6 +119,23 @@ func (g *group) mayBeObsolete() bool {
 	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool {
 		return !g.isNamed(voter) && g.survey.findServer(voter.Address).HasJoined
 	})
+}
+
+// listUnknownSeeds returns the silent servers that only the empty disk of a lost voter has heard of. If
+// that disk is the one faulty disk they are irrelevant, but they are also all that remains of the
+// newer membership if another member is an old copy.
+func (g *group) listUnknownSeeds() (addresses []keyspace.Address) {
+	for _, voter := range g.missing {
+		if g.isNamed(voter) {
+			continue
+		}
+		for _, seed := range g.survey.findServer(voter.Address).Seeds {
+			if g.survey.isUnknownSeed(seed) && !slices.Contains(g.authority.NamedSeeds, seed) && !slices.Contains(addresses, seed) {
+				addresses = append(addresses, seed)
+			}
+		}
+	}
+	return addresses
 }
 
 // listWitnesses returns the servers of which one would report a newer membership: those of the

@@ -103,6 +103,8 @@ func (g *group) checkSurvey(shard keyspace.ShardID) error {
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && len(g.missing) > 1:
 		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
+	case len(g.listUnknownSeeds()) > 0:
+		return g.newSilenceError(g.listUnknownSeeds())
 	case !g.mayBeObsolete():
 		return nil
 	case g.survey.Directory == nil && shard != keyspace.MetaShardID:

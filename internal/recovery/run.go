@@ -82,7 +82,7 @@ func (r *Run) SurveyAll(done func(*Survey)) {
 	})
 }
 
-// Survey asks the seeds, the servers of directory unless it is nil, and the members that they report.
+// Survey asks the seeds, the servers of directory unless it is nil, and the members and seeds that they report.
 func (r *Run) Survey(directory *Directory, done func(*Survey)) {
 	survey := &Survey{Directory: directory, Failures: map[keyspace.Address]error{}}
 	isAsked := map[keyspace.Address]bool{}
@@ -91,6 +91,21 @@ func (r *Run) Survey(directory *Directory, done func(*Survey)) {
 		done(survey)
 	})
 	var askServer func(keyspace.Address)
+	isResolved := map[keyspace.Address]bool{}
+	// A --join entry may be another spelling of an address, or a name for several servers.
+	resolveSeed := func(seed keyspace.Address) {
+		if isAsked[seed] || isResolved[seed] {
+			return
+		}
+		isResolved[seed] = true
+		calls.start(seed, Request{Survey: &SurveyRequest{Shards: r.Shards, IsToSeed: true}}, func(response Response, err error) {
+			if err != nil {
+				survey.Failures[seed] = err
+			} else {
+				askServer(response.Server.Address)
+			}
+		})
+	}
 	askServer = func(address keyspace.Address) {
 		if isAsked[address] {
 			return
@@ -101,16 +116,14 @@ func (r *Run) Survey(directory *Directory, done func(*Survey)) {
 			case err != nil:
 				survey.Failures[address] = err
 			case server.Address != address:
-				// A seed may be another spelling of an address, or a name for several servers.
 				askServer(server.Address)
 			default:
 				survey.Servers = append(survey.Servers, server)
-				for _, report := range server.Replicas {
-					for _, descriptor := range append([]keyspace.Descriptor{report.Membership.Descriptor}, report.Pending...) {
-						for _, member := range descriptor.Replicas {
-							askServer(member.Address)
-						}
-					}
+				for _, member := range server.listMembers() {
+					askServer(member.Address)
+				}
+				for _, seed := range server.Seeds {
+					resolveSeed(seed)
 				}
 			}
 		})

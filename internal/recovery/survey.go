@@ -26,6 +26,8 @@ type Response struct {
 // SurveyRequest asks for a server's report on Shards, or on all shards if that is empty.
 type SurveyRequest struct {
 	Shards []keyspace.ShardID `json:",omitzero"`
+	// IsToSeed accepts the report of whichever server the address leads to.
+	IsToSeed bool `json:",omitzero"`
 }
 
 // StopRequest takes a replica out of Raft, if it is as the first survey found it.
@@ -90,6 +92,8 @@ type ServerReport struct {
 	Process ProcessID
 	// HasJoined is false for an empty disk that cannot be in the directory yet.
 	HasJoined bool
+	// Seeds is the --join list of a server that has not joined. It is all that such a server knows of the cluster.
+	Seeds []keyspace.Address `json:",omitzero"`
 	// MetadataEpoch is the newest epoch of the metadata group that the server has
 	// heard of. It is at least that at which its disk joined.
 	MetadataEpoch uint64
@@ -104,6 +108,17 @@ func (s *ServerReport) findReplica(shard keyspace.ShardID) *ReplicaReport {
 		return &s.Replicas[index]
 	}
 	return nil
+}
+
+// listMembers returns the members of every committed or pending membership that the server reports.
+func (s *ServerReport) listMembers() (members []keyspace.Replica) {
+	for _, report := range s.Replicas {
+		members = append(members, report.Membership.Replicas...)
+		for _, pending := range report.Pending {
+			members = append(members, pending.Replicas...)
+		}
+	}
+	return members
 }
 
 // Directory is the metadata leader's list of the servers and the shards.
@@ -133,6 +148,16 @@ func (s *Survey) findServer(address keyspace.Address) *ServerReport {
 		return &s.Servers[index]
 	}
 	return nil
+}
+
+// isUnknownSeed reports whether address does not answer, and is a seed of a server that has not
+// joined, but in no reported membership. It may have been added after all of those.
+func (s *Survey) isUnknownSeed(address keyspace.Address) bool {
+	isSeed := func(server ServerReport) bool { return slices.Contains(server.Seeds, address) }
+	isKnown := func(server ServerReport) bool {
+		return server.Address == address || slices.Contains(keyspace.ListAddresses(server.listMembers()), address)
+	}
+	return s.Failures[address] != nil && slices.ContainsFunc(s.Servers, isSeed) && !slices.ContainsFunc(s.Servers, isKnown)
 }
 
 // ListShards returns the sorted shards that a server or the directory has reported.
