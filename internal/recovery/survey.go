@@ -26,6 +26,8 @@ type Response struct {
 // SurveyRequest asks for a server's report on Shards, or on all shards if that is empty.
 type SurveyRequest struct {
 	Shards []keyspace.ShardID `json:",omitzero"`
+	// IsDurable delays the report until the logs and tombstones that it describes are synced.
+	IsDurable bool `json:",omitzero"`
 	// IsToSeed accepts the report of whichever server the address leads to.
 	IsToSeed bool `json:",omitzero"`
 }
