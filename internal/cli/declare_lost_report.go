@@ -139,6 +139,9 @@ func describePlan(plan recovery.Plan) string {
 	if voters := plan.Force.Membership.Replicas; len(voters) > 0 {
 		text += "\n  its voters are now " + formatAddresses(keyspace.ListAddresses(voters))
 	}
+	for _, split := range plan.Force.Splits {
+		text += fmt.Sprintf("\n  shard %s has no store left, and continues from the survivor's rows from before its split", formatShard(split.Child.ID))
+	}
 	for _, member := range plan.NewerLogs {
 		text += fmt.Sprintf("\n  the log at %s is newer, up to %s, and is not used", member.Address, formatEntry(member.Report.Log.GetLast()))
 	}

@@ -46,6 +46,8 @@ type Plan struct {
 	NewerLogs []Member
 	// LosesCommits reports that the plan needs Authority.AcceptsLoss.
 	LosesCommits bool
+	// PassesOverVoters reports a survivor that is compared only because commits are lost anyway.
+	PassesOverVoters bool
 }
 
 // NewPlan plans the recovery of shard from a first survey.
@@ -65,11 +67,16 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	}
 	candidates := g.listCandidates()
 	survivor, source, isFound := g.chooseSurvivor(candidates)
+	plan := Plan{Members: g.members, Missing: g.missing, LosesCommits: !isFound || !g.isComplete(survivor, source, candidates)}
+	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss) {
+		// No other replica is kept then, so the newest log of any member loses least.
+		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members))
+	}
 	if !isFound {
 		return Plan{}, g.explainNoSurvivor()
 	}
-	logged, _ := g.findCopiedDescriptor(survivor, source)
-	plan := Plan{Members: g.members, Missing: g.missing, Survivor: survivor, LosesCommits: !g.isComplete(source, logged, candidates)}
+	plan.Survivor = survivor
+	plan.PassesOverVoters = !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
 		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
 			plan.NewerLogs = append(plan.NewerLogs, m)
@@ -81,15 +88,31 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
-	plan.Force = ForceRequest{Stop: Stop{shard, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, logged, plan.LosesCommits)}
+	var err error
+	plan.Force, err = g.buildForceRequest(survivor, source, plan.LosesCommits)
+	return plan, err
+}
+
+func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (force ForceRequest, err error) {
+	logged, _ := g.findCopiedDescriptor(survivor, source)
+	keys := getLogRange(survivor, source, logged, losesCommits)
+	var lostChildren []keyspace.Descriptor
+	if losesCommits {
+		if keys, lostChildren, err = g.divideRange(keys); err != nil {
+			return force, err
+		}
+	}
+	force = ForceRequest{Stop: Stop{g.known.ID, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, logged, lostChildren, losesCommits)}
+	force.Membership.Range = keys
 	if source.ID != survivor.ID {
-		plan.Force.Source, plan.Force.SourceToken = source.Replica, source.Report.Token
-		plan.Force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
+		force.Source, force.SourceToken = source.Replica, source.Report.Token
+		force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
 	}
-	if len(plan.Force.Membership.Replicas) < minVoterCount {
-		return plan, g.addSpare(&plan.Force.Membership, survivor)
+	if len(force.Membership.Replicas) < minVoterCount {
+		err = g.addSpare(&force.Membership, survivor)
 	}
-	return plan, nil
+	force.restoreChildren(lostChildren)
+	return force, err
 }
 
 // checkSurvey returns nil if the survey shows every log that may hold a commit.
@@ -180,25 +203,37 @@ func (g *group) explainNoSurvivor() error {
 
 // isComplete reports whether the log of source has every commit that is known to
 // exist (R4), and is as new as every log that may hold an unreported one (R6).
-func (g *group) isComplete(source Member, logged keyspace.Descriptor, candidates []Member) bool {
-	log := source.Report.Log
+func (g *group) isComplete(survivor, source Member, candidates []Member) bool {
+	log, newest := source.Report.Log, g.survey.findNewestDescriptor(g.known.ID)
+	logged, _ := g.findCopiedDescriptor(survivor, source)
 	lacksCommit := func(m Member) bool { return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) }
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
-	return log.Contains(g.known.Entry) && logged.Epoch >= g.survey.findNewestDescriptor(g.known.ID).Epoch && !g.survey.hasChild(logged.Range) &&
+	return log.Contains(g.known.Entry) && logged.Epoch >= newest.Epoch && logged.Range.End <= newest.Range.End && !g.survey.hasChild(logged.Range) &&
 		!slices.ContainsFunc(slices.Concat(g.members, g.overruled), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.overruled), isNewer)
 }
 
-// buildMembership returns the entry that follows the log of source, without a spare (S27 step 4).
-func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, losesCommits bool) Membership {
-	newest := g.survey.findNewestDescriptor(g.known.ID)
-	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID, Range: logged.Range}, Entry: source.getLastEntry()}
-	// A split that the log has lost has still given its keys to the child.
-	next.Range.End = min(g.survey.excludeListedChildren(next.Range).End, newest.Range.End)
+// getLogRange returns the keys that the survivor's store has once the log of source has applied.
+func getLogRange(survivor, source Member, logged keyspace.Descriptor, losesCommits bool) keyspace.Range {
 	// The forced entry commits every split in the log, even one that a newer membership has superseded.
-	for _, pending := range source.Report.Pending {
-		next.Range.End = min(next.Range.End, pending.Range.End)
+	keys, pending := logged.Range, source.Report.Pending
+	if losesCommits {
+		// logged may be a membership that the log lacks.
+		keys.End = min(survivor.Report.CommittedRange.End, source.Report.CommittedRange.End)
+		if source.Report.Log.Start.Index > survivor.Report.Commit.Index {
+			pending = slices.Concat(pending, survivor.Report.Pending)
+		}
 	}
-	reported := []keyspace.Descriptor{newest}
+	for _, descriptor := range pending {
+		keys.End = min(keys.End, descriptor.Range.End)
+	}
+	return keys
+}
+
+// buildMembership returns the entry that follows the log of source, without its range and
+// without a spare (S27 step 4). It also supersedes the memberships of lostChildren.
+func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, lostChildren []keyspace.Descriptor, losesCommits bool) Membership {
+	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID}, Entry: source.getLastEntry()}
+	reported := append([]keyspace.Descriptor{g.survey.findNewestDescriptor(g.known.ID)}, lostChildren...)
 	for _, m := range slices.Concat(g.members, g.overruled) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)
 	}

@@ -33,7 +33,7 @@ func newState(shard keyspace.ShardID, members ...keyspace.Replica) State {
 func newServerReport(member keyspace.Replica, condition Condition, state State) ServerReport {
 	return ServerReport{
 		Address: member.Address, NodeID: member.NodeID, Process: 1, HasJoined: true,
-		Replicas: []ReplicaReport{{ID: member.ID, Condition: condition, State: state}},
+		Replicas: []ReplicaReport{{ID: member.ID, Condition: condition, State: state, CommittedRange: state.Membership.Range}},
 	}
 }
 
@@ -126,8 +126,54 @@ func TestForcedMembershipKeepsASupersededSplitOfItsLog(t *testing.T) {
 	split.Epoch, split.Range = split.Epoch+1, parentRange
 	state.Log.TermEnds, state.Pending = []EntryID{{Index: 6, Term: 1}}, []keyspace.Descriptor{split}
 	state.Membership.Epoch, state.Membership.Entry = split.Epoch+1, EntryID{Index: 7, Term: 3}
-	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB)}}
+	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB)}}
 	plan, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, AcceptsLoss: true, Named: []keyspace.NodeID{replicaB.NodeID}})
 	require.NoError(t, err)
 	assert.Equal(t, parentRange, plan.Force.Membership.Range)
+}
+
+func TestAcceptedLossContinuesFromALearnerWithANewerLog(t *testing.T) {
+	voter, learner := newState(dataShardID, replicaA, replicaB, learnerC), newState(dataShardID, replicaA, replicaB, learnerC)
+	learner.Log.TermEnds = []EntryID{{Index: 9, Term: 1}}
+	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{
+		newServerReport(replicaA, ConditionIntact, voter), newErasedReport(replicaB), newServerReport(learnerC, ConditionIntact, learner),
+	}}
+	authority := Authority{IsOperator: true, AcceptsLoss: true}
+	plan, err := NewPlan(dataShardID, survey, authority)
+	require.NoError(t, err)
+	assert.Equal(t, replicaA, plan.Survivor.Replica, "the voter has every reported commit")
+
+	survey.Servers[2].Replicas[0].Commit = EntryID{Index: 8, Term: 1}
+	plan, err = NewPlan(dataShardID, survey, Authority{IsOperator: true})
+	require.ErrorIs(t, err, ErrCommitsMissing)
+	assert.Equal(t, learnerC, plan.Survivor.Replica, "the refusal shows what AcceptsLoss would do")
+
+	for _, condition := range []Condition{ConditionIntact, ConditionDamaged} {
+		survey.Servers[0].Replicas[0].Condition = condition
+		plan, err = NewPlan(dataShardID, survey, authority)
+		require.NoError(t, err)
+		assert.Equal(t, learnerC, plan.Survivor.Replica)
+		assert.Equal(t, uint64(10), plan.Force.Membership.Entry.Index)
+		assert.True(t, plan.Force.Membership.HasVoter(learnerC.ID) && plan.Force.Membership.HasRemoved(replicaA.ID))
+	}
+}
+
+// The survivor has heard of a split that its log lacks.
+func TestAcceptedLossAwaitsTheServersThatMayHoldAChild(t *testing.T) {
+	state := newState(dataShardID, replicaA, replicaB)
+	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB)}}
+	heard := &survey.Servers[0].Replicas[0].Membership
+	heard.Epoch, heard.Range, heard.Entry = heard.Epoch+1, parentRange, EntryID{Index: 7, Term: 1}
+	authority := Authority{IsOperator: true, AcceptsLoss: true, Named: []keyspace.NodeID{replicaB.NodeID}}
+	_, err := NewPlan(dataShardID, survey, authority)
+	require.ErrorIs(t, err, ErrNeedsDirectory)
+
+	for _, directory := range []*Directory{
+		{Servers: []Identity{{replicaC.Address, replicaC.NodeID}}},
+		{Shards: []keyspace.Descriptor{{ID: dataShardID + 1, Range: childRange, Epoch: 9, Replicas: []keyspace.Replica{replicaC}}}},
+	} {
+		survey.Directory = directory
+		_, err = NewPlan(dataShardID, survey, authority)
+		require.Equal(t, &SilenceError{Addresses: []keyspace.Address{replicaC.Address}}, err)
+	}
 }

@@ -158,7 +158,7 @@ func (r *Run) planGroups(survey *Survey) (results []Result) {
 func (r *Run) getAuthority(shard keyspace.ShardID, survey *Survey) Authority {
 	authority := r.Authority
 	if len(r.Overruled) > 0 {
-		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 {
+		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 || plan.PassesOverVoters {
 			authority.Named = slices.Concat(authority.Named, r.Overruled)
 		}
 	}

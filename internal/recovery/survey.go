@@ -53,12 +53,20 @@ type ForceRequest struct {
 	Stop
 	// Membership's Entry is the entry to append.
 	Membership Membership
+	// Splits are the entries that precede it.
+	Splits []ForcedSplit `json:",omitzero"`
 	// Source, unless zero, is the damaged replica whose entries after
 	// CommonIndex replace the survivor's first.
 	Source      keyspace.Replica `json:",omitzero"`
 	CommonIndex uint64           `json:",omitzero"`
 	// SourceToken ties the copy to the process whose log was surveyed.
 	SourceToken uint64 `json:",omitzero"`
+}
+
+// ForcedSplit is a forced membership that also creates Child from the survivor's rows.
+type ForcedSplit struct {
+	Membership Membership
+	Child      keyspace.Descriptor
 }
 
 // Condition is what a replica can contribute to a recovery.
@@ -81,6 +89,8 @@ type ReplicaReport struct {
 	Condition Condition
 	State
 	MissingCommit EntryID `json:",omitzero"`
+	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
+	CommittedRange keyspace.Range `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.
@@ -217,32 +227,6 @@ func (s *Survey) findNewestDescriptor(shard keyspace.ShardID) (newest keyspace.D
 		}
 	}
 	return newest
-}
-
-// isSplitFrom reports whether a split of keys has created child. Ranges never merge.
-func isSplitFrom(child, keys keyspace.Range) bool {
-	return keys.Start < child.Start && child.Start < keys.End
-}
-
-// hasChild reports whether a server or the directory shows that keys has been split.
-// A child may commit while the split entry of a forced log is on one disk only.
-func (s *Survey) hasChild(keys keyspace.Range) bool {
-	return s.excludeListedChildren(keys) != keys || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
-		return slices.ContainsFunc(server.HeldRanges, func(held keyspace.Range) bool { return isSplitFrom(held, keys) })
-	})
-}
-
-// excludeListedChildren returns the part of keys that the directory gives to no child. A
-// held range does not count here: its replica may have no store, and never get one.
-func (s *Survey) excludeListedChildren(keys keyspace.Range) keyspace.Range {
-	if s.Directory != nil {
-		for _, descriptor := range s.Directory.Shards {
-			if isSplitFrom(descriptor.Range, keys) {
-				keys.End = descriptor.Range.Start
-			}
-		}
-	}
-	return keys
 }
 
 // KeepStopped turns s into the second survey of S27. It drops the servers whose

@@ -40,7 +40,7 @@ func (r *replica) beginForce(request recovery.ForceRequest) (isAccepted bool) {
 
 func (r *replica) advanceForce() {
 	stop, force := r.stop, r.stop.force
-	if force.getNextIndex() < force.Membership.Entry.Index {
+	if force.getNextIndex() < force.Membership.Entry.Index-uint64(len(force.Splits)) {
 		r.host.send(force.Source, appendLogChunk(r.newMessage(kindLogRequest, force.Source.ID, 0), logChunk{token: force.SourceToken, firstIndex: force.getNextIndex()}))
 		return
 	}
@@ -90,10 +90,12 @@ func (r *replica) receiveLogChunk(chunk logChunk) {
 // peer hears of the new membership before that write is durable.
 func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 	next, former := force.Membership, r.membership
-	// A message without required fields always marshals.
-	data, _ := proto.Marshal(newConfChange(command{kind: commandForceMembers, membership: next}, raftpb.ConfChangeUpdateNode, 0))
+	entries := force.copied
+	for _, split := range force.Splits {
+		entries = append(entries, newForcedEntry(split.Membership, split.Child))
+	}
 	write := raftlog.Write{
-		Entries:   append(force.copied, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &next.Entry.Term, Index: &next.Entry.Index, Data: data}),
+		Entries:   append(entries, newForcedEntry(next, keyspace.Descriptor{})),
 		HardState: &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
 	}
 	pathMembershipForced.Record()
@@ -112,6 +114,12 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 			}
 		}
 	})
+}
+
+func newForcedEntry(m membership, child keyspace.Descriptor) *raftpb.Entry {
+	// A message without required fields always marshals.
+	data, _ := proto.Marshal(newConfChange(command{kind: commandForceMembers, membership: m, child: child}, raftpb.ConfChangeUpdateNode, 0))
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &m.Entry.Term, Index: &m.Entry.Index, Data: data}
 }
 
 // restartRaft adopts an applied forced membership. That may change several voters at

@@ -258,19 +258,6 @@ func TestLossOfAReportedCommitNeedsTheOperatorsConsent(t *testing.T) {
 	c.requireVoters(c.nodes[2:]...)
 }
 
-func TestAcceptedLossOfASplitLeavesTheKeysToTheChild(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 4})
-	c.writeMany(positionCount)
-	c.waitForConvergence()
-	c.loseQuorumAndCommit(func() {
-		require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
-	})
-	_, err := c.tryDeclareLost(true, c.nodes[:2]...)
-	require.NoError(t, err)
-	c.write(0)
-	require.Equal(t, keyspace.Range{End: 4}, c.waitForLeader(0).keys)
-}
-
 func TestStopEndsByItselfAndVoidsItsPlan(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.nodes[2].eraseDisk()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
@@ -14,7 +15,7 @@ func (h *Host) HandleRecovery(request recovery.Request, done func(recovery.Respo
 	isPosted := false
 	switch {
 	case request.Survey != nil:
-		h.surveyReplicas(request.Survey.Shards, func(report recovery.ServerReport) { done(recovery.Response{Server: report}) })
+		h.surveyReplicas(*request.Survey, func(report recovery.ServerReport) { done(recovery.Response{Server: report}) })
 		return
 	case request.Stop != nil:
 		isPosted = h.postToReplica(request.Stop.Shard, func(r *replica) {
@@ -36,8 +37,10 @@ func (h *Host) HandleRecovery(request recovery.Request, done func(recovery.Respo
 
 // surveyReplicas holds the mutex throughout, so that a split's child is either listed
 // or still within its parent's held range.
-func (h *Host) surveyReplicas(shards []keyspace.ShardID, done func(recovery.ServerReport)) {
-	isSelected := func(shard keyspace.ShardID) bool { return len(shards) == 0 || slices.Contains(shards, shard) }
+func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery.ServerReport)) {
+	isSelected := func(shard keyspace.ShardID) bool {
+		return len(request.Shards) == 0 || slices.Contains(request.Shards, shard)
+	}
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if h.isClosed {
@@ -61,6 +64,12 @@ func (h *Host) surveyReplicas(shards []keyspace.ShardID, done func(recovery.Serv
 			done(server)
 		}
 	}
+	addReport := func(report recovery.ReplicaReport) {
+		h.loop.Post(func() {
+			server.Replicas = append(server.Replicas, report)
+			finishIfComplete()
+		})
+	}
 	if len(selected) == 0 {
 		h.loop.Post(finishIfComplete)
 	}
@@ -69,12 +78,27 @@ func (h *Host) surveyReplicas(shards []keyspace.ShardID, done func(recovery.Serv
 			r.confirmLeadership(func(isLeading bool) {
 				report := r.buildReport()
 				report.IsLeading = isLeading
-				h.loop.Post(func() {
-					server.Replicas = append(server.Replicas, report)
-					finishIfComplete()
-				})
+				if request.IsDurable {
+					r.syncReport(report, addReport)
+				} else {
+					addReport(report)
+				}
 			})
 		})
+	}
+}
+
+// syncReport calls done, on any goroutine, once a restart would not take back what report says.
+func (r *replica) syncReport(report recovery.ReplicaReport, done func(recovery.ReplicaReport)) {
+	switch {
+	case r.phase >= phaseRemoved:
+		// The tombstone is reported once it is durable.
+		report.Condition = recovery.ConditionUnavailable
+		done(report)
+	case report.Condition == recovery.ConditionIntact:
+		r.log.Append(raftlog.Write{Sync: true}, func() { done(report) })
+	default:
+		done(report)
 	}
 }
 
@@ -103,7 +127,10 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	report := recovery.ReplicaReport{ID: r.id}
 	if r.getCondition() == recovery.ConditionIntact || r.getCondition() == recovery.ConditionDamaged {
 		var err error
-		if report.State, err = r.readState(); err != nil {
+		if report.State, err = r.readState(); err == nil {
+			report.CommittedRange, err = r.readRangeAt(report.Commit.Index)
+		}
+		if err != nil {
 			r.handleLogFailure(err)
 		}
 	}
@@ -112,6 +139,18 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		report.Token = r.stop.token
 	}
 	return report
+}
+
+// readRangeAt returns the range that remains after the splits up to index.
+func (r *replica) readRangeAt(index uint64) (keyspace.Range, error) {
+	keys := r.getHeldRange()
+	memberships, err := r.log.listMemberships(r.applied.Index)
+	for _, m := range memberships {
+		if m.Entry.Index <= index {
+			keys.End = min(keys.End, m.Range.End)
+		}
+	}
+	return keys, err
 }
 
 func (r *replica) getCondition() recovery.Condition {

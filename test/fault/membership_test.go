@@ -1,7 +1,11 @@
 package fault
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +39,30 @@ func TestGrowAndDecommission(t *testing.T) {
 		}
 		s.waitUntilReplicated()
 	})
+}
+
+func TestDecommissionNamesTheDeadServerThatItAwaits(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 5, ServerFlags: []string{"--dead-node-delay=5s"}})
+	dead, departing := c.getAddress("server-1"), c.getAddress("server-2")
+	c.kill("server-1")
+	command := exec.CommandContext(t.Context(), *binaryPath, "node", "decommission", departing, "--join", c.getAddress("server-3"))
+	outputPath := filepath.Join(t.TempDir(), "output")
+	outputFile, err := os.Create(outputPath)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, outputFile.Close()) }()
+	command.Stdout, command.Stderr = outputFile, outputFile
+	require.NoError(t, command.Start())
+	waitForOutput := func(expected string) {
+		c.waitUntil("the command prints "+expected, func() (bool, string) {
+			output, err := os.ReadFile(outputPath)
+			require.NoError(t, err)
+			return strings.Contains(string(output), expected), string(output)
+		})
+	}
+	waitForOutput("obsolete replicas that list it\n  no answer from " + dead)
+	require.Contains(t, c.runNodeCommand("decommission", dead), "Erase the data directory of "+dead)
+	waitForOutput(departing + " holds no replicas and can be stopped and erased")
+	require.NoError(t, command.Wait())
 }
 
 func TestCancelledDecommissionReturnsReplicas(t *testing.T) {

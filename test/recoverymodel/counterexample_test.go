@@ -65,6 +65,7 @@ var weakenedCases = []weakenedCase{
 	{"always_compares_learners", alwaysComparesLearners, commandLearner.limitEntries(3), propertyR1},
 	{"never_compares_learners", neverComparesLearners, fourServers, propertyR5},
 	{"ignores_pending_changes", ignoresPendingChanges, oneOfTwo, propertyR1},
+	{"erases_without_waiting", erasesWithoutWaiting, decommission.useMetadataGroup(), propertyR1},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},

@@ -1,6 +1,11 @@
 package recoverymodel
 
-import "github.com/jorvik-market/jorvik/internal/recovery"
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
 
 // restartServer loses the process and the unsynced writes.
 func (m *model) restartServer(i int) {
@@ -121,8 +126,12 @@ func (m *model) eraseDisk(i int) bool {
 	if m.groups[parentGroup].replicas[i].known == 0 && m.groups[childGroup].replicas[i].known == 0 {
 		return false
 	}
-	for _, g := range m.getGroups() {
-		m.recordLoss(g, i, g.replicas[i].disk.id)
+	if !m.includes(withDecommission) {
+		for _, g := range m.getGroups() {
+			m.recordLoss(g, i, g.replicas[i].disk.id)
+		}
+	} else if !m.isDecommissioned(i) {
+		return false
 	}
 	for _, g := range m.getGroups() {
 		g.replicas[i].disk = replicaDisk{}
@@ -135,6 +144,20 @@ func (m *model) eraseDisk(i int) bool {
 	m.used.erasures++
 	m.restartServer(i)
 	return true
+}
+
+// isDecommissioned reports whether `node decommission` would let the operator erase server i.
+func (m *model) isDecommissioned(i int) bool {
+	g := &m.groups[parentGroup]
+	if m.get(g.acknowledged).getMembers().has(i) {
+		return false
+	}
+	r := m.newRun(g, m.getServers()&^makeSet(i), false, 0)
+	m.completeSurvey(&r, true)
+	directory := recovery.Directory{Shards: []keyspace.Descriptor{m.getMembership(g.acknowledged).Descriptor}}
+	return m.weakening == erasesWithoutWaiting || !slices.ContainsFunc(m.buildSurvey(&r).Servers, func(server recovery.ServerReport) bool {
+		return !recovery.AllowsErasure(server, directory, getAddress(i))
+	})
 }
 
 // joinCluster records an empty disk in the directory. If the model's group is the
@@ -197,7 +220,7 @@ func (m *model) findFaultyServers() (faulty serverSet) {
 					fault.lostID = 0
 				}
 			}
-			if *fault != (replicaFault{}) || !m.servers[i].disk.hasJoined {
+			if *fault != (replicaFault{}) || !m.servers[i].disk.hasJoined && !m.includes(withDecommission) {
 				faulty |= makeSet(i)
 			}
 		}

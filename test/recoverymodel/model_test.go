@@ -62,6 +62,8 @@ var designCases = []struct {
 	{historyRecovery.useMetadataGroup(), safety | reachability},
 	{historyAddition, safety},
 	{historyAddition.useMetadataGroup(), safety},
+	{decommission, safety},
+	{decommission.useMetadataGroup(), safety},
 	{firstEpoch, safety | reachability},
 	{upgrade, upgradeSafety | propertyAutomatic},
 	{twoOldDisks, propertyR4},

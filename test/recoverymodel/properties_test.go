@@ -118,7 +118,7 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 		m.violated |= propertyNoPanic
 	}
 	forced := decodeForcedMembership(plan.Force.Membership)
-	if last := m.get(log.last); plan.Force.Membership.Entry.Index != last.id.Index+1 || forced.nextReplicaID < last.nextReplicaID || last.isSplit && !forced.isSplit {
+	if last := m.get(log.last); plan.Force.Membership.Entry.Index != last.id.Index+1+uint64(len(plan.Force.Splits)) || forced.nextReplicaID < last.nextReplicaID || last.isSplit && !forced.isSplit {
 		m.violated |= propertyNoPanic
 	}
 }

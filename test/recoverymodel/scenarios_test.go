@@ -32,6 +32,8 @@ const (
 	withUncountedDamage
 	// withTwoFaults exceeds the limit of R1 by one disk.
 	withTwoFaults
+	// withDecommission erases a disk only after its decommission, and leaves it out of the limit of R1.
+	withDecommission
 
 	withMetadataGroup
 	// withFirstEpoch starts in epoch 1, before the last member has created its replica.
@@ -123,6 +125,7 @@ var (
 	history          = newScenario("history", 3, 1, 4, 2, counts{entries: 4, changes: 3, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withAtomicRuns)
 	historyRecovery  = newScenario("history_recovery", 2, 1, 3, 3, counts{entries: 4, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withOperator|withAtomicRuns)
 	historyAddition  = newScenario("history_addition", 2, 0, 3, 3, counts{entries: 5, changes: 3, restores: 1, erasures: 1, runs: 1}, withChanges&^withDemotion|withPhases|withOperator|withAtomicRuns)
+	decommission     = newScenario("decommission", 3, 1, 4, 3, counts{entries: 3, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withDecommission|withAtomicRuns).restrictTargets(serverA, serverB|serverD)
 	firstEpoch       = newScenario("first_epoch", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, runs: 1}, withFirstEpoch|withDemotion|withAtomicRuns)
 	upgrade          = newScenario("upgrade", 3, 0, 3, 2, counts{entries: 2, changes: 1}, withReleasedServers|withUnsyncedWrites|withDemotion)
 

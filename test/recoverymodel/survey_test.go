@@ -1,6 +1,7 @@
 package recoverymodel
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -49,8 +50,8 @@ type stopRequest struct {
 }
 
 type forceRequest struct {
-	// entry continues the log of the replica sourceID on server source.
-	entry                      entryID
+	// entry continues log, which is that of the replica sourceID on server source.
+	entry, log                 entryID
 	survivor, source, sourceID uint8
 	token, restartCount        uint8
 }
@@ -75,11 +76,10 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
 			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
 		}
-		if replica := view.replica; replica.known != 0 {
-			report.Replicas = []recovery.ReplicaReport{{
-				ID: keyspace.ReplicaID(replica.id), Condition: replica.condition, State: m.buildState(replica), Token: encodeToken(i, replica.token),
-				MissingCommit: recovery.EntryID{Index: uint64(replica.missingIndex), Term: uint64(replica.missingTerm)},
-			}}
+		report.Replicas = m.appendReport(nil, i, view.replica)
+		// Only such a run looks at the child, and no other step comes between its own.
+		if r.acceptsLoss && r.group == parentGroup {
+			report.Replicas = m.appendReport(report.Replicas, i, m.getView(&m.groups[childGroup], i))
 		}
 		survey.Servers = append(survey.Servers, report)
 	}
@@ -91,6 +91,17 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 	}
 	m.weakening.filterSurvey(survey)
 	return survey
+}
+
+func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view replicaView) []recovery.ReplicaReport {
+	if view.known == 0 {
+		return reports
+	}
+	return append(reports, recovery.ReplicaReport{
+		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
+		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range,
+	})
 }
 
 func encodeToken(server int, token uint8) uint64 {
@@ -215,8 +226,11 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	}
 	log := next.views[source].replica
 	forced := entryKey{configuration: decodeForcedMembership(plan.Force.Membership), parent: log.last, proposer: plan.Survivor.Process, group: r.group, id: plan.Force.Membership.Entry, isForced: true}
+	for _, split := range plan.Force.Splits {
+		forced.parent = m.intern(entryKey{configuration: decodeForcedMembership(split.Membership), parent: forced.parent, proposer: forced.proposer, id: split.Membership.Entry})
+	}
 	m.checkPlan(&next, plan, source)
-	r.force = forceRequest{m.intern(forced), uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
+	r.force = forceRequest{m.intern(forced), log.last, uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
 	r.phase, r.surveyed, r.views = phaseForcing, 0, [maxServerCount]serverView{}
 	return nil
 }
@@ -230,10 +244,10 @@ func (m *model) forceMembership(r *run) bool {
 		return false
 	}
 	isStopped := survivor.role == roleStopped && survivor.token == request.token
-	if !isStopped && m.weakening != forcesWithoutToken && m.weakening != acceptsRunningMembers || source != survivor && source.last != forced.parent {
+	if !isStopped && m.weakening != forcesWithoutToken && m.weakening != acceptsRunningMembers || source != survivor && source.last != request.log {
 		return false
 	}
-	if source.last != forced.parent || uint64(survivor.disk.term) >= forced.id.Term && m.weakening != forcesInSameTerm || survivor.known != 0 && m.get(survivor.known).epoch >= forced.epoch {
+	if source.last != request.log || uint64(survivor.disk.term) >= forced.id.Term && m.weakening != forcesInSameTerm || survivor.known != 0 && m.get(survivor.known).epoch >= forced.epoch {
 		m.violated |= propertyR3
 	}
 	m.recordEntry(request.entry)

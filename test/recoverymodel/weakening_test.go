@@ -62,6 +62,7 @@ const (
 	alwaysComparesLearners
 	neverComparesLearners
 	ignoresPendingChanges
+	erasesWithoutWaiting
 
 	// R6.
 	ignoresDamagedLog

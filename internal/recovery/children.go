@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// isSplitFrom reports whether a split of keys has created child. Ranges never merge.
+func isSplitFrom(child, keys keyspace.Range) bool {
+	return keys.Start < child.Start && child.Start < keys.End
+}
+
+// hasChild reports whether a server or the directory shows that keys has been split.
+// A child may commit while the split entry of a forced log is on one disk only.
+func (s *Survey) hasChild(keys keyspace.Range) bool {
+	isListed := s.Directory != nil && slices.ContainsFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return isSplitFrom(d.Range, keys) })
+	return isListed || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		return slices.ContainsFunc(server.HeldRanges, func(held keyspace.Range) bool { return isSplitFrom(held, keys) })
+	})
+}
+
+// listChildren returns the surveyed shards that have been split from keys, in descending order.
+func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descriptor) {
+	for _, shard := range s.ListShards() {
+		if child := s.findNewestDescriptor(shard); isSplitFrom(child.Range, keys) {
+			children = append(children, child)
+		}
+	}
+	slices.SortStableFunc(children, func(a, b keyspace.Descriptor) int { return cmp.Compare(b.Range.Start, a.Range.Start) })
+	return children
+}
+
+// mayHaveStore reports whether a server has, or is opening, an intact store of shard.
+func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
+	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		report := server.findReplica(shard)
+		return report != nil && (report.Condition == ConditionUnavailable || report.Condition == ConditionIntact && report.Log.GetLast().Index > 0)
+	})
+}
+
+// divideRange distributes keys, the range of a log that may have lost split entries, so that every key has
+// one shard. Each known child keeps its part. The survivor's store may be the last copy of those rows, so
+// lost holds the children that have no store, in descending order. The parent retains all that precedes them.
+func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost []keyspace.Descriptor, err error) {
+	if g.known.ID == keyspace.MetaShardID {
+		return keys, nil, nil
+	}
+	if g.survey.Directory == nil {
+		return keys, nil, ErrNeedsDirectory
+	}
+	for _, child := range g.survey.listChildren(keys) {
+		if child.Range.End, keys.End = keys.End, child.Range.Start; child.Range.End == keys.End || g.survey.mayHaveStore(child.ID) {
+			continue
+		}
+		if silent := newGroup(child.ID, g.survey, g.authority, false).silent; len(silent) > 0 {
+			return keys, nil, g.newSilenceError(keyspace.ListAddresses(silent))
+		}
+		lost = append(lost, child)
+	}
+	// A split has committed whose child nobody reports. It may run on a silent server.
+	if addresses := g.listUnsurveyedServers(); g.survey.findNewestDescriptor(g.known.ID).Range.End < keys.End && len(addresses) > 0 {
+		return keys, nil, g.newSilenceError(addresses)
+	}
+	return keys, lost, nil
+}
+
+// restoreChildren makes the survivor split each lost child off again, with the forced members.
+func (f *ForceRequest) restoreChildren(lost []keyspace.Descriptor) {
+	for _, child := range lost {
+		split := ForcedSplit{Membership: f.Membership, Child: f.Membership.Descriptor}
+		split.Membership.Range.End, split.Child.ID, split.Child.Range = child.Range.Start, child.ID, child.Range
+		f.Splits = append(f.Splits, split)
+		f.Membership.Epoch++
+		f.Membership.Entry.Index++
+	}
+}
