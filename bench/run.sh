@@ -160,7 +160,7 @@ report_cost() {
   jq -n --argjson tick "$(getconf CLK_TCK)" --slurpfile before "$work_directory/before.json" \
     --slurpfile after "$work_directory/after.json" --slurpfile report "$output_directory/report.json" '
     def round1: . * 10 | round / 10;
-    ([$report[0].summary.orders.answered + $report[0].summary.retried_orders.answered, 1] | max) as $orders
+    ([([$report[0] | ., .storms[]? | .summary | .orders.answered + .retried_orders.answered] | add), 1] | max) as $orders
     | ($after[0].time - $before[0].time) as $seconds
     | [$after[0].processes[] as $new | $before[0].processes[] | select(.pid == $new.pid)
        | $new + {user: ($new.user - .user), kernel: ($new.kernel - .kernel), written: ($new.written - .written),

@@ -9,9 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/loop"
-	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
 func encodeOrders(tb testing.TB, orderCount, lineCount int) []byte {
@@ -82,23 +79,13 @@ func TestBatchStaysWithinItsCost(t *testing.T) {
 	require.Equal(t, 1, measureBatch(carts, 0).orderCount)
 }
 
-// discardingCoordinator leaves only the gateway's own work to measure.
-type discardingCoordinator struct{ order.Coordinator }
-
-func (discardingCoordinator) Submit([]txn.Transaction) {}
-
 // BenchmarkOrderBatch measures one message of 1,000 orders.
 func BenchmarkOrderBatch(b *testing.B) {
 	data := encodeOrders(b, 1000, 1)
-	service := order.NewService(order.Config{Runtime: loop.NewSystem(), Coordinator: discardingCoordinator{}})
-	defer service.Close()
-	batch := new(orderBatch)
-	require.NoError(b, batch.decode(data, 1000))
 	for name, run := range map[string]func() error{
 		"decode with the standard decoder":  func() error { return proto.Unmarshal(data, new(jorvikv1.PlaceOrdersRequest)) },
 		"decode with the generated decoder": func() error { return new(jorvikv1.PlaceOrdersRequest).UnmarshalVT(data) },
 		"decode into slabs":                 func() error { _, err := decodeMessage(data, maxBatchCost); return err },
-		"validate and build mutations":      func() error { service.PlaceOrders(batch.orders, batch); return nil },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

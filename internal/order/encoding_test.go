@@ -71,17 +71,17 @@ func TestRecordsAndFencesIdentifyContents(t *testing.T) {
 			{Status: kv.StatusExists, Value: appendHeldRecord(nil, request), CommitTS: 5},
 			{Status: kv.StatusFenced, Value: (&placement{request: request}).BuildFence(1, kv.StatusOutOfBounds)},
 		} {
-			expected, err := decodeOutcome(request.OrderId, stored)
-			require.NoError(t, err)
+			expected := decodeDecision(request.OrderId, stored)
+			require.NoError(t, expected.err)
 			reordered := proto.CloneOf(request)
 			slices.Reverse(reordered.Lines)
-			actual, err := decodePlacementResult(reordered, stored)
+			actual, err := expected.getAnswer(reordered)
 			require.NoError(t, err)
-			require.Equal(t, expected, actual)
+			require.Equal(t, expected.outcome, actual)
 			for index, change := range changes {
 				changed := proto.CloneOf(request)
 				change(changed)
-				_, err := decodePlacementResult(changed, stored)
+				_, err := expected.getAnswer(changed)
 				require.Equal(t, codes.AlreadyExists, status.Code(err), "change %d", index)
 			}
 		}

@@ -74,16 +74,37 @@ func decodeFence(orderID string, fence []byte) (outcome Outcome, fingerprint uin
 	return outcome, fingerprint, nil
 }
 
-// decodeOutcome returns the outcome in the result of a Fence or an Inspect.
-func decodeOutcome(orderID string, result txn.Result) (Outcome, error) {
+// decision is the decoded result of a transaction, a Fence or an Inspect.
+type decision struct {
+	outcome Outcome
+	err     error
+	// The contents that the outcome belongs to: an earlier commit's record, or a rejection's fingerprint.
+	record      *jorvikv1.Order
+	fingerprint uint64
+}
+
+func decodeDecision(orderID string, result txn.Result) (d decision) {
 	switch result.Status {
-	case kv.StatusFenced:
-		outcome, _, err := decodeFence(orderID, result.Value)
-		return outcome, err
+	case kv.StatusCommitted:
+		// The commit took place during this call, and an order is held when it commits.
+		d.outcome = newCommittedOutcome(result.CommitTS, stateHeld)
 	case kv.StatusExists:
-		order, err := decodeOrder(orderID, result.Value, result.CommitTS)
-		return newCommittedOutcome(keyspace.Timestamp(order.GetCommitTs()), order.GetState()), err
+		if d.record, d.err = decodeOrder(orderID, result.Value, result.CommitTS); d.err == nil {
+			d.outcome = newCommittedOutcome(keyspace.Timestamp(d.record.CommitTs), d.record.State)
+		}
+	case kv.StatusFenced:
+		d.outcome, d.fingerprint, d.err = decodeFence(orderID, result.Value)
 	default:
-		return Outcome{}, convertFailure(result)
+		d.err = convertFailure(result)
 	}
+	return d
+}
+
+// getAnswer gives the outcome only to a request with the same contents (S8).
+func (d *decision) getAnswer(request *jorvikv1.PlaceOrderRequest) (Outcome, error) {
+	if d.record != nil && !hasSameContents(d.record, request) ||
+		d.outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED && d.fingerprint != computeFingerprint(request) {
+		return Outcome{}, newReusedIdentifierError("order_id", request.OrderId)
+	}
+	return d.outcome, d.err
 }

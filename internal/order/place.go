@@ -4,12 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
@@ -37,23 +39,37 @@ func (s *Service) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 	}))
 }
 
-// PlaceOrders places each request in its own transaction. The number of its
-// allocations does not depend on the number of valid requests.
+// PlaceOrders places each request in its own transaction, unless it is a copy (copies.go).
+// The number of its allocations does not depend on the number of valid, new requests.
 func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler PlacementHandler) {
 	placements := make([]placement, 0, len(requests))
-	var mutationCount, byteCount int
 	for index, request := range requests {
 		if err := validatePlacement(request); err != nil {
 			handler.FinishPlacement(index, Outcome{}, err)
 			continue
 		}
-		placements = append(placements, placement{request: request, handler: handler, index: index})
-		requestMutationCount, requestByteCount := measurePlacement(request)
+		placements = append(placements, placement{service: s, request: request, handler: handler, index: index, hash: xxhash.Sum64String(request.OrderId)})
+	}
+	submitted := make([]*placement, 0, len(placements))
+	for index := range placements {
+		if ahead := index + prefetch.GroupSize; ahead < len(placements) {
+			prefetch.Object(s.copies.getBucket(placements[ahead].hash))
+		}
+		if p := &placements[index]; s.registerPlacement(p) {
+			submitted = append(submitted, p)
+		}
+	}
+	if len(submitted) > 0 {
+		s.submitPlacements(submitted)
+	}
+}
+
+func (s *Service) submitPlacements(placements []*placement) {
+	var mutationCount, byteCount int
+	for _, p := range placements {
+		requestMutationCount, requestByteCount := measurePlacement(p.request)
 		mutationCount += requestMutationCount
 		byteCount += requestByteCount
-	}
-	if len(placements) == 0 {
-		return
 	}
 	transactions := make([]txn.Transaction, len(placements))
 	mutations := make([]kv.Mutation, 0, mutationCount)
@@ -64,7 +80,7 @@ func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pl
 		transactions[index] = txn.Transaction{
 			Mutations: slices.Clip(mutations[start:]),
 			Class:     txn.ClassFaultInjected,
-			Handler:   &placements[index],
+			Handler:   placements[index],
 		}
 	}
 	s.Coordinator.Submit(transactions)
@@ -136,9 +152,12 @@ func newAddition(key []byte, delta int64) kv.Mutation {
 
 // placement is the txn.Handler of one order.
 type placement struct {
+	service *Service
 	request *jorvikv1.PlaceOrderRequest
 	handler PlacementHandler
 	index   int
+	hash    uint64     // Of the order ID.
+	next    *placement // In copyBucket.submitted.
 }
 
 func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {
@@ -184,33 +203,14 @@ func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, i
 }
 
 func (p *placement) Finish(result txn.Result) {
-	outcome, err := decodePlacementResult(p.request, result)
-	p.handler.FinishPlacement(p.index, outcome, err)
+	p.service.unregisterPlacement(p, result)
+	decided := decodeDecision(p.request.OrderId, result)
+	p.answer(&decided)
 }
 
-func decodePlacementResult(request *jorvikv1.PlaceOrderRequest, result txn.Result) (Outcome, error) {
-	switch result.Status {
-	case kv.StatusCommitted:
-		// The commit took place during this call, and an order is held when it commits.
-		return newCommittedOutcome(result.CommitTS, stateHeld), nil
-	case kv.StatusExists:
-		order, err := decodeOrder(request.OrderId, result.Value, result.CommitTS)
-		if err != nil {
-			return Outcome{}, err
-		}
-		if !hasSameContents(order, request) {
-			return Outcome{}, newReusedIdentifierError("order_id", request.OrderId)
-		}
-		return newCommittedOutcome(keyspace.Timestamp(order.CommitTs), order.State), nil
-	case kv.StatusFenced:
-		outcome, fingerprint, err := decodeFence(request.OrderId, result.Value)
-		if outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED && fingerprint != computeFingerprint(request) {
-			return Outcome{}, newReusedIdentifierError("order_id", request.OrderId)
-		}
-		return outcome, err
-	default:
-		return Outcome{}, convertFailure(result)
-	}
+func (p *placement) answer(decided *decision) {
+	outcome, err := decided.getAnswer(p.request)
+	p.handler.FinishPlacement(p.index, outcome, err)
 }
 
 func newReusedIdentifierError(field, identifier string) error {

@@ -91,9 +91,13 @@ func decodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
 func hasSameContents(order *jorvikv1.Order, request *jorvikv1.PlaceOrderRequest) bool {
 	return order.ShopperId == request.ShopperId && order.CouponCode == request.CouponCode &&
 		order.SaleId == request.SaleId && order.Amount == request.Amount &&
-		slices.EqualFunc(sortLines(order.Lines), sortLines(request.Lines), func(a, b *jorvikv1.OrderLine) bool {
-			return a.ItemId == b.ItemId && a.Quantity == b.Quantity && a.PerShopperLimit == b.PerShopperLimit
-		})
+		(hasEqualLines(order.Lines, request.Lines) || hasEqualLines(sortLines(order.Lines), sortLines(request.Lines)))
+}
+
+func hasEqualLines(first, second []*jorvikv1.OrderLine) bool {
+	return slices.EqualFunc(first, second, func(a, b *jorvikv1.OrderLine) bool {
+		return a.ItemId == b.ItemId && a.Quantity == b.Quantity && a.PerShopperLimit == b.PerShopperLimit
+	})
 }
 
 func sortLines(lines []*jorvikv1.OrderLine) []*jorvikv1.OrderLine {

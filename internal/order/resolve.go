@@ -16,12 +16,12 @@ func (s *Service) ResolveOrder(request *jorvikv1.ResolveOrderRequest, done func(
 		return
 	}
 	s.Coordinator.Fence(appendKey(nil, TableOrder, request.OrderId), abortedFence, func(result txn.Result) {
-		outcome, err := decodeOutcome(request.OrderId, result)
-		if err != nil {
-			done(nil, err)
+		decided := decodeDecision(request.OrderId, result)
+		if decided.err != nil {
+			done(nil, decided.err)
 			return
 		}
-		done(&jorvikv1.ResolveOrderResponse{Outcome: outcome.buildMessage(), State: outcome.State}, nil)
+		done(&jorvikv1.ResolveOrderResponse{Outcome: decided.outcome.buildMessage(), State: decided.outcome.State}, nil)
 	})
 }
 
@@ -36,11 +36,11 @@ func (s *Service) GetOutcome(request *jorvikv1.GetOutcomeRequest, done func(*jor
 			done(nil, status.Errorf(codes.NotFound, "order_id %q has no outcome yet; it may still commit", request.OrderId))
 			return
 		}
-		outcome, err := decodeOutcome(request.OrderId, result)
-		if err != nil {
-			done(nil, err)
+		decided := decodeDecision(request.OrderId, result)
+		if decided.err != nil {
+			done(nil, decided.err)
 			return
 		}
-		done(&jorvikv1.GetOutcomeResponse{Outcome: outcome.buildMessage(), State: outcome.State}, nil)
+		done(&jorvikv1.GetOutcomeResponse{Outcome: decided.outcome.buildMessage(), State: decided.outcome.State}, nil)
 	})
 }

@@ -45,6 +45,8 @@ type Service struct {
 	// loop decodes large results, which would delay orders on a coordinator loop.
 	loop loop.Loop
 
+	copies copyTable
+
 	holdMutex sync.Mutex
 	heldTS    keyspace.Timestamp
 	heldAt    time.Duration
@@ -52,7 +54,7 @@ type Service struct {
 
 // NewService returns a Service.
 func NewService(config Config) *Service {
-	return &Service{Config: config, loop: config.Runtime.NewLoop("order")}
+	return &Service{Config: config, loop: config.Runtime.NewLoop("order"), copies: copyTable{buckets: new([copyBucketCount]copyBucket)}}
 }
 
 // Close releases the service's loop. Unfinished calls may never be done.
