@@ -11,7 +11,7 @@ var (
 	syncDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name:    "jorvik_raftlog_sync_duration_seconds",
 		Help:    "Time to write and fsync one round of the Raft log.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		Buckets: metrics.LatencyBuckets,
 	})
 	writtenBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_raftlog_written_bytes_total",

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
 	"github.com/jorvik-market/jorvik/internal/transport"
 	"github.com/jorvik-market/jorvik/internal/wire"
@@ -27,6 +28,7 @@ type batcher struct {
 	flushedNodeCount int
 	// replyLatency is a moving average over all shards.
 	replyLatency time.Duration
+	sampler      metrics.Sampler
 }
 
 // GetGatherTime returns how long commands should gather between flushes.
@@ -87,10 +89,13 @@ func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
 	count := 0
 	for _, id := range ids {
 		if queued := r.requests.find(id); queued != nil {
-			queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
 			command := &r.group[count]
 			queued.handler.FillCommand(int(queued.tag), command)
 			command.ID = id
+			if queued.isSampled = command.Op.IsPrewrite() && r.sampler.Sample(); queued.isSampled {
+				flushWait.Observe((r.now - queued.sentAt).Seconds())
+			}
+			queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
 			prefetch.Bytes(command.Key)
 			prefetch.Bytes(command.Primary)
 			count++

@@ -17,11 +17,12 @@ type request struct {
 	deadline time.Duration
 	// sentTo is the shard whose reply is awaited, or nil while queued.
 	sentTo *shard
+	// sentAt is the time of the last queueing, and then of the send.
 	sentAt time.Duration
 	// window counts a write: its shard's, or its key's once isWaiting is set.
-	window             *flow.Window
-	tag                int32
-	wasSent, isWaiting bool
+	window                        *flow.Window
+	tag                           int32
+	wasSent, isWaiting, isSampled bool
 }
 
 func (r *request) clearSent() {

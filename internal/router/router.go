@@ -108,6 +108,7 @@ func (r *Router) route(routed *request) {
 	if routed.window != nil && !routed.isWaiting {
 		r.moveToWindow(routed, &target.window, false)
 	}
+	routed.sentAt = r.now
 	target.queue = append(target.queue, routed.id)
 	if !target.isPending {
 		target.isPending = true
@@ -125,6 +126,9 @@ func (r *Router) remove(removed *request, isAnswered bool) {
 
 func (r *Router) finish(finished *request, reply kv.Reply) {
 	handler, tag := finished.handler, int(finished.tag)
+	if finished.isSampled {
+		prewriteDuration.Observe((r.now - finished.sentAt).Seconds())
+	}
 	r.remove(finished, reply.Status != kv.StatusTimeout)
 	handler.HandleReply(tag, reply)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 const (
@@ -26,10 +27,13 @@ const (
 type barrier struct {
 	open round
 	// proposed are the rounds whose entries have not applied, oldest first.
-	proposed           []round
-	inFlightCount      int
-	unappliedBytes     int
-	flushedAt          time.Duration
+	proposed       []round
+	inFlightCount  int
+	unappliedBytes int
+	flushedAt      time.Duration
+	sampler        metrics.Sampler
+	// sampledArrivals are the times of receipt of some prewrites of the open round.
+	sampledArrivals    []time.Duration
 	compressed         []byte
 	isFlushPosted      bool
 	isDeferralTimerSet bool
@@ -44,6 +48,9 @@ type round struct {
 }
 
 func (l *leader) reply(r *request, reply kv.Reply) {
+	if r.Op.IsPrewrite() && l.sampler.Sample() {
+		l.sampledArrivals = append(l.sampledArrivals, r.receivedAt)
+	}
 	l.open.replies.add(l, r, reply)
 	// Secondaries settle after their transaction's answer.
 	l.open.isUrgent = l.open.isUrgent || !r.Op.IsSecondary()
@@ -79,6 +86,10 @@ func (l *leader) isRoundEmpty() bool {
 func (l *leader) flush() {
 	l.unblockReads()
 	l.reportLockCount(l.evaluator.LockCount())
+	for _, receivedAt := range l.sampledArrivals {
+		roundWait.Observe((l.now - receivedAt).Seconds())
+	}
+	l.sampledArrivals = l.sampledArrivals[:0]
 	closed := l.open
 	closed.startedAt = l.now
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}

@@ -18,9 +18,9 @@ var (
 	droppedPrewrites  = newCounter("jorvik_shard_dropped_prewrites_total", "Prewrites dropped because the shard was backed up.")
 	malformedRequests = newCounter("jorvik_shard_malformed_requests_total", "Shard requests that could not be decoded, or had a field outside its limits.")
 
-	roundDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
-		Name: "jorvik_shard_round_duration_seconds", Help: "Time from a proposal or ReadIndex to the release of its replies.",
-		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
-	})
+	roundDuration = metrics.NewStageHistogram(metrics.Server, "jorvik_shard_round_duration_seconds",
+		"Time from a proposal or ReadIndex to the release of its replies.")
+	roundWait = metrics.NewStageHistogram(metrics.Server, "jorvik_shard_round_wait_seconds",
+		"Time from the receipt of a sample of the prewrites to the start of their round.")
 	lockGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_locks", Help: "Locks on the shards that this node leads."})
 )
