@@ -13,7 +13,7 @@ import (
 
 var conditionNames = map[recovery.Condition]string{
 	recovery.ConditionUnavailable: "loading", recovery.ConditionIntact: "intact",
-	recovery.ConditionDamaged: "damaged", recovery.ConditionLost: "lost",
+	recovery.ConditionDamaged: "damaged", recovery.ConditionLost: "lost", recovery.ConditionRepaired: "repaired",
 }
 
 // declarationPrinter shows each group when it is first found without a leader, and again when it is recovered.

@@ -26,7 +26,10 @@ type Member struct {
 
 func (m Member) getLastEntry() EntryID { return m.Report.Log.GetLast() }
 
-func (m Member) isDamaged() bool { return m.Report.Condition == ConditionDamaged }
+func (m Member) isDamaged() bool { return m.Report.Condition != ConditionIntact }
+
+// canSurvive is false for a replica with an empty log, which has no store yet.
+func (r *ReplicaReport) canSurvive() bool { return r.Condition.hasStore() && r.Log.GetLast().Index > 0 }
 
 // group is a survey's view of one shard (S27 step 1).
 type group struct {
@@ -45,7 +48,7 @@ func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isSto
 	var pending []keyspace.Descriptor
 	for _, replica := range g.known.Replicas {
 		server, report := g.findReport(replica)
-		if report == nil || report.Condition != ConditionIntact && report.Condition != ConditionDamaged {
+		if report == nil || !report.Condition.HasLog() {
 			continue
 		}
 		if member := (Member{replica, server.Process, *report}); g.isNamed(replica) {

@@ -163,11 +163,10 @@ func (e *SilenceError) Error() string {
 
 func (e *SilenceError) Unwrap() error { return ErrSilentServers }
 
-// chooseSurvivor returns the intact candidate that has or can copy the newest log, and the owner of that log.
+// chooseSurvivor returns the candidate with a store that has or can copy the newest log, and the owner of that log.
 func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, isFound bool) {
 	for _, candidate := range candidates {
-		// A replica with an empty log has no store yet.
-		if candidate.isDamaged() || candidate.getLastEntry().Index == 0 {
+		if !candidate.Report.canSurvive() {
 			continue
 		}
 		best := candidate
@@ -176,8 +175,9 @@ func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, is
 				best = damaged
 			}
 		}
-		order := CompareEntries(best.getLastEntry(), source.getLastEntry())
-		if order > 0 || order == 0 && CompareEntries(candidate.getLastEntry(), survivor.getLastEntry()) > 0 {
+		// ConditionIntact precedes ConditionRepaired.
+		if cmp.Or(CompareEntries(best.getLastEntry(), source.getLastEntry()), cmp.Compare(survivor.Report.Condition, candidate.Report.Condition),
+			CompareEntries(candidate.getLastEntry(), survivor.getLastEntry())) > 0 {
 			survivor, source, isFound = candidate, best, true
 		}
 	}
@@ -194,9 +194,18 @@ func (g *group) canCopy(survivor, source Member) bool {
 
 func (g *group) explainNoSurvivor() error {
 	for _, m := range g.members {
-		if !m.isDamaged() && m.getLastEntry().Index > 0 {
+		if m.Report.canSurvive() {
 			return fmt.Errorf("%w among the voters; to continue from the one at %s, declare every voter lost", ErrNoSurvivor, m.Address)
 		}
+	}
+	var damaged []keyspace.Address
+	for _, m := range g.members {
+		if m.isDamaged() {
+			damaged = append(damaged, m.Address)
+		}
+	}
+	if len(damaged) > 0 {
+		return fmt.Errorf("%w: those at %v are damaged", ErrNoSurvivor, damaged)
 	}
 	return ErrNoSurvivor
 }

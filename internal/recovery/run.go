@@ -147,7 +147,7 @@ func (r *Run) planGroups(survey *Survey) (results []Result) {
 	for _, shard := range shards {
 		authority := r.getAuthority(shard, survey)
 		plan, err := NewPlan(shard, survey, authority)
-		if err == nil && !r.Authority.IsOperator && slices.ContainsFunc(plan.Members, func(m Member) bool { return m.Report.Token != 0 && !m.isDamaged() }) {
+		if err == nil && !r.Authority.IsOperator && slices.ContainsFunc(plan.Members, func(m Member) bool { return m.Report.Token != 0 && m.Report.Condition.hasStore() }) {
 			err = ErrInProgress
 		}
 		results = append(results, Result{shard, plan, err, authority})

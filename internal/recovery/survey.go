@@ -81,7 +81,15 @@ const (
 	ConditionDamaged
 	// ConditionLost has an unreadable log, or has been removed. Only its Membership is valid.
 	ConditionLost
+	// ConditionRepaired was damaged when a recovery stopped it, and has a usable store again. That
+	// recovery may have replaced it, so it counts as damaged, except that it can be the survivor.
+	ConditionRepaired
 )
+
+// HasLog reports whether a replica in condition c answers a survey from its log.
+func (c Condition) HasLog() bool { return c.hasStore() || c == ConditionDamaged }
+
+func (c Condition) hasStore() bool { return c == ConditionIntact || c == ConditionRepaired }
 
 // ReplicaReport is a server's replica of one shard, or its tombstone.
 type ReplicaReport struct {

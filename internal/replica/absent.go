@@ -62,7 +62,7 @@ func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record registration,
 // listHeldRangesLocked returns the ranges from which the local replicas can still split off a child.
 func (h *Host) listHeldRangesLocked() (ranges []keyspace.Range) {
 	for _, r := range h.sortedReplicas {
-		if state := r.getPublishedState(); state.phase < phaseLost {
+		if state := r.getPublishedState(); state.phase < phaseRepaired {
 			ranges = append(ranges, state.heldRange)
 		}
 	}

@@ -92,21 +92,6 @@ func TestTwoDamagedStoresAreRebuiltFromTheThird(t *testing.T) {
 	}
 }
 
-func TestDamagedReplicaThatARecoveryStoppedNeverRunsAgain(t *testing.T) {
-	c := newCluster(t, clusterOptions{voterCount: 2})
-	n, token := c.nodes[1], uint64(0)
-	n.failMachine(firstShard, storage.ErrCorrupt)
-	c.RunFor(time.Millisecond)
-	stop := &recovery.StopRequest{Shard: firstShard, Replica: 2, Process: n.host.incarnation, LastEntry: n.getLog().getLastEntry()}
-	n.host.HandleRecovery(recovery.Request{Stop: stop}, func(response recovery.Response) { token = response.Token })
-	c.waitUntil("the stop", func() bool { return token != 0 })
-	n.LosePower()
-	n.start()
-	c.RunFor(time.Second)
-	require.True(t, n.getStatus(firstShard).IsCorrupt)
-	c.write(0)
-}
-
 func TestOnlyALastingReadErrorLosesTheReplica(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	n := c.nodes[1]

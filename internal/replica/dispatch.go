@@ -88,7 +88,7 @@ func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request rout
 
 func (r *replica) receiveMessage(e envelope) {
 	sender := e.getSender()
-	if r.phase == phaseLost && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest && e.kind != kindSplitChild {
+	if r.phase.isUnusable() && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest && e.kind != kindSplitChild {
 		r.host.replyGone(sender, e.kind, e.route, r.membership)
 		return
 	}

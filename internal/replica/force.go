@@ -60,7 +60,7 @@ func (r *replica) advanceForce() {
 // receiveLogRequest serves the log of a damaged replica that a recovery has stopped.
 func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
 	stop, endIndex := r.stop, r.log.getLastIndex()+1
-	if r.phase != phaseLost || stop == nil || stop.token != request.token || request.firstIndex <= r.log.getTruncatedIndex() || request.firstIndex >= endIndex {
+	if stop == nil || stop.token != request.token || request.firstIndex <= r.log.getTruncatedIndex() || request.firstIndex >= endIndex {
 		return
 	}
 	r.runInBackground(func() (err error) {
@@ -97,6 +97,11 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 	write := raftlog.Write{
 		Entries:   append(entries, newForcedEntry(next, keyspace.Descriptor{})),
 		HardState: &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
+	}
+	if r.registration.isCorrupt {
+		pathRepairedSurvivor.Record()
+		r.registration.isCorrupt = false
+		write.Metadata = r.registration.encode()
 	}
 	pathMembershipForced.Record()
 	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
@@ -86,15 +87,6 @@ func (r *replica) initialize(request initialization) {
 	})
 }
 
-// start loads a replica that an earlier process has registered.
-func (r *replica) start() {
-	if r.registration.isCorrupt {
-		r.markLost(errors.New("a recovery has recorded that the store is damaged"))
-	} else {
-		r.reopen()
-	}
-}
-
 // reopen loads the replica from its last checkpoint.
 func (r *replica) reopen() {
 	r.operations.enqueue(func(finish func()) {
@@ -122,6 +114,7 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 	r.isNew = false
 	var loaded loadedStore
 	var replaceErr error
+	wasDamaged := r.registration.isCorrupt
 	r.runInBackground(func() (err error) {
 		r.closeStore()
 		directory := r.host.getStoreDirectory(r.shard, r.id)
@@ -131,6 +124,11 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 		if r.store, err = r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id)); err != nil {
 			r.store = nil
 			return err
+		}
+		if wasDamaged {
+			if err := verifyStore(r.store); err != nil {
+				return err
+			}
 		}
 		loaded, err = loadStore(r.store)
 		return err
@@ -143,6 +141,16 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 		}
 		done(errors.Join(replaceErr, err))
 	})
+}
+
+// verifyStore reads every block of store.
+func verifyStore(store storage.Store) error {
+	stream, err := store.Export()
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, stream)
+	return errors.Join(err, stream.Close())
 }
 
 func loadStore(store storage.Store) (loadedStore, error) {
@@ -174,7 +182,11 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 		loaded.view.Release()
 		return err
 	}
-	r.phase = phaseLoaded
+	if r.phase = phaseLoaded; r.registration.isCorrupt {
+		pathStoreRepaired.Record()
+		r.logger.Warn("a store that was damaged is readable; it is rebuilt from its peers, unless the shard needs it to recover")
+		r.phase = phaseRepaired
+	}
 	if err := r.openMachine(loaded); err != nil {
 		return err
 	}
@@ -237,7 +249,7 @@ func (r *replica) releaseResources() {
 func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
-	tombstone := registration{isRemoved: true, isCorrupt: r.phase == phaseLost, membership: r.membership}
+	tombstone := registration{isRemoved: true, isCorrupt: r.phase == phaseLost || r.registration.isCorrupt, membership: r.membership}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()
 	r.operations.enqueue(func(finish func()) {

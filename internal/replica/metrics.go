@@ -55,6 +55,8 @@ var (
 	pathLeavingVoterMuted   = coverage.NewPath("recovery_leaving_voter_muted")
 	pathRecoveryStop        = coverage.NewPath("recovery_stop")
 	pathDamagedStopped      = coverage.NewPath("recovery_damaged_stop")
+	pathStoreRepaired       = coverage.NewPath("recovery_store_repaired")
+	pathRepairedSurvivor    = coverage.NewPath("recovery_repaired_survivor")
 	pathStopTimeout         = coverage.NewPath("recovery_stop_timeout")
 	pathStalePlan           = coverage.NewPath("recovery_stale_plan")
 	pathLogCopied           = coverage.NewPath("recovery_log_copied")

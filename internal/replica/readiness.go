@@ -38,7 +38,7 @@ func (r *replica) checkReadiness(state publishedState) error {
 	switch awaited := r.listAwaitedVoters(state); {
 	case state.phase >= phaseRemoved:
 		return nil
-	case state.phase == phaseLost:
+	case state.phase.isUnusable():
 		return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
 	case len(awaited) > 0:
 		return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, keyspace.ListAddresses(awaited))

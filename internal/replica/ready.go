@@ -60,7 +60,7 @@ func (r *replica) stopRaft(next phase) {
 // receiveRaftMessage filters a peer's message and steps it.
 func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Message) {
 	switch {
-	case r.phase == phaseLost:
+	case r.phase.isUnusable():
 		r.host.replyGone(sender, kindRaft, route{r.shard, sender.ID, r.id}, r.membership)
 		return
 	case r.membership.HasRemoved(sender.ID):

@@ -50,7 +50,7 @@ func readStateRecord(reader *wire.Reader) stateRecord {
 // the store exists, and stays as the tombstone after the store is deleted.
 type registration struct {
 	isRemoved bool
-	// isCorrupt means that the replica never runs again, and that its files outlast its removal.
+	// isCorrupt means that the replica runs again only as the survivor of a recovery, and that its files outlast its removal.
 	isCorrupt bool
 	// parent is the shard whose split created the replica, or zero.
 	parent keyspace.ShardID

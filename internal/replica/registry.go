@@ -77,7 +77,7 @@ func (h *Host) startStoredReplicas(stored []storedReplica) {
 	defer h.mutex.Unlock()
 	for _, s := range stored {
 		r := h.addReplicaLocked(s.id, s.registration)
-		r.loop.Post(r.start)
+		r.loop.Post(r.reopen)
 	}
 }
 

@@ -25,6 +25,9 @@ const (
 	phaseLoaded
 	// phaseStopped: a recovery has taken the replica out of Raft (S27).
 	phaseStopped
+	// phaseRepaired: a recovery has recorded the store as damaged, but all of it is readable now.
+	// That recovery may have replaced the replica, so it runs again only as another's survivor.
+	phaseRepaired
 	// phaseLost: the data is corrupt. It is kept until the group removes the replica.
 	phaseLost
 	phaseRemoved
@@ -132,6 +135,9 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 }
 
 func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
+
+// isUnusable reports a phase in which peers are told that the replica is gone.
+func (p phase) isUnusable() bool { return p == phaseRepaired || p == phaseLost }
 
 func (r *replica) isTerminated() bool { return r.phase >= phaseLost }
 

@@ -156,7 +156,7 @@ func (h *Host) GetReplicas() []Status {
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
-			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase == phaseLost, Obstacle: r.getObstacle(state),
+			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable(), Obstacle: r.getObstacle(state),
 		}
 		status.Descriptor.ID = r.shard
 		for _, f := range followers {

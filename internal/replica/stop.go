@@ -36,7 +36,7 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 			pathDamagedStopped.Record()
 			r.stop = &recoveryStop{token: r.host.drawToken()}
 		}
-	case recovery.ConditionIntact:
+	case recovery.ConditionIntact, recovery.ConditionRepaired:
 		write.HardState = r.getHardState()
 		if r.stop == nil || r.stop.runID != request.RunID {
 			pathRecoveryStop.Record()

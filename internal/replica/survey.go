@@ -125,7 +125,7 @@ func (r *replica) confirmLeadership(done func(isLeading bool)) {
 func (r *replica) buildReport() recovery.ReplicaReport {
 	defer r.scheduleFlush()
 	report := recovery.ReplicaReport{ID: r.id}
-	if r.getCondition() == recovery.ConditionIntact || r.getCondition() == recovery.ConditionDamaged {
+	if r.getCondition().HasLog() {
 		var err error
 		if report.State, err = r.readState(); err == nil {
 			report.CommittedRange, err = r.readRangeAt(report.Commit.Index)
@@ -155,6 +155,8 @@ func (r *replica) readRangeAt(index uint64) (keyspace.Range, error) {
 
 func (r *replica) getCondition() recovery.Condition {
 	switch {
+	case r.phase == phaseRepaired || r.phase == phaseStopped && r.registration.isCorrupt:
+		return recovery.ConditionRepaired
 	case r.phase == phaseLoaded || r.phase == phaseStopped:
 		return recovery.ConditionIntact
 	case r.phase == phaseLost && r.isLogReadable:

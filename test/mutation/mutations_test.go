@@ -82,7 +82,7 @@ var mutations = []mutation{
 		{"mvcc/garbage.go", "case cellRollback:", "case cellFence: return cell.Value, false; case cellRollback:"},
 	}},
 	{"S15 no handshake", []edit{
-		{"replica/lifecycle.go", "func (r *replica) start() {", "func (r *replica) start() { r.rejoin.Stage = recovery.StageRejoined"},
+		{"replica/registry.go", "r.loop.Post(r.reopen)", "r.rejoin.Stage = recovery.StageRejoined; r.loop.Post(r.reopen)"},
 	}},
 	{"S15 votes below the floor", []edit{
 		{"replica/election.go", "if !r.rejoin.MayVoteFor(candidateLog) {", "if !r.rejoin.MayVoteFor(candidateLog) && false {"},
