@@ -207,3 +207,15 @@ func (g *group) listCandidates() []Member {
 	}
 	return slices.DeleteFunc(slices.Clone(g.members), func(m Member) bool { return m.IsLearner || g.isLeavingIn(m, m.ID) })
 }
+
+// listRetainedLogs returns the former members whose logs a survivor can still copy.
+func (g *group) listRetainedLogs() (former []Member) {
+	for _, server := range g.survey.Servers {
+		for _, report := range server.RetainedLogs {
+			if replica := (keyspace.Replica{ID: report.ID, NodeID: server.NodeID, Address: server.Address}); report.Membership.ID == g.known.ID && !g.isNamed(replica) {
+				former = append(former, Member{replica, server.Process, report})
+			}
+		}
+	}
+	return former
+}

@@ -70,7 +70,7 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	plan := Plan{Members: g.members, Missing: g.missing, LosesCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss) {
 		// No other replica is kept then, so the newest log of any member loses least.
-		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members))
+		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
 	if !isFound {
 		return Plan{}, g.explainNoSurvivor()
@@ -243,7 +243,7 @@ func getLogRange(survivor, source Member, logged keyspace.Descriptor, losesCommi
 func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, lostChildren []keyspace.Descriptor, losesCommits bool) Membership {
 	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID}, Entry: source.getLastEntry()}
 	reported := append([]keyspace.Descriptor{g.survey.findNewestDescriptor(g.known.ID)}, lostChildren...)
-	for _, m := range slices.Concat(g.members, g.overruled) {
+	for _, m := range slices.Concat(g.members, g.overruled, []Member{source}) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)
 	}
 	for _, descriptor := range reported {

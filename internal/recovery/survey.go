@@ -121,6 +121,8 @@ type ServerReport struct {
 	// HeldRanges is the argument of ClassifyAbsence.
 	HeldRanges []keyspace.Range
 	Replicas   []ReplicaReport
+	// RetainedLogs are those of damaged replicas that have been removed. They never change, so they need no stop.
+	RetainedLogs []ReplicaReport `json:",omitzero"`
 }
 
 func (s *ServerReport) findReplica(shard keyspace.ShardID) *ReplicaReport {

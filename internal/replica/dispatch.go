@@ -70,6 +70,8 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case !isCurrent:
 		pathStaleSession.Record()
 		h.contactPeer(e.address)
+	case e.kind == kindLogRequest:
+		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e, request) })
 	case e.to <= removed.id:
 		h.replyGone(e.getSender(), e.kind, e.route, removed.membership)
 	case r != nil && e.to < r.id:

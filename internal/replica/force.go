@@ -59,17 +59,19 @@ func (r *replica) advanceForce() {
 
 // receiveLogRequest serves the log of a damaged replica that a recovery has stopped.
 func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
-	stop, endIndex := r.stop, r.log.getLastIndex()+1
-	if stop == nil || stop.token != request.token || request.firstIndex <= r.log.getTruncatedIndex() || request.firstIndex >= endIndex {
+	stop := r.stop
+	if stop == nil || stop.token != request.token {
 		return
 	}
 	r.runInBackground(func() (err error) {
-		request.entries, err = r.log.Group.Entries(request.firstIndex, endIndex, maxMessageBytes)
+		request, err = r.log.readChunk(request)
 		return err
 	}, func(err error) {
-		if err != nil {
+		switch {
+		case r.stop != stop:
+		case err != nil:
 			r.handleLogFailure(err)
-		} else if r.stop == stop {
+		case len(request.entries) > 0:
 			r.host.send(sender, appendLogChunk(r.newMessage(kindLogChunk, sender.ID, 0), request))
 		}
 	})

@@ -260,7 +260,7 @@ func (r *replica) remove() {
 		r.awaitLog(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {
-					r.host.deleteStore(raftlog.GroupID{Shard: r.shard, Replica: r.id}, tombstone.isCorrupt)
+					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, tombstone)
 				}
 			}, finish)
 		})

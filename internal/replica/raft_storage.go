@@ -3,12 +3,14 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -95,7 +97,27 @@ func (s *raftStorage) getEntryID(index uint64) entryID {
 
 func (s *raftStorage) getLastEntry() entryID { return s.getEntryID(s.getLastIndex()) }
 
+func (s *raftStorage) getTruncatedEntry() entryID { return s.getEntryID(s.getTruncatedIndex()) }
+
 func (s *raftStorage) hasEntry(id entryID) bool { return id.Term != 0 && s.getEntryID(id.Index) == id }
+
+func (s *raftStorage) summarizeAfter(start entryID) recovery.Log {
+	log, lastIndex := recovery.Log{Start: start}, s.getLastIndex()
+	for index := start.Index + 1; index <= lastIndex; index = log.GetLast().Index + 1 {
+		term := s.getEntryID(index).Term
+		count := sort.Search(int(lastIndex-index+1), func(offset int) bool { return s.getEntryID(index+uint64(offset)).Term > term })
+		log.TermEnds = append(log.TermEnds, entryID{Index: index + uint64(count) - 1, Term: term})
+	}
+	return log
+}
+
+// readChunk blocks on the disk. It returns no entries if the log lacks the first one of request.
+func (s *raftStorage) readChunk(request logChunk) (_ logChunk, err error) {
+	if request.entries = nil; request.firstIndex > s.getTruncatedIndex() && request.firstIndex <= s.getLastIndex() {
+		request.entries, err = s.Group.Entries(request.firstIndex, s.getLastIndex()+1, maxMessageBytes)
+	}
+	return request, err
+}
 
 // alignWithCheckpoint makes the log continue the checkpoint at applied. A log
 // that has that entry keeps its suffix, which it may have acknowledged. The error

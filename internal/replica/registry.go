@@ -57,7 +57,7 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 			stored = append(stored, storedReplica{id.Replica, record})
 			continue
 		}
-		h.deleteStore(id, record.isCorrupt)
+		h.disposeReplica(id, record)
 		h.putTombstoneLocked(id.Shard, tombstone{id.Replica, record.membership})
 	}
 	h.loadRetiredStores()
@@ -69,7 +69,6 @@ func (h *Host) putTombstoneLocked(shard keyspace.ShardID, newer tombstone) {
 		h.log.OpenGroup(older).Drop(nil)
 	}
 	h.tombstones[shard] = newer
-	h.retainLogLocked(raftlog.GroupID{Shard: shard, Replica: newer.id}, newer.membership)
 }
 
 func (h *Host) startStoredReplicas(stored []storedReplica) {

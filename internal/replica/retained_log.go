@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -14,16 +15,59 @@ import (
 type retainedLog struct {
 	id  raftlog.GroupID
 	log raftStorage
-	// removal is the membership that removed the replica.
-	removal membership
+	// report has the membership that removed the replica. It is ConditionLost if the log is unreadable.
+	report recovery.ReplicaReport
 }
 
-// retainLogLocked records the log of a new tombstone, if that still has entries.
-func (h *Host) retainLogLocked(id raftlog.GroupID, removal membership) {
-	if log := (raftStorage{Group: h.log.OpenGroup(id)}); log.getLastIndex() > log.getTruncatedIndex() {
-		pathLogRetained.Record()
-		h.retainedLogs = append(h.retainedLogs, retainedLog{id, log, removal})
+// retainLog blocks on the disk. It records the log of a tombstone, if that still has entries.
+func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
+	log := raftStorage{Group: h.log.OpenGroup(id)}
+	if log.getLastIndex() == log.getTruncatedIndex() {
+		return
 	}
+	pathLogRetained.Record()
+	report := recovery.ReplicaReport{
+		ID: id.Replica, Condition: recovery.ConditionDamaged, Token: uint64(h.incarnation),
+		// The removal may follow splits that this log lacks.
+		CommittedRange: keyspace.Range{Start: removal.Range.Start, End: math.MaxUint64},
+		State: recovery.State{
+			Term: log.HardState().GetTerm(), Log: log.summarizeAfter(log.getTruncatedEntry()), Membership: removal,
+			Commit: log.getEntryID(max(log.HardState().GetCommit(), log.getTruncatedIndex())),
+		},
+	}
+	memberships, err := log.listMemberships(0)
+	for _, m := range memberships {
+		if m.Entry.Index > report.Commit.Index {
+			report.Pending = append(report.Pending, m.Descriptor)
+		} else {
+			report.CommittedRange = m.Range
+		}
+	}
+	if err != nil || log.CheckIntegrity() != nil {
+		report.Condition = recovery.ConditionLost
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.retainedLogs = append(h.retainedLogs, retainedLog{id, log, report})
+}
+
+// serveRetainedLog answers a survivor that copies the log of a removed replica.
+func (h *Host) serveRetainedLog(e envelope, request logChunk) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	id := raftlog.GroupID{Shard: e.shard, Replica: e.to}
+	if h.isClosed || request.token != uint64(h.incarnation) || !h.isLogRetainedLocked(id) {
+		return
+	}
+	log := raftStorage{Group: h.log.OpenGroup(id)}
+	var err error
+	h.loop.Background(func() { request, err = log.readChunk(request) }, func() {
+		if err != nil {
+			h.config.Logger.Warn("cannot read the log of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
+		} else if len(request.entries) > 0 {
+			h.send(e.getSender(), appendLogChunk(newMessage(kindLogChunk, e.reverse(), 0), request))
+		}
+	})
 }
 
 func (h *Host) isLogRetainedLocked(id raftlog.GroupID) bool {
@@ -65,7 +109,8 @@ func (h *Host) deleteReplicatedLogs(survey *recovery.Survey) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.retainedLogs = slices.DeleteFunc(h.retainedLogs, func(retained retainedLog) bool {
-		if h.isClosed || !hasCommittedUnder(survey, retained.removal) {
+		// The replica that is being removed is not in h.tombstones yet.
+		if r := h.replicas[retained.id.Shard]; h.isClosed || r != nil && r.id == retained.id.Replica || !hasCommittedUnder(survey, retained.report.Membership) {
 			return false
 		}
 		pathRetainedLogDeleted.Record()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/transport"
@@ -73,4 +74,35 @@ func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 	c.write(0)
 	c.waitUntil("the deletion of the log", func() bool { return len(n.host.retainedLogs) == 0 })
 	require.NotContains(t, n.host.log.ListGroups(), raftlog.GroupID{Shard: firstShard, Replica: 1})
+}
+
+// Node 2 misses the writes, node 0 is damaged, and the survivor's disk is erased before it replicates the forced entry.
+func TestAcceptedLossCopiesARetainedLog(t *testing.T) {
+	for name, restarts := range map[string]bool{"from the same process": false, "after a power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{})
+			damaged, survivor, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+			c.blockRaft(lagging)
+			for range 3 {
+				damaged.machines[firstShard].write(0, maxMessageBytes, func() {})
+			}
+			c.writeMany(positionCount)
+			c.removeByUnreplicatedMembership(damaged)
+			survivor.eraseDisk()
+			survivor.start()
+			if restarts {
+				damaged.LosePower()
+				damaged.start()
+			}
+			c.Intercept(nil)
+			require.False(t, c.tryWrite(0, 10*time.Second))
+			require.ErrorIs(t, lagging.host.CheckReadiness(), recovery.ErrCommitsMissing)
+
+			// The history is unchanged, so a write fails the test if an earlier one is lost.
+			_, err := c.tryDeclareLost(true, survivor)
+			require.NoError(t, err)
+			c.writeMany(positionCount)
+			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.retainedLogs) == 0 })
+		})
+	}
 }

@@ -12,19 +12,20 @@ import (
 // A forced membership adds a voter that has no data yet, but only as the second one.
 const fullVoterCount = 3
 
-// deleteStore blocks on the disk. It keeps the files of a corrupt replica, which may be the
-// last copy of some block, until a replacement has caught up (S14). After a failure the
-// next process tries again.
-func (h *Host) deleteStore(id raftlog.GroupID, isCorrupt bool) {
+// disposeReplica blocks on the disk. It deletes the store of a durable tombstone, but keeps the
+// files and the log of a corrupt replica, which may be the last copy of some data (S14).
+// After a failure the next process tries again.
+func (h *Host) disposeReplica(id raftlog.GroupID, tombstone registration) {
 	remove := h.config.Engine.Destroy
-	if isCorrupt {
+	if tombstone.isCorrupt {
 		remove = h.config.Engine.Retire
 	}
 	if err := remove(h.getStoreDirectory(id.Shard, id.Replica)); err != nil {
 		h.config.Logger.Warn("cannot delete the store of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
 	}
-	if isCorrupt {
+	if tombstone.isCorrupt {
 		h.loadRetiredStores()
+		h.retainLog(id, tombstone.membership)
 	}
 }
 

@@ -1,25 +1,16 @@
 package replica
 
 import (
-	"sort"
-
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // summarizeLog describes the entries that the store does not cover, which are all
 // of them if it is damaged.
 func (r *replica) summarizeLog() recovery.Log {
-	log := recovery.Log{Start: r.applied}
 	if r.phase == phaseLost {
-		log.Start = r.log.getEntryID(r.log.getTruncatedIndex())
+		return r.log.summarizeAfter(r.log.getTruncatedEntry())
 	}
-	lastIndex := r.log.getLastIndex()
-	for index := log.Start.Index + 1; index <= lastIndex; index = log.GetLast().Index + 1 {
-		term := r.log.getEntryID(index).Term
-		count := sort.Search(int(lastIndex-index+1), func(offset int) bool { return r.log.getEntryID(index+uint64(offset)).Term > term })
-		log.TermEnds = append(log.TermEnds, entryID{Index: index + uint64(count) - 1, Term: term})
-	}
-	return log
+	return r.log.summarizeAfter(r.applied)
 }
 
 // getCommitIndex is also valid while Raft does not run.

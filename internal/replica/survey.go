@@ -57,6 +57,11 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 			})
 		}
 	}
+	for _, retained := range h.retainedLogs {
+		if isSelected(retained.id.Shard) && retained.report.Condition.HasLog() {
+			server.RetainedLogs = append(server.RetainedLogs, retained.report)
+		}
+	}
 	selected := slices.DeleteFunc(slices.Clone(h.sortedReplicas), func(r *replica) bool { return !isSelected(r.shard) })
 	expectedCount := len(server.Replicas) + len(selected)
 	finishIfComplete := func() {
