@@ -33,10 +33,10 @@ func (m *model) restartServer(i int) {
 	}
 }
 
-// restartProcess may forget a damaged store that is not retired: its bad block is not read again.
+// restartProcess may forget a damaged store: it has been repaired, or its bad block is not read again.
 func (m *model) restartProcess(i int, forgetsDamage bool) bool {
 	if disk := &m.groups[parentGroup].replicas[i].disk; forgetsDamage {
-		if !disk.isDamaged || disk.last == 0 || disk.truncated != 0 || disk.isRetired {
+		if !disk.isDamaged || disk.last == 0 || disk.truncated != 0 {
 			return false
 		}
 		disk.isDamaged = false
@@ -185,7 +185,7 @@ func (m *model) recordLoss(g *group, i int, id uint8) {
 // recordPromotion counts a learner that was lost after its last acknowledgement.
 func (m *model) recordPromotion(g *group, membership entryID, i int) {
 	r := &g.replicas[i]
-	if !m.hasMember(g, membership, i) || r.role == roleLost || r.role == roleDamaged && !m.includes(withUncountedDamage) {
+	if !m.hasMember(g, membership, i) || r.role == roleLost || (r.role == roleDamaged || r.disk.isRetired) && !m.includes(withUncountedDamage) {
 		m.recordLoss(g, i, m.get(membership).replicaIDs[i])
 	}
 }

@@ -78,6 +78,8 @@ var designCases = []struct {
 	{twoDamagedStores, damageSafety},
 	{damagedPartner, damageSafety},
 	{damagedPartner.useMetadataGroup(), damageSafety},
+	{repairedStore, damageSafety},
+	{repairedStore.useMetadataGroup(), damageSafety},
 	{damagedWithLearner, damageSafety},
 	{damagedWithLearner.useMetadataGroup(), damageSafety},
 	{split, safety | reachability},

@@ -141,7 +141,7 @@ func (m *model) removeCorruptMembers() {
 	for _, g := range slices.Backward(m.getGroups()) {
 		for leader := range m.serverCount {
 			for i := range m.serverCount {
-				if g.replicas[i].disk.isDamaged && m.proposeChange(g, leader, i, withRemoval) {
+				if (g.replicas[i].disk.isDamaged || g.replicas[i].disk.isRetired) && m.proposeChange(g, leader, i, withRemoval) {
 					m.replicateLog(g, leader, m.getServers())
 				}
 			}

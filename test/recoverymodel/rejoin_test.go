@@ -45,6 +45,9 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 // leaveRaft discards a replica's role, and what it has collected for S15.
 func (m *model) leaveRaft(g *group, i int, next role) {
 	r := &g.replicas[i]
+	if next == roleWaiting && r.disk.isRetired {
+		next = roleRepaired
+	}
 	r.replicaProcess = replicaProcess{role: next, last: r.last, commit: m.roundCommit(r.commit), known: r.known, reportedCommit: r.reportedCommit, stopCount: r.stopCount}
 	if m.weakening != votesInAdoptedTerm {
 		r.disk.hasVoted = true

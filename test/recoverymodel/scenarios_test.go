@@ -144,6 +144,7 @@ var (
 	damagedAndDeclared = newScenario("damaged_and_declared", 3, 0, 3, 3, counts{entries: 2, damages: 1, runs: 1}, withUncountedDamage|withOperator|withAtomicRuns)
 	twoDamagedStores   = newScenario("two_damaged_stores", 3, 0, 3, 3, counts{entries: 2, damages: 2, runs: 1}, withUncountedDamage|withTruncatedLogs|withCommitIndexes|withAtomicRuns)
 	damagedPartner     = newScenario("damaged_partner", 2, 0, 3, 3, counts{entries: 3, restarts: 1, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns|withPhases)
+	repairedStore      = newScenario("repaired_store", 2, 0, 3, 4, counts{entries: 4, restarts: 1, restores: 1, damages: 2, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns)
 	damagedWithLearner = newScenario("damaged_with_learner", 2, 1, 3, 3, counts{entries: 3, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, 0)
 
 	split          = newScenario("split", 3, 0, 3, 2, counts{entries: 3, changes: 2}, withSplit|withRemoval)

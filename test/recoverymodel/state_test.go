@@ -21,7 +21,7 @@ type replicaDisk struct {
 	hasVoted      bool
 	// hasSplit records that a parent's store has given up the child's rows.
 	hasSplit bool
-	// isDamaged marks a corrupt store, and isRetired the record that it never runs again (S27 step 2).
+	// isDamaged marks a corrupt store, and isRetired the record that it runs again only as a survivor (S27 step 2).
 	isDamaged, isRetired bool
 }
 
@@ -31,6 +31,7 @@ const (
 	roleAbsent role = iota
 	roleLost
 	roleDamaged
+	roleRepaired
 	roleStopped
 	roleWaiting
 	roleFollower
@@ -211,11 +212,14 @@ func (m *model) getView(g *group, i int) replicaView {
 		return replicaView{known: r.known, id: max(r.disk.id, r.disk.removedID), condition: recovery.ConditionLost}
 	}
 	view := replicaView{term: r.disk.term, last: r.last, commit: r.commit, known: r.known, truncated: r.disk.truncated, id: r.disk.id, token: r.token}
-	if view.condition = recovery.ConditionDamaged; r.isIntact() {
+	if view.condition = recovery.ConditionDamaged; r.role > roleDamaged {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)
 		missing := m.rejoins[g.id][i].MissingCommit
 		view.condition, view.missingTerm, view.missingIndex = recovery.ConditionIntact, uint32(missing.Term), uint8(missing.Index)
+		if r.disk.isRetired {
+			view.condition = recovery.ConditionRepaired
+		}
 	}
 	return view
 }

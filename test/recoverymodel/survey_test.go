@@ -251,6 +251,7 @@ func (m *model) forceMembership(r *run) bool {
 		m.violated |= propertyR3
 	}
 	m.recordEntry(request.entry)
+	survivor.disk.isRetired = false
 	survivor.last, survivor.commit, survivor.known, survivor.reportedCommit = request.entry, request.entry, request.entry, 0
 	survivor.disk.term, r.phase = uint32(forced.id.Term), phaseIdle
 	m.syncDisk(survivor)
