@@ -375,3 +375,9 @@ exactly the number that the clients saw committed. No run was long enough for ga
   had 1.4 GiB, and the others 1.0 to 1.1 GiB. Resident memory fell again after the cache's minute.
 - **Send queues overflowed seven times,** by 20 to 3,472 messages. Five were in sampling intervals with a pause or a partition. Unlike with 550e444, two followed
   the power loss of one server: the smallest in AD, and the largest in AF, while that server caught up.
+
+## Can the check for data races fail?
+
+On commit 8aa1eee a build overlay made `Host.tick` and every replica's loop increment one global integer. With it,
+`GOFLAGS=-overlay=FILE go test -race ./test/fault -run TestKillEverything` failed with "WARNING: DATA RACE" in the log of each of the four
+servers. Without it the same command passed.

@@ -61,6 +61,26 @@ All 36 mutations were caught. The last column is the most frequent report.
 The 22 mutations of S1, S3, S4, S5, S7, S9, S12, S15 and the fsync were run again on commit 0a4aab5, with up
 to 1,000 seeds each. All were caught; the early acknowledgement by one seed only.
 
+The redesign of recovery moved the code under six mutations. They were run again on commit 8aa1eee, with the others of the replica
+and the log (`-seeds 2000 -run 'Detects/(S15|a_split|no_fsync|acknowledgement|log_trunc|S5_quorum|S13_collection_drops)'`). All were caught:
+
+| Mutation | Failed seeds |
+|---|---|
+| S15, no handshake | 15 of 213 |
+| S15, votes below the floor | 10 of 997 |
+| S15, a leader keeps a forgotten acknowledgement | 17 of 396 |
+| The child starts without locks and floor | 11 of 96 |
+| No fsync of a store's segment | 16 of 50 |
+| S13, collection drops fences | 10 of 40 |
+| No fsync of the log, and of its directory | 14 of 19, and 10 of 16 |
+| Acknowledgement before the fsync | 10 of 766 |
+| Log truncated past the checkpoint | 13 of 112 |
+| S5, a quorum round does not wait for earlier proposals | 12 of 31 |
+
+The mutation of the directory's fsync no longer compiled, because it removed the last use of an import. `TestEditsMatchTheSource` does not
+build, so only this run showed that. Votes below the floor are now caught by 1% of the seeds, against 2.7% before;
+`TestOldDiskDropsVotesBelowFloor` covers the rule directly.
+
 The 100 seeds of `go test ./...` would probably miss the five mutations near or below 1%. Each of those
 was therefore run against the scripted tests too:
 

@@ -103,7 +103,7 @@ var mutations = []mutation{
 		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},
 	}},
 	{"no fsync of the log's directory", []edit{
-		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "error(nil)"},
+		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "nil; _ = durable.SyncDirectory"},
 	}},
 	{"no fsync of a store's segment", []edit{
 		{"storage/writer.go", "w.runSync(file.SyncData), ", ""},
