@@ -1,4 +1,4 @@
-# The log of a removed, damaged replica
+# What remains of a damaged replica
 
 ## Problem
 
@@ -19,3 +19,27 @@ Only the chosen one was built.
 
 The rule applies to every removal of a corrupt replica, so the replica need not know whether the membership was forced.
 `TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy` and `TestLaterTombstoneDoesNotDeleteARetainedLog` fail without it.
+
+## Using the log
+
+A log that no recovery reads is only a file. If the survivor's disk fails before the second copy, the other members have heard of an
+entry that nobody has, and wait for `--accept-loss`. That command now copies from a retained log, so it loses nothing that the log holds
+(`TestAcceptedLossCopiesARetainedLog`). Doing so without the operator would need a proof that the forced group never committed, which
+was not attempted. The model does not cover this path, since it is taken only when loss is accepted.
+
+## A store that has been repaired
+
+A recovery makes a damaged replica record that it never rejoins: the recovery may drop it without telling it, and it could then revive the
+old membership together with one old disk (`never_retires`). If the survivor then failed too, the shard asked for a repair of the files, and
+ignored the repaired store (seed 510637).
+
+| Option | Verdict |
+|---|---|
+| Clear the record when the store opens | That is `never_retires`. |
+| Clear it by an operator's command | The operator cannot know whether a newer membership exists. The wide survey can. |
+| The replica still counts as damaged, but may be the survivor | Chosen. Every recovery with a damaged member surveys all servers, and the forced entry clears the record in its own write. |
+
+A store with a bad block opens without an error, so the replica first reads all of it. Otherwise it could win over the other damaged
+stores and retire them. An intact replica with an equal log is preferred. In the model a restart may now repair such a store. The cases
+`repaired_store` and `repaired_store_metadata` (5 million states each, complete to depth 12) and the five damage walks forced a membership
+from a repaired store 4,510 times, with no violation.

@@ -16,7 +16,7 @@ func GetRemedy(err error) string {
 	case errors.Is(err, ErrCommitsMissing):
 		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrNoSurvivor):
-		return "no file has been deleted: repair a server's files and restart it, or restore a backup into a new cluster"
+		return "no file has been deleted: repair the files of a damaged replica and restart its server, or restore a backup into a new cluster"
 	case errors.Is(err, ErrNoSpareServer):
 		return "start another server, which may have an empty disk"
 	default:
