@@ -39,6 +39,9 @@ func newStatusCommand() *cobra.Command {
 type (
 	clusterStatusJSON struct {
 		ClusterID       string            `json:"cluster_id"`
+		ClusterVersion  uint32            `json:"cluster_version"`
+		GatewayVersion  uint32            `json:"gateway_version"`
+		UpgradeBlockers []string          `json:"upgrade_blockers"`
 		MetaLeader      string            `json:"meta_leader"`
 		MetaVoters      []string          `json:"meta_voters"`
 		LockCount       int64             `json:"lock_count"`
@@ -53,6 +56,7 @@ type (
 		Zone             string   `json:"zone"`
 		Live             bool     `json:"live"`
 		State            string   `json:"state"`
+		Version          uint32   `json:"version"`
 		ReplicaCount     int32    `json:"replica_count"`
 		LeaderCount      int32    `json:"leader_count"`
 		AwaitedAddresses []string `json:"awaited_addresses"`
@@ -75,11 +79,12 @@ func convertStatus(response *jorvikv1.GetStatusResponse) clusterStatusJSON {
 	cluster := clusterStatusJSON{
 		ClusterID: response.ClusterId, MetaLeader: response.MetaLeader, MetaVoters: cloneList(response.MetaVoters),
 		LockCount: response.LockCount, OldestLockAgeMS: response.OldestLockAgeMs, Warnings: cloneList(response.Warnings),
+		ClusterVersion: response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
 		Nodes: []nodeStatusJSON{}, Shards: []shardStatusJSON{},
 	}
 	for _, node := range response.Nodes {
 		cluster.Nodes = append(cluster.Nodes, nodeStatusJSON{
-			ID: node.Id, Address: node.Address, Zone: node.Zone, Live: node.Live, State: node.State,
+			ID: node.Id, Address: node.Address, Zone: node.Zone, Live: node.Live, State: node.State, Version: node.Version,
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, AwaitedAddresses: cloneList(node.AwaitedAddresses),
 		})
 	}
@@ -95,15 +100,22 @@ func convertStatus(response *jorvikv1.GetStatusResponse) clusterStatusJSON {
 
 func writeStatusTables(writer io.Writer, response *jorvikv1.GetStatusResponse) error {
 	formatList := func(values []string) string { return cmp.Or(strings.Join(values, ","), "-") }
+	formatVersion := func(version uint32) string {
+		if version == 0 {
+			return "-"
+		}
+		return fmt.Sprint(version)
+	}
 	table := newTableWriter(writer)
 	fmt.Fprintf(table, "Cluster:\t%s\n", response.ClusterId)
+	fmt.Fprintf(table, "Version:\t%s (gateways %s)\n", formatVersion(response.ClusterVersion), formatVersion(response.GatewayVersion))
 	fmt.Fprintf(table, "Metadata leader:\t%s (voters %s)\n", cmp.Or(response.MetaLeader, "-"), formatList(response.MetaVoters))
 	fmt.Fprintf(table, "Locks:\t%d (oldest %v)\n", response.LockCount, time.Duration(response.OldestLockAgeMs)*time.Millisecond)
 
-	fmt.Fprintln(table, "\nNODE\tZONE\tLIVE\tSTATE\tREPLICAS\tLEADERS\tWAITS FOR")
+	fmt.Fprintln(table, "\nNODE\tZONE\tLIVE\tSTATE\tREPLICAS\tLEADERS\tVERSION\tWAITS FOR")
 	for _, node := range response.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%d\t%d\t%s\n", node.Address, cmp.Or(node.Zone, "-"), node.Live, node.State,
-			node.ReplicaCount, node.LeaderCount, formatList(node.AwaitedAddresses))
+		fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%d\t%d\t%s\t%s\n", node.Address, cmp.Or(node.Zone, "-"), node.Live, node.State,
+			node.ReplicaCount, node.LeaderCount, formatVersion(node.Version), formatList(node.AwaitedAddresses))
 	}
 	fmt.Fprintln(table, "\nSHARD\tTABLE\tRANGE\tLEADER\tVOTERS\tLEARNERS\tLOCKS")
 	for _, shard := range response.Shards {
@@ -113,6 +125,9 @@ func writeStatusTables(writer io.Writer, response *jorvikv1.GetStatusResponse) e
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", shard.Id, shard.Table, shard.Range, cmp.Or(shard.Leader, "-"),
 			formatList(shard.Voters), formatList(shard.Learners), locks)
+	}
+	for _, blocker := range response.UpgradeBlockers {
+		fmt.Fprintln(table, "\nUpgrade:", blocker)
 	}
 	for _, warning := range response.Warnings {
 		fmt.Fprintln(table, "\nWarning:", warning)

@@ -70,11 +70,14 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 
 func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {
 	response := &jorvikv1.GetStatusResponse{ClusterId: fmt.Sprint(cluster.ClusterID), MetaLeader: string(cluster.Meta.Leader)}
+	response.ClusterVersion = uint32(max(cluster.Upgrade.Versions.Cluster, keyspace.ClusterVersion1))
+	response.GatewayVersion = uint32(max(cluster.Upgrade.Versions.Gateway, keyspace.ClusterVersion1))
+	response.UpgradeBlockers = listUpgradeBlockers(cluster)
 	response.MetaVoters, _ = listMembers(cluster.Meta.Descriptor)
 	for _, node := range cluster.Nodes {
 		message := &jorvikv1.NodeStatus{
 			Id: uint64(node.ID), Address: string(node.Address), Zone: node.Zone, Live: node.IsLive, State: "active",
-			ReplicaCount: int32(node.ReplicaCount), LeaderCount: int32(node.LeaderCount),
+			ReplicaCount: int32(node.ReplicaCount), LeaderCount: int32(node.LeaderCount), Version: uint32(node.Version),
 		}
 		if node.IsDecommissioning {
 			message.State = "decommissioning"

@@ -96,7 +96,11 @@ func (l *Locator) adoptClusterLocked(id ClusterID) {
 
 func (l *Locator) getVersions() Versions { return *l.versions.Load() }
 
+// setVersionsLocked shuts out older peers before any caller can act on versions.
 func (l *Locator) setVersionsLocked(versions Versions) {
+	if filter, isFilter := l.network.(transport.VersionFilter); isFilter {
+		filter.SetMinVersions(versions.Cluster, versions.MinGateway)
+	}
 	l.hint.Versions = versions
 	l.versions.Store(&versions)
 }

@@ -45,6 +45,9 @@ type connection struct {
 	// wasActive is set by traffic and cleared by the idle check.
 	wasActive     atomic.Bool
 	isClosingIdle atomic.Bool
+	// The handshake sets these. minVersion is the network's, for this kind of peer.
+	peerVersion atomicVersion
+	minVersion  *atomicVersion
 }
 
 // newConnection takes over socket.
@@ -68,7 +71,9 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 	for {
 		f, clusterID, err := readFrame(reader)
 		if err == nil && f.channel >= ChannelCount {
-			err = c.handleControlFrame(peer, f.channel, clusterID)
+			err = c.handleControlFrame(peer, f, clusterID)
+		} else if err == nil {
+			err = c.checkVersion()
 		}
 		if err != nil {
 			c.close(err)
@@ -94,15 +99,18 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 }
 
 // handleControlFrame returns an error if the frame ends the connection.
-func (c *connection) handleControlFrame(peer keyspace.Address, channel Channel, clusterID uint64) error {
-	if channel == channelIdleClose {
+func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterID uint64) error {
+	if f.channel == channelIdleClose {
 		return errIdle
 	}
-	if channel != channelAddressInUse {
+	if f.channel == channelVersion {
+		return c.handleVersionFrame(f.message)
+	}
+	if f.channel != channelAddressInUse {
 		return nil
 	}
 	// In another cluster the same address may well name another process.
-	if err := c.network.checkClusterID(clusterID, channel); err != nil {
+	if err := c.network.checkClusterID(clusterID, f.channel); err != nil {
 		return err
 	}
 	return c.network.reportAddressInUse(string(peer))
@@ -115,7 +123,11 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 	for {
 		if frames = queue.takeAll(frames); len(frames) > 0 {
 			c.wasActive.Store(true)
-			if err := c.writeFrames(frames); err != nil {
+			err := c.checkVersion()
+			if err == nil {
+				err = c.writeFrames(frames)
+			}
+			if err != nil {
 				c.close(err)
 				return
 			}

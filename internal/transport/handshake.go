@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -30,7 +31,14 @@ type endpoint struct {
 // greetAcceptor runs the dialer's handshake up to its incarnation. Until the caller
 // sends that, closing the connection has no effect on the acceptor.
 func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
-	hello, err := c.exchangeHellos(true, own.encode())
+	own.MinVersion = c.requireVersion(true)
+	var hello Hello
+	if err = c.prepareStream(true); err == nil {
+		_, err = c.stream.Write(own.encode())
+	}
+	if err == nil {
+		hello, err = ReadHello(c.reader)
+	}
 	acceptor.address = hello.Address
 	if err == nil && hello.announcesIncarnation() {
 		acceptor.incarnation, err = readIncarnation(c.reader)
@@ -40,33 +48,35 @@ func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
 
 // greetDialer runs the acceptor's handshake.
 func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
-	hello, err := c.exchangeHellos(false, encodeAcceptorGreeting(c.network.address, c.network.incarnation))
+	if err := c.prepareStream(false); err != nil {
+		return endpoint{}, false, c.finishHandshake(err)
+	}
+	hello, err := ReadHello(c.reader)
 	dialer.address = hello.Address
-	if err == nil {
+	// A dialer whose hello is invalid gets the greeting too, so that it can log the mismatch.
+	_, writeErr := c.stream.Write(encodeAcceptorGreeting(c.network.address, c.requireVersion(hasListener(hello.Address)), c.network.incarnation))
+	if err = cmp.Or(err, writeErr); err == nil {
 		dialer.incarnation, err = readIncarnation(c.reader)
 	}
 	return dialer, hello.IsBulk, c.finishHandshake(err)
 }
 
-func (c *connection) exchangeHellos(isDialer bool, greeting []byte) (Hello, error) {
+func (c *connection) prepareStream(isDialer bool) error {
 	if socket, isTCP := c.stream.(*net.TCPConn); isTCP {
 		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), SetUserTimeout(socket, acknowledgmentTimeout)); err != nil {
-			return Hello{}, err
+			return err
 		}
 	}
 	if err := c.stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return Hello{}, err
+		return err
 	}
 	if c.network.config.TLS != nil {
 		if err := c.startTLS(isDialer); err != nil {
-			return Hello{}, err
+			return err
 		}
 	}
-	if _, err := c.stream.Write(greeting); err != nil {
-		return Hello{}, err
-	}
 	c.reader = bufio.NewReaderSize(c.stream, smallReadBufferSize)
-	return ReadHello(c.reader)
+	return nil
 }
 
 // finishHandshake closes the connection if the handshake failed with err.

@@ -15,7 +15,7 @@ import (
 
 // Both ends of a connection send a hello and then frames. Integers are little-endian.
 //
-//	hello: magic, version (2), is bulk (1), address size (2), address
+//	hello: magic, required version (2), is bulk (1), address size (2), address
 //	frame: checksum (4), message size (4), cluster ID (8), channel (1), message
 //
 // The checksum covers the rest of the frame. Every frame has the cluster ID
@@ -23,10 +23,9 @@ import (
 //
 // The first frame of each end is its incarnation. The dialer sends that only once the
 // acceptor's hello has named the expected address. A legacy peer (commit 71cff9e) sends
-// none, and ignores frames on channels that it does not know.
+// none, and ignores frames on channels that it does not know. Each end then sends its version.
 const (
 	helloMagic      = "JORVIK"
-	protocolVersion = 1
 	helloHeaderSize = len(helloMagic) + 5
 	maxAddressSize  = 512
 	frameHeaderSize = 17
@@ -40,6 +39,8 @@ const (
 	channelIncarnation Channel = 0xfe
 	// channelAddressInUse tells a dialer that the address in its hello leads to another process.
 	channelAddressInUse Channel = 0xfd
+	// channelVersion carries the highest version that the sender supports (2).
+	channelVersion Channel = 0xfc
 )
 
 // incarnation is a random number that identifies one process.
@@ -61,12 +62,14 @@ type Hello struct {
 	// IsBulk marks a dialer's second connection. In an acceptor's hello, where legacy
 	// peers neither set nor read it, it means that an incarnation follows.
 	IsBulk bool
+	// MinVersion is the version that the receiver must support. Zero is sent as 1.
+	MinVersion keyspace.ClusterVersion
 }
 
 func (h Hello) announcesIncarnation() bool { return h.IsBulk }
 
-func encodeAcceptorGreeting(address keyspace.Address, own incarnation) []byte {
-	greeting := bytes.NewBuffer(Hello{Address: address, IsBulk: true}.encode())
+func encodeAcceptorGreeting(address keyspace.Address, minVersion keyspace.ClusterVersion, own incarnation) []byte {
+	greeting := bytes.NewBuffer(Hello{Address: address, IsBulk: true, MinVersion: minVersion}.encode())
 	writer := bufio.NewWriterSize(greeting, 2*frameHeaderSize)
 	writeFrame(writer, 0, own.newFrame())
 	_ = writer.Flush()
@@ -74,7 +77,7 @@ func encodeAcceptorGreeting(address keyspace.Address, own incarnation) []byte {
 }
 
 func (h Hello) encode() []byte {
-	buffer := binary.LittleEndian.AppendUint16([]byte(helloMagic), protocolVersion)
+	buffer := binary.LittleEndian.AppendUint16([]byte(helloMagic), uint16(max(h.MinVersion, keyspace.ClusterVersion1)))
 	buffer = append(buffer, 0)
 	if h.IsBulk {
 		buffer[len(buffer)-1] = 1
@@ -93,18 +96,19 @@ func ReadHello(reader io.Reader) (Hello, error) {
 		return Hello{}, fmt.Errorf("%w: it does not speak the cluster protocol; check the address and --cert-dir", errProtocol)
 	}
 	fields := header[len(helloMagic):]
-	if version := binary.LittleEndian.Uint16(fields); version != protocolVersion {
-		return Hello{}, fmt.Errorf("%w: it has protocol version %d, expected %d", errProtocol, version, protocolVersion)
+	minVersion := keyspace.ClusterVersion(binary.LittleEndian.Uint16(fields))
+	if minVersion > keyspace.LatestClusterVersion {
+		return Hello{}, fmt.Errorf("%w: its cluster requires version %d, but this binary supports only version %d; upgrade it", errProtocol, minVersion, keyspace.LatestClusterVersion)
 	}
 	addressSize := binary.LittleEndian.Uint16(fields[3:])
-	if addressSize == 0 || addressSize > maxAddressSize || fields[2] > 1 {
+	if minVersion == 0 || addressSize == 0 || addressSize > maxAddressSize || fields[2] > 1 {
 		return Hello{}, fmt.Errorf("%w: its hello is malformed", errProtocol)
 	}
 	address := make([]byte, addressSize)
 	if _, err := io.ReadFull(reader, address); err != nil {
 		return Hello{}, err
 	}
-	return Hello{Address: keyspace.Address(address), IsBulk: fields[2] == 1}, nil
+	return Hello{Address: keyspace.Address(address), IsBulk: fields[2] == 1, MinVersion: minVersion}, nil
 }
 
 type frame struct {

@@ -62,6 +62,8 @@ type TCP struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	minServerVersion, minClientVersion atomicVersion
+
 	incarnation       incarnation
 	ownAddressChecked chan struct{}
 

@@ -76,7 +76,10 @@ type GetStatusResponse struct {
 	OldestLockAgeMs int64                  `protobuf:"varint,5,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
 	MetaVoters      []string               `protobuf:"bytes,6,rep,name=meta_voters,json=metaVoters,proto3" json:"meta_voters,omitempty"`
 	ClusterId       string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Warnings        []string               `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"` // Conditions that need an operator.
+	Warnings        []string               `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`                                       // Conditions that need an operator.
+	ClusterVersion  uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`    // Every server supports it, and older servers are refused.
+	GatewayVersion  uint32                 `protobuf:"varint,10,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`   // Every server refuses older gateways.
+	UpgradeBlockers []string               `protobuf:"bytes,11,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"` // What keeps those two below the version of the newest binary.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -167,6 +170,27 @@ func (x *GetStatusResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetGatewayVersion() uint32 {
+	if x != nil {
+		return x.GatewayVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUpgradeBlockers() []string {
+	if x != nil {
+		return x.UpgradeBlockers
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Address          string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -177,6 +201,7 @@ type NodeStatus struct {
 	Zone             string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	State            string                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`                                               // For example "active" or "decommissioning".
 	AwaitedAddresses []string               `protobuf:"bytes,8,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"` // The voters that this node's restarted replicas wait for.
+	Version          uint32                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`                                          // The highest cluster version that the node supports, or 0 if the metadata leader has version 1.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -265,6 +290,13 @@ func (x *NodeStatus) GetAwaitedAddresses() []string {
 		return x.AwaitedAddresses
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -621,7 +653,7 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\"+\n" +
 	"\x10GetStatusRequest\x12\x17\n" +
-	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xb9\x02\n" +
+	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xb6\x03\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.jorvik.v1.NodeStatusR\x05nodes\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.jorvik.v1.ShardStatusR\x06shards\x12\x1f\n" +
@@ -634,7 +666,11 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"metaVoters\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarnings\"\xe9\x01\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0fgateway_version\x18\n" +
+	" \x01(\rR\x0egatewayVersion\x12)\n" +
+	"\x10upgrade_blockers\x18\v \x03(\tR\x0fupgradeBlockers\"\x83\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -644,7 +680,8 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12+\n" +
-	"\x11awaited_addresses\x18\b \x03(\tR\x10awaitedAddresses\"\x96\x02\n" +
+	"\x11awaited_addresses\x18\b \x03(\tR\x10awaitedAddresses\x12\x18\n" +
+	"\aversion\x18\t \x01(\rR\aversion\"\x96\x02\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +

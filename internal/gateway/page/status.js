@@ -120,18 +120,20 @@ async function refreshItems() {
 async function refreshCluster() {
   const cluster = await fetchJSON("v1/status");
   const { nodes, shards } = cluster;
-  getElement("identity").textContent = `cluster ${cluster.cluster_id} · gateway ${location.host}`;
+  getElement("identity").textContent = `cluster ${cluster.cluster_id} · version ${cluster.cluster_version} · gateway ${location.host}`;
   getElement("live-nodes").textContent = `${nodes.filter((node) => node.live).length} / ${nodes.length}`;
   getElement("available-shards").textContent = `${shards.filter((shard) => !shard.error).length} / ${shards.length}`;
   getElement("lock-count").textContent = formatCount(cluster.lock_count);
   getElement("oldest-lock").textContent = cluster.lock_count === "0" ? "–" : formatMilliseconds(Number(cluster.oldest_lock_age_ms));
 
+  getElement("upgrade-note").textContent = cluster.upgrade_blockers.join(" · ");
   const getMetadataRole = ({ address }) => (address === cluster.meta_leader ? "leader" : cluster.meta_voters.includes(address) ? "voter" : "");
   renderTable("nodes", nodes.toSorted((a, b) => a.live - b.live), [
     ["Address", (node) => node.address],
     ["State", (node) => (node.live ? node.state : "down")],
     ["Zone", (node) => node.zone],
     ["Metadata", getMetadataRole],
+    ["Version", (node) => node.version || "–", "number"],
     ["Replicas", (node) => node.replica_count, "number"],
     ["Leaders", (node) => node.leader_count, "number"],
   ], { isBad: (node) => !node.live });

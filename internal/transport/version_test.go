@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"bufio"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/transport/transporttest"
+)
+
+func TestHelloRequiresTheVersionOfItsKindOfPeer(t *testing.T) {
+	server := startServer(t, Config{})
+	server.SetMinVersions(keyspace.ClusterVersion2, keyspace.ClusterVersion1)
+	for dialer, expected := range map[keyspace.Address]keyspace.ClusterVersion{server.LocalAddress(): 2, newClientAddress(): 1} {
+		hello, err := ReadHello(sendAsLegacyServer(t, dialer, server, "request"))
+		require.NoError(t, err)
+		require.Equal(t, expected, hello.MinVersion, dialer)
+	}
+}
+
+func TestMinVersionEndsOnlyTheOpenConnectionsOfOlderPeers(t *testing.T) {
+	var resolver transporttest.Resolver
+	legacy := startLegacyServer(t, &resolver, "db1:1")
+	server, current := startNamedServer(t, &resolver, "db2:1"), startNamedServer(t, &resolver, "db3:1")
+	socket := sendAsLegacyServer(t, "db1:1", server, "before")
+	require.Equal(t, "before", string(receiveValue(t, server.messages).data))
+	server.Send("db1:1", ChannelRaft, []byte("before"))
+	require.Equal(t, "before", receiveValue(t, legacy.messages))
+	requireDelivery(t, current, server, ChannelRaft)
+
+	server.SetMinVersions(keyspace.ClusterVersion2, keyspace.ClusterVersion2)
+	_, err := socket.Write(encodeFrame(t, 0, frame{message: []byte("after")}))
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, bufio.NewReader(socket))
+	require.NoError(t, err, "the server closes the connection")
+	require.Equal(t, keyspace.Address("db1:1"), receiveValue(t, server.disconnects))
+	server.Send("db1:1", ChannelRaft, []byte("after"))
+	require.Equal(t, keyspace.Address("db1:1"), receiveValue(t, server.disconnects))
+
+	requireDelivery(t, current, server, ChannelRaft)
+	requireDelivery(t, server, current, ChannelRaft)
+	requireDelivery(t, startPeer(t, Config{Dial: server.config.Dial}), server, ChannelRaft)
+	require.Empty(t, legacy.messages)
+	require.Empty(t, current.disconnects)
+}
