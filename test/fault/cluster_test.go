@@ -218,10 +218,14 @@ func (c *testCluster) checkAudit() {
 
 // runCommand runs the binary, and returns its output and exit status.
 func (c *testCluster) runCommand(args ...string) (string, int) {
+	return c.runBinary(*binaryPath, args...)
+}
+
+func (c *testCluster) runBinary(path string, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), recoveryTimeout)
 	defer cancel()
 	c.logf("jorvik %v", args)
-	command := exec.CommandContext(ctx, *binaryPath, args...)
+	command := exec.CommandContext(ctx, path, args...)
 	output, err := command.CombinedOutput()
 	require.NotNil(c.t, command.ProcessState, err)
 	return string(output), command.ProcessState.ExitCode()

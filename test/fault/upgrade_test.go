@@ -3,11 +3,16 @@ package fault
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
 )
 
@@ -36,7 +41,9 @@ func TestRollingUpgrade(t *testing.T) {
 		s.injectMixedVersionFaults("server-1", "server-2")
 		s.upgradeProcess("server-2")
 		s.injectMixedVersionFaults("server-3", "server-1")
+		s.waitForUpgradeStatus(1, 1, "upgrade")
 		s.upgradeProcess("server-3")
+		s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
 		s.upgradeProcess("gateway-2")
 
 		s.terminate("server-1")
@@ -48,6 +55,95 @@ func TestRollingUpgrade(t *testing.T) {
 		require.NoError(t, s.SetBinary("server-1", *binaryPath))
 		s.restartAndWait("server-1")
 	})
+}
+
+func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
+	released := buildReleasedBinary(t)
+	runScenario(t, localcluster.Config{NodeCount: 4, Binary: released, ServerFlags: []string{"--dead-node-delay=10s"}}, 1, func(s *scenario) {
+		version1Disk := filepath.Join(t.TempDir(), "server-4")
+		s.terminate("server-4")
+		require.NoError(t, s.CopyDisk("server-4", version1Disk))
+		s.restartAndWait("server-4")
+		for _, name := range s.listServers() {
+			s.upgradeProcess(name)
+		}
+		s.upgradeProcess("gateway-1")
+		status := s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
+		for _, node := range status.Nodes {
+			require.EqualValues(t, 2, node.Version, node.Address)
+		}
+
+		// A machine that is rolled back has the old binary and the identity of a registered server.
+		s.requireRefusal("server-4", released, func() { require.NoError(t, s.RestoreDisk("server-4", version1Disk)) })
+		s.requireRefusal("server-4", released, func() { require.NoError(t, s.EraseDisk("server-4")) })
+
+		s.upgradeProcess("gateway-2")
+		require.Empty(t, s.waitForUpgradeStatus(2, 2, "").UpgradeBlockers)
+		s.requireRefusal("gateway-2", released, func() {})
+	})
+}
+
+func TestBackupOfReleasedClusterRestores(t *testing.T) {
+	released := buildReleasedBinary(t)
+	// Abandoned attempts leave locks that the backup must settle.
+	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.05"}}, 1, func(s *scenario) {
+		s.createCatalog("sale", 1)
+		order := newOrder("sale", 0)
+		original := s.store.PlaceOrder(t.Context(), order)
+		require.NotZero(t, original.Outcome.GetCommitTs(), original.Err)
+		s.waitForStatus("a lock is live", "", func(status *jorvikv1.GetStatusResponse) bool { return status.LockCount > 0 })
+		path := filepath.Join(t.TempDir(), "sale.backup")
+		output, exitStatus := s.runBinary(released, "backup", path, "--address", s.GatewayAddresses()[0])
+		require.Zero(t, exitStatus, output)
+
+		target := startAnotherCluster(t, localcluster.Config{NodeCount: 3, IsForRestore: true})
+		target.restoreBackup(path)
+		require.Equal(t, original.Outcome.CommitTs, target.store.PlaceOrder(t.Context(), order).Outcome.GetCommitTs())
+		target.checkAudit()
+	})
+}
+
+// waitForUpgradeStatus asks gateway-1, which must have been upgraded.
+func (s *scenario) waitForUpgradeStatus(clusterVersion, gatewayVersion uint32, blocker string) *jorvikv1.GetStatusResponse {
+	store := s.connectTo("gateway-1")
+	defer store.Close()
+	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(100 * time.Millisecond) {
+		status, err := store.GetStatus(s.t.Context(), &jorvikv1.GetStatusRequest{})
+		if err == nil && status.ClusterVersion == clusterVersion && status.GatewayVersion == gatewayVersion &&
+			strings.Contains(strings.Join(status.UpgradeBlockers, "\n"), blocker) {
+			return status
+		}
+		require.True(s.t, time.Now().Before(deadline), "expected versions %d and %d with %q: error %v, status {%v}", clusterVersion, gatewayVersion, blocker, err, status)
+	}
+}
+
+func (s *scenario) connectTo(gateway string) *client.Client {
+	config := s.getConnection()
+	index := slices.Index(listNames(s.Gateways()), gateway)
+	config.Addresses = config.Addresses[index : index+1]
+	store, err := client.New(config)
+	require.NoError(s.t, err)
+	return store
+}
+
+// requireRefusal runs the released binary as the named process, which must log why it is refused and
+// never become ready, while orders commit. It then upgrades the process again.
+func (s *scenario) requireRefusal(name, released string, prepareDisk func()) {
+	const reason = "it has protocol version 2, expected 1"
+	defer s.requireCommits(s.getConnection())()
+	s.terminate(name)
+	prepareDisk()
+	require.NoError(s.t, s.SetBinary(name, released))
+	formerCount := s.countInLog(name, reason)
+	s.restart(name)
+	require.Eventually(s.t, func() bool { return s.countInLog(name, reason) > formerCount }, recoveryTimeout, 50*time.Millisecond, "%s logs no reason", name)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(s.t, s.WaitUntilReady(ctx, name))
+	s.terminate(name)
+	require.NoError(s.t, s.SetBinary(name, *binaryPath))
+	s.restartAndWait(name)
+	s.waitUntilReplicated()
 }
 
 func (s *scenario) upgradeProcess(name string) {
