@@ -8,16 +8,13 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/flow"
 )
 
 const (
 	maxBatchOrderCount = 2048
 	maxBatchBytes      = 1 << 20
-
-	// With batchingThreshold requests outstanding, the sender pauses for batchingDelay after each
-	// message, so that the cost of a message is shared by many orders. Below it, there is no delay.
-	batchingThreshold = 16
-	batchingDelay     = 500 * time.Microsecond
 )
 
 // orderSender batches the orders of one gateway onto a stream, which it opens on demand.
@@ -65,9 +62,7 @@ func (s *orderSender) run() {
 		case <-s.wakeup:
 		}
 		s.sendQueuedOrders()
-		if s.gateway.requestCount.Load() >= batchingThreshold {
-			time.Sleep(batchingDelay)
-		}
+		time.Sleep(flow.GetClientGatherTime(s.gateway.requestCount.Load()))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	"github.com/jorvik-market/jorvik/internal/flow"
 )
 
 // isRefusal reports whether a request that failed with code had no effect.
@@ -31,13 +33,8 @@ func (c *Client) canRetry(code codes.Code, sendCount int) bool {
 }
 
 // getBackoff returns the delay after a request's failureCount-th failure: exponential, with jitter.
-// It starts low after a lost request, which another gateway can serve at once, and high under overload.
 func getBackoff(code codes.Code, failureCount int) time.Duration {
-	initialDelay := time.Millisecond
-	if code == codes.ResourceExhausted {
-		initialDelay = 25 * time.Millisecond
-	}
-	delay := min(initialDelay<<min(failureCount, 10), time.Second)
+	delay := flow.GetRetryDelay(code == codes.ResourceExhausted, failureCount)
 	return delay/2 + rand.N(delay/2)
 }
 

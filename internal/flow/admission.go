@@ -66,13 +66,13 @@ func (a *Admission) GetQueuedCount() int { return a.queuedCount }
 
 // Submit starts, queues or refuses a transaction on keyCount keys.
 func (a *Admission) Submit(now time.Duration, transaction Transaction, keyCount int, priority Priority) {
-	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(transaction, priority))
+	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(now, transaction, priority))
 }
 
 // findQueue returns an ID without a window if the transaction can start.
-func findQueue(transaction Transaction, priority Priority) queueID {
+func findQueue(now time.Duration, transaction Transaction, priority Priority) queueID {
 	window := transaction.FindClosedWindow(priority)
-	if window != nil && window.IsStalled {
+	if window != nil && window.GetState(now, priority) == StateStalled {
 		// The backlog of a failover must not delay the transactions after it.
 		priority = PriorityLow
 	}
@@ -130,11 +130,11 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 			q.refuse(first, state)
 			continue
 		}
-		if state == StateFull || state == StateOverloaded {
+		// A suspect window may stand for a missing route, which only a new search finds.
+		if state != StateOpen && !q.window.isSuspect {
 			return
 		}
-		// A stalled window may stand for a missing route, which only a new search finds.
-		next := findQueue(first.Transaction, q.priority)
+		next := findQueue(now, first.Transaction, q.priority)
 		if next == q.queueID {
 			return
 		}

@@ -4,6 +4,9 @@ import "time"
 
 // Every batching delay grows with the load, so an idle cluster adds none.
 const (
+	minBatchedRequestCount = 16
+	clientGatherTime       = 500 * time.Microsecond
+
 	gatherTimePerTransaction = 10 * time.Microsecond
 	maxLoadGatherTime        = 2 * time.Millisecond
 	// MinGatherTime is the shortest delay that is worth a timer.
@@ -40,4 +43,13 @@ func UpdateReplyLatency(average, sample time.Duration) time.Duration {
 // locks may start another beside it. A busy shard thus makes larger, cheaper entries.
 func GetPipelineDelay(lockCount int) time.Duration {
 	return min(time.Duration(lockCount)*pipelineDelayPerLock, maxPipelineDelay)
+}
+
+// GetClientGatherTime returns a client's pause after each message while it has
+// requestCount requests outstanding at a gateway.
+func GetClientGatherTime(requestCount int64) time.Duration {
+	if requestCount < minBatchedRequestCount {
+		return 0
+	}
+	return clientGatherTime
 }

@@ -6,6 +6,11 @@ const (
 	// Horizon is the backlog that a Window allows, beyond its floor.
 	Horizon    = 150 * time.Millisecond
 	decaySteps = 16
+	// MaxLatency is the backlog from which floors shrink, down to minFloor.
+	MaxLatency = 3 * Horizon
+	minFloor   = 8
+	// An estimated backlog decays to zero in backlogMemory times its length.
+	backlogMemory = 4
 
 	// A floor is what a resource gets without having answered anything. Each
 	// coordinator loop adds its own to the backlog.
@@ -14,8 +19,6 @@ const (
 	ShardFloor = 512
 	// KeyFloor counts the waiters of one key, and the transactions that follow them.
 	KeyFloor = 64
-	// OracleFloor counts the keys of transactions that wait for a start_ts.
-	OracleFloor = 1 << 13
 )
 
 // State says what happens to a transaction that needs a Window's resource.
@@ -48,35 +51,62 @@ const (
 // the last Horizon, plus Floor. By Little's law its backlog is then Horizon, however
 // many loops share it. While answers are faster, the limit doubles per round trip.
 type Window struct {
-	Floor int
-	// IsStalled is set by the owner while the resource has failed.
-	IsStalled    bool
+	Floor        int
+	isSuspect    bool
+	suspectedAt  time.Duration
 	isOverloaded bool
 	openCount    int
 	// answeredCount decays exponentially, with Horizon as its time constant.
 	answeredCount int
 	nextDecayAt   time.Duration
+	// floorCut is what RecordLatency has taken from Floor.
+	floorCut int
+	// backlogEnd encodes the highest recent latency, for IsResendDue.
+	backlogEnd time.Duration
 }
 
-// Acquire adds count units of open work, whatever the state.
-func (w *Window) Acquire(count int) { w.openCount += count }
+// Acquire adds a unit of open work, whatever the state.
+func (w *Window) Acquire() { w.openCount++ }
 
-// Release removes count units. Only answered ones raise the limit.
-func (w *Window) Release(now time.Duration, count int, isAnswered bool) {
+// Release removes a unit. Only an answered one raises the limit.
+func (w *Window) Release(now time.Duration, isAnswered bool) {
 	limit := w.getLimit(now)
 	if isAnswered {
-		w.answeredCount += count
+		w.answeredCount++
 	}
-	w.openCount -= count
+	w.openCount--
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
 }
+
+// RecordLatency takes the latency of an answer that waited for no lock. The floors
+// of many loops can add up to any backlog, so a late answer cuts the floor to what is
+// in use, less one. Each prompt answer restores one unit.
+func (w *Window) RecordLatency(now, latency time.Duration) {
+	w.backlogEnd = max(w.backlogEnd, now+backlogMemory*latency)
+	if latency < MaxLatency {
+		w.floorCut = max(w.floorCut-1, 0)
+		return
+	}
+	unusedCount := max(w.getLimit(now)-w.openCount, 0)
+	w.floorCut = min(w.floorCut+unusedCount+1, w.Floor-minFloor)
+}
+
+// Suspect closes the window until ClearSuspicion, because the resource may have
+// failed. A silence may also be a backlog, so it is StateStalled only after MaxLatency.
+func (w *Window) Suspect(now time.Duration) { w.isSuspect, w.suspectedAt = true, now }
+
+// ClearSuspicion records that the resource has answered.
+func (w *Window) ClearSuspicion() { w.isSuspect = false }
+
+// IsSuspect reports whether Suspect was called since ClearSuspicion.
+func (w *Window) IsSuspect() bool { return w.isSuspect }
 
 // GetState returns the state for a transaction of the given priority.
 func (w *Window) GetState(now time.Duration, priority Priority) State {
 	switch {
-	case w.IsStalled:
+	case w.isSuspect && now-w.suspectedAt >= MaxLatency:
 		return StateStalled
-	case w.openCount < w.getLimit(now)>>priority:
+	case !w.isSuspect && w.openCount < w.getLimit(now)>>priority:
 		return StateOpen
 	case w.isOverloaded && priority == PriorityHigh:
 		return StateOverloaded
@@ -91,5 +121,5 @@ func (w *Window) getLimit(now time.Duration) int {
 			w.nextDecayAt = now
 		}
 	}
-	return w.Floor + w.answeredCount
+	return w.Floor - w.floorCut + w.answeredCount
 }

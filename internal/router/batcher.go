@@ -68,7 +68,7 @@ func (r *Router) Flush() {
 }
 
 func (r *Router) appendBatches(target *shard) {
-	if target.sentCount == 0 && !target.isSuspect() {
+	if target.sentCount == 0 && !target.window.IsSuspect() {
 		target.heardAt = r.now
 	}
 	start := r.beginBatch(target.route.ID)

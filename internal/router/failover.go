@@ -38,7 +38,7 @@ func (r *Router) observeLeader(source *shard, from keyspace.Address, header kv.R
 		}
 		// A replica that the directory does not list yet is found only by a hint.
 		hint := header.LeaderHint
-		if hint != "" && hint != from && source.isSuspect() && (wasLeader || source.isMember(from) && !source.isMember(hint)) {
+		if hint != "" && hint != from && source.window.IsSuspect() && (wasLeader || source.isMember(from) && !source.isMember(hint)) {
 			r.sendProbe(source.route.ID, hint)
 		}
 		return
@@ -47,7 +47,8 @@ func (r *Router) observeLeader(source *shard, from keyspace.Address, header kv.R
 		return
 	}
 	hasChanged := from != source.leader || header.Term != source.term && source.term != 0
-	source.leader, source.term, source.heardAt, source.window.IsStalled = from, header.Term, r.now, false
+	source.leader, source.term, source.heardAt = from, header.Term, r.now
+	source.window.ClearSuspicion()
 	if hasChanged {
 		pathLeaderChange.Record()
 		r.requeue(source)
@@ -73,8 +74,9 @@ func (r *Router) forgetLeader(target *shard) {
 }
 
 func (r *Router) markSuspect(target *shard) {
-	if !target.isSuspect() {
-		target.window.IsStalled, target.probeInterval = true, 0
+	if !target.window.IsSuspect() {
+		target.window.Suspect(r.now)
+		target.probeInterval = 0
 	}
 	r.startTicking()
 }
@@ -113,7 +115,7 @@ func (r *Router) tick() {
 	minProbeInterval := time.Duration(r.silentCount) * probeIntervalPerShard
 	r.silentCount = 0
 	for _, known := range r.shards {
-		if known.sentCount > 0 || len(known.queue) > 0 || known.isSuspect() && r.now-known.neededAt < flow.ResendInterval {
+		if known.sentCount > 0 || len(known.queue) > 0 || known.window.IsSuspect() && r.now-known.neededAt < flow.ResendInterval {
 			r.checkLeader(known, minProbeInterval)
 			r.startTicking()
 		}
@@ -133,12 +135,12 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 	if target.sentCount > 0 && silence >= 2*silenceTimeout {
 		r.markSuspect(target)
 	}
-	if target.isSuspect() || target.sentCount > 0 && silence >= silenceTimeout {
+	if target.window.IsSuspect() || target.sentCount > 0 && silence >= silenceTimeout {
 		r.silentCount++
 	}
 	switch sinceProbe := r.now - target.probedAt; {
 	case sinceProbe < minProbeInterval:
-	case target.isSuspect() && sinceProbe >= target.probeInterval:
+	case target.window.IsSuspect() && sinceProbe >= target.probeInterval:
 		target.probedAt, target.probeInterval = r.now, min(max(2*target.probeInterval, tickInterval), maxProbeInterval)
 		for _, member := range target.route.Replicas {
 			r.sendProbe(target.route.ID, member.Address)
@@ -146,7 +148,7 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 		if silence >= flow.ResendInterval {
 			r.config.Directory.Refresh(target.route.Range.Start)
 		}
-	case !target.isSuspect() && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
+	case !target.window.IsSuspect() && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
 		target.probedAt = r.now
 		r.sendProbe(target.route.ID, target.leader)
 	}
@@ -158,7 +160,7 @@ func (r *Router) scanRequests() {
 		case scanned.handler == nil:
 		case r.now >= scanned.deadline:
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.isSuspect() && scanned.sentTo.backlog.IsResendDue(r.now, scanned.sentAt):
+		case scanned.sentTo != nil && !scanned.sentTo.window.IsSuspect() && scanned.sentTo.window.IsResendDue(r.now, scanned.sentAt):
 			pathResend.Record()
 			scanned.clearSent()
 			r.route(scanned)

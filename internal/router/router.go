@@ -63,7 +63,9 @@ type Router struct {
 
 // New returns a Router. Its owner passes it replies and disconnections.
 func New(config Config) *Router {
-	return &Router{config: config, unroutedWindow: flow.Window{IsStalled: true}, contendedKeys: map[keyspace.Position]*contendedKey{}}
+	r := &Router{config: config, contendedKeys: map[keyspace.Position]*contendedKey{}}
+	r.unroutedWindow.Suspect(0)
+	return r
 }
 
 // Send queues a command for the shard that holds position until the next Flush.
@@ -74,7 +76,7 @@ func (r *Router) Send(position keyspace.Position, handler Handler, tag int, dead
 // SendWrite is Send for the command of a transaction, which counts against its
 // shard's window. Reads do not: fast ones would hide a backlog of writes.
 func (r *Router) SendWrite(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
-	r.unroutedWindow.Acquire(1)
+	r.unroutedWindow.Acquire()
 	return r.send(position, handler, tag, deadline, &r.unroutedWindow)
 }
 
@@ -118,7 +120,7 @@ func (r *Router) route(routed *request) {
 
 func (r *Router) remove(removed *request, isAnswered bool) {
 	if removed.window != nil {
-		removed.window.Release(r.now, 1, isAnswered)
+		removed.window.Release(r.now, isAnswered)
 	}
 	removed.clearSent()
 	r.requests.remove(removed)
@@ -156,7 +158,9 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 			answered := r.requests.find(id)
 			if answered != nil && !group[i].HasWaited {
 				latency := r.now - answered.sentAt
-				source.backlog.RecordLatency(r.now, latency)
+				if answered.window == &source.window {
+					source.window.RecordLatency(r.now, latency)
+				}
 				if !isSampled {
 					r.replyLatency, isSampled = flow.UpdateReplyLatency(r.replyLatency, latency), true
 				}

@@ -25,14 +25,11 @@ type shard struct {
 	heardAt       time.Duration
 	probedAt      time.Duration
 	probeInterval time.Duration
-	window        flow.Window
-	backlog       flow.Backlog
+	// window is suspect from a failure or a silence until a leader answers.
+	window flow.Window
 	// neededAt is when a caller last found the shard suspect.
 	neededAt time.Duration
 }
-
-// isSuspect holds from a failure or a silence until a leader answers.
-func (s *shard) isSuspect() bool { return s.window.IsStalled }
 
 // shardTable is the router's copy of the directory. It creates a shard's state
 // on first use, because a server's router uses few of a large cluster's shards.

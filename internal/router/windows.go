@@ -18,14 +18,14 @@ type contendedKey struct {
 }
 
 // GetShardWindow returns the window of the shard that holds position. If that is
-// stalled, the router looks for the shard's leader.
+// suspect, the router looks for the shard's leader.
 func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
 	target := r.findShard(position)
 	if target == nil {
 		r.config.Directory.Refresh(position)
 		return &r.unroutedWindow
 	}
-	if target.isSuspect() {
+	if target.window.IsSuspect() {
 		target.neededAt = r.now
 		r.startTicking()
 	}
@@ -60,9 +60,9 @@ func (r *Router) handleWaitNotice(waiter *request) {
 
 func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bool) {
 	if moved.window != window {
-		moved.window.Release(r.now, 1, isAnswered)
+		moved.window.Release(r.now, isAnswered)
 		moved.window = window
-		window.Acquire(1)
+		window.Acquire()
 	}
 }
 

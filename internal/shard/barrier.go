@@ -15,9 +15,6 @@ const (
 	maxDeferral = 10 * time.Millisecond
 	// targetEntrySize starts a round at once.
 	targetEntrySize = 512 << 10
-	// maxUnappliedBytes bounds memory while the group cannot commit.
-	maxUnappliedBytes = 64 << 20
-	maxQueuedLoads    = 1 << 18
 )
 
 // barrier holds replies back until everything that their evaluation saw has
@@ -57,7 +54,7 @@ func (l *leader) reply(r *request, reply kv.Reply) {
 }
 
 func (l *leader) isBackedUp() bool {
-	return l.unappliedBytes > maxUnappliedBytes || len(l.queuedLoads) > maxQueuedLoads
+	return flow.ShouldDropPrewrite(l.unappliedBytes, len(l.queuedLoads))
 }
 
 // scheduleFlush ends the open round after the batches already queued on the loop.

@@ -9,9 +9,10 @@ import (
 )
 
 var (
-	errQueueFull   = fmt.Errorf("%w: the request needs a shard or a key that has more requests than it can serve", ErrOverloaded)
-	errUnreachable = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
-	errContended   = fmt.Errorf("%w: a key that the request needs stayed locked or unreachable", ErrOverloaded)
+	errQueueFull    = fmt.Errorf("%w: the request needs a shard or a key that has more requests than it can serve", ErrOverloaded)
+	errUnreachable  = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
+	errTooManyReads = fmt.Errorf("%w: too many reads are in progress", ErrOverloaded)
+	errContended    = fmt.Errorf("%w: a key that the request needs stayed locked or unreachable", ErrOverloaded)
 
 	pathRefused = coverage.NewPath("admission_refused")
 	pathStalled = coverage.NewPath("admission_awaited_leader")
@@ -20,17 +21,21 @@ var (
 // admission connects a worker to flow.Admission, which decides when a transaction
 // starts. It never delays the commits and rollbacks of those that started.
 type admission struct {
-	queues       flow.Admission
-	oracleWindow flow.Window
+	queues flow.Admission
+	// reservations has a shard's window for each key of the transactions that wait for
+	// a start_ts. Otherwise any number could start before the first sends a command.
+	reservations []*flow.Window
+	scans        flow.ScanLimiter
 	activeCount  int
+	readKeyCount int
 	isPollDue    bool
 }
 
 // heldWindows is what a started transaction has acquired. The router charges its commands.
 type heldWindows struct {
 	// keyWindow belongs to a key that was contended at the start.
-	keyWindow         *flow.Window
-	holdsOracleWindow bool
+	keyWindow       *flow.Window
+	hasReservations bool
 }
 
 func (w *worker) submit(transactions []transaction) {
@@ -44,7 +49,35 @@ func (w *worker) submit(transactions []transaction) {
 	}
 }
 
+func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
+	if read.scan.Limit < flow.MinBulkScanRows {
+		w.admitRead(read, read.scan.Limit, done)
+		return
+	}
+	finish := func(result ReadResult) {
+		w.scans.Finish()
+		done(result)
+	}
+	if !w.scans.Submit(func() { w.admitRead(read, read.scan.Limit, finish) }) {
+		done(ReadResult{Err: errTooManyReads})
+	}
+}
+
+func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
+	if w.readKeyCount >= flow.MaxReadKeys {
+		done(ReadResult{Err: errTooManyReads})
+		return
+	}
+	w.readKeyCount += keyCount + 1
+	read.done = func(result ReadResult) {
+		w.readKeyCount -= keyCount + 1
+		done(result)
+	}
+	w.waiting.reads = append(w.waiting.reads, read)
+}
+
 func (w *worker) admitQueued() {
+	w.scans.Poll(w.now)
 	if w.queues.GetQueuedCount() == 0 {
 		return
 	}
@@ -66,27 +99,43 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 			}
 		}
 		if window := w.router.GetShardWindow(position); window.GetState(w.now, priority) != flow.StateOpen {
-			if window.IsStalled {
+			if window.IsSuspect() {
 				pathStalled.Record()
 			}
 			return window
 		}
-	}
-	if w.oracleWindow.GetState(w.now, priority) != flow.StateOpen {
-		return &w.oracleWindow
 	}
 	return nil
 }
 
 // Start implements flow.Transaction.
 func (t *transaction) Start() {
-	t.worker.activeCount++
+	w := t.worker
+	w.activeCount++
 	if t.keyWindow != nil {
-		t.keyWindow.Acquire(1)
+		t.keyWindow.Acquire()
 	}
-	t.holdsOracleWindow = true
-	t.worker.oracleWindow.Acquire(len(t.positions))
 	t.start()
+	if t.hasReservations = t.first.state == stateAwaitingStartTS; t.hasReservations {
+		for _, position := range t.positions {
+			window := w.router.GetShardWindow(position)
+			window.Acquire()
+			w.reservations = append(w.reservations, window)
+		}
+	}
+}
+
+// releaseReservations releases the oldest, which are t's own unless the oracle's
+// answers have passed each other.
+func (t *transaction) releaseReservations() {
+	if !t.hasReservations {
+		return
+	}
+	w, count := t.worker, len(t.positions)
+	for _, window := range w.reservations[:count] {
+		window.Release(w.now, false)
+	}
+	t.hasReservations, w.reservations = false, w.reservations[count:]
 }
 
 // Refuse implements flow.Transaction.
@@ -99,15 +148,6 @@ func (t *transaction) Refuse(state flow.State) {
 	t.Handler.Finish(Result{Err: err})
 }
 
-// releaseOracleWindow is called once the transaction has a start_ts, or never will.
-// From then on the windows of its shards count it.
-func (t *transaction) releaseOracleWindow(isAnswered bool) {
-	if t.holdsOracleWindow {
-		t.holdsOracleWindow = false
-		t.worker.oracleWindow.Release(t.worker.now, len(t.positions), isAnswered)
-	}
-}
-
 // getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted
 // no attempt can commit, so its timeout is a refusal.
 func (t *transaction) getWaitDeadline() time.Duration {
@@ -116,8 +156,11 @@ func (t *transaction) getWaitDeadline() time.Duration {
 
 func (w *worker) recordFinish(t *transaction, isAnswered bool) {
 	w.activeCount--
-	t.releaseOracleWindow(isAnswered)
+	t.releaseReservations()
+	if t.Class != ClassBulk {
+		w.scans.RecordTransaction(w.now, w.now-t.submittedAt)
+	}
 	if t.keyWindow != nil {
-		t.keyWindow.Release(w.now, 1, isAnswered)
+		t.keyWindow.Release(w.now, isAnswered)
 	}
 }

@@ -124,7 +124,7 @@ func (a *attempt) takeStartTS() {
 
 func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 	a.startTS = startTS
-	a.releaseOracleWindow(true)
+	a.releaseReservations()
 	if a.priority == 0 {
 		a.priority = startTS
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/simenv"
@@ -157,7 +158,7 @@ func TestShardWithoutLeaderRefusesBeforeLockingAndSparesOthers(t *testing.T) {
 }
 
 func TestSlowClusterGetsABoundedBacklog(t *testing.T) {
-	const loopCount, limitPerLoop, submittedCount = 2, 4096, 15_000
+	const loopCount, limitPerLoop, submittedCount = 2, flow.ShardFloor, 15_000
 	c := newStockedCluster(t, simenv.Config{}, submittedCount)
 	c.RunFor(time.Second) // The prefetched start_ts expire.
 	c.oracleDelay = 1200 * time.Millisecond

@@ -8,11 +8,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// maxReadKeys bounds the keys that a worker is reading.
-const maxReadKeys = 1 << 18
-
-var errTooManyReads = fmt.Errorf("%w: too many reads are in progress", ErrOverloaded)
-
 // snapshotRead is a Read or a Scan. It starts with a fresh timestamp, which is
 // either its snapshot or the proof that the oracle has reached it (S11).
 type snapshotRead struct {
@@ -27,27 +22,14 @@ type snapshotRead struct {
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
 // zero. A fresh snapshot's timestamp is unique, so it can be a StartTS.
 func (c *Coordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
-	c.queueRead(&snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}}, len(keys), done)
+	read := &snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}}
+	c.dispatch(func(w *worker) { w.admitRead(read, len(keys), done) })
 }
 
 // Scan returns the next rows of a key range from one shard.
 func (c *Coordinator) Scan(request ScanRequest, done func(ReadResult)) {
-	c.queueRead(&snapshotRead{scan: &request, result: ReadResult{SnapshotTS: request.SnapshotTS}}, request.Limit, done)
-}
-
-func (c *Coordinator) queueRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
-	c.dispatch(func(w *worker) {
-		if w.readKeyCount >= maxReadKeys {
-			done(ReadResult{Err: errTooManyReads})
-			return
-		}
-		w.readKeyCount += keyCount + 1
-		read.done = func(result ReadResult) {
-			w.readKeyCount -= keyCount + 1
-			done(result)
-		}
-		w.waiting.reads = append(w.waiting.reads, read)
-	})
+	read := &snapshotRead{scan: &request, result: ReadResult{SnapshotTS: request.SnapshotTS}}
+	c.dispatch(func(w *worker) { w.admitScan(read, done) })
 }
 
 // startReads starts reads that own the timestamps after first, one each. Nothing

@@ -26,8 +26,7 @@ type worker struct {
 	admission
 	timestamps
 	slowAttempts
-	exhausted    exhaustedKeys
-	readKeyCount int
+	exhausted exhaustedKeys
 
 	flushedAt        time.Duration
 	isFlushScheduled bool
@@ -35,7 +34,7 @@ type worker struct {
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
 	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}}
-	w.queues.Timeout, w.oracleWindow.Floor = config.Timeout, flow.OracleFloor
+	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
 		Session: session, RunTask: w.run,

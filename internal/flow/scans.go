@@ -1,0 +1,73 @@
+package flow
+
+import "time"
+
+const (
+	// MinBulkScanRows separates the scans of an export from a page that a person reads.
+	MinBulkScanRows = 2048
+	maxQueuedScans  = 4096
+	// MaxReadKeys bounds the keys that a coordinator loop is reading.
+	MaxReadKeys = 1 << 18
+	// maxRunningScans of 4,096 rows leave half of MaxReadKeys to other reads.
+	maxRunningScans = 32
+	// A period is slow if over an eighth of its transactions took slowLatency.
+	scanPeriod  = 50 * time.Millisecond
+	slowLatency = 25 * time.Millisecond
+	// idleTimeout after the last transaction, only maxRunningScans limits scans.
+	idleTimeout = time.Second
+)
+
+// ScanLimiter makes bulk scans yield to transactions. It halves the number of
+// concurrent scans after a slow period, and otherwise raises it. One always runs.
+type ScanLimiter struct {
+	queue        []func()
+	runningCount int
+	// extraCount is the limit minus one.
+	extraCount int
+
+	finishedCount, slowCount int
+	periodEnd                time.Duration
+}
+
+// Submit queues a scan for Poll to start, or returns false if the queue is full.
+func (s *ScanLimiter) Submit(start func()) bool {
+	if len(s.queue) >= maxQueuedScans {
+		return false
+	}
+	s.queue = append(s.queue, start)
+	return true
+}
+
+// Finish ends a scan that Poll started.
+func (s *ScanLimiter) Finish() { s.runningCount-- }
+
+// Poll starts the scans that fit. Call it after Submit and Finish.
+func (s *ScanLimiter) Poll(now time.Duration) {
+	for len(s.queue) > 0 && s.runningCount < maxRunningScans && (s.runningCount <= s.extraCount || now > s.periodEnd+idleTimeout) {
+		start := s.queue[0]
+		s.queue[0], s.queue = nil, s.queue[1:]
+		s.runningCount++
+		start()
+	}
+}
+
+// RecordTransaction takes the latency of a transaction at PriorityHigh.
+func (s *ScanLimiter) RecordTransaction(now, latency time.Duration) {
+	s.finishedCount++
+	if latency >= slowLatency {
+		s.slowCount++
+	}
+	if now < s.periodEnd {
+		return
+	}
+	switch {
+	case s.slowCount > s.finishedCount/8:
+		s.extraCount /= 2
+	case len(s.queue) > 0:
+		s.extraCount = min(s.extraCount+1, maxRunningScans)
+	default:
+		// A limit that is not in use has not been shown to be harmless.
+		s.extraCount = min(s.extraCount, s.runningCount)
+	}
+	s.finishedCount, s.slowCount, s.periodEnd = 0, 0, now+scanPeriod
+}

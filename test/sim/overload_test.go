@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// These traces test the rules of internal/flow. test/mutation disables each rule in turn.
+
+const (
+	latencyTarget = 50 * time.Millisecond
+	// slowServiceTime gives three servers a capacity of about 2,000 orders a second.
+	slowServiceTime = 150 * time.Microsecond
+)
+
+var oneLine = newCartShape(1)
+
+func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
+	for name, test := range map[string]struct {
+		serverCount, gatewayCount int
+		serviceTime               time.Duration
+		shape                     orderShape
+		// refusalLimit is higher where each of many small windows must find the overload.
+		refusalLimit time.Duration
+	}{
+		"one line":                 {3, 1, slowServiceTime, oneLine, latencyTarget},
+		"100 lines":                {3, 1, slowServiceTime, newCartShape(100), latencyTarget},
+		"rejections":               {3, 1, slowServiceTime, newItemShape("absent"), latencyTarget},
+		"many gateways":            {6, 16, 4 * slowServiceTime, oneLine, time.Second},
+		"many gateways, hot shard": {6, 16, 4 * slowServiceTime, newItemShape("item-0"), latencyTarget},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverload(t, test.serverCount, test.gatewayCount, test.serviceTime, func(o *overload) {
+				const seconds, steadySeconds = 6, 3
+				const steadyStart = (seconds - steadySeconds) * time.Second
+				capacity := o.measureCapacity(test.shape)
+				stream := o.startStream(test.shape, 4*capacity*seconds, seconds*time.Second)
+				answered, refused := stream.getLatencies(steadyStart, codes.OK), stream.getLatencies(steadyStart, codes.ResourceExhausted)
+				rate := stream.countOutcomes(steadyStart, seconds*time.Second) / steadySeconds
+				t.Logf("capacity %d/s, answered %d/s at p50 %v, p99 %v; refused at p50 %v", capacity, rate,
+					getPercentile(answered, 50), getPercentile(answered, 99), getPercentile(refused, 50))
+				require.Greater(t, rate, capacity*8/10, "orders a second with an outcome")
+				require.Less(t, getPercentile(answered, 99), 3*time.Second, "the lock sweep would roll back live attempts")
+				require.Less(t, getPercentile(refused, 50), test.refusalLimit, "median time to a refusal")
+			})
+		})
+	}
+}
+
+func TestBurstQueuesAlsoAfterAnOverload(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
+		capacity := o.measureCapacity(oneLine)
+		require.NotEmpty(t, o.startStream(oneLine, 3*capacity, 0).getLatencies(0, codes.ResourceExhausted))
+		o.RunFor(time.Second)
+		o.startStream(oneLine, capacity*3/4, 0).requireUnaffected(0, time.Second)
+	})
+}
+
+func TestWindowGrowsBeyondItsFloorOnASlowNetwork(t *testing.T) {
+	runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 25 * time.Millisecond})
+		o.startStream(newCartShape(20), 3000, 2*time.Second).requireUnaffected(time.Second, 400*time.Millisecond)
+	})
+}
+
+func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime/5, func(o *overload) {
+		// After its prewrites, no command for the holder arrives, so its lock cannot settle.
+		holder := &jorvikv1.PlaceOrderRequest{OrderId: "holder", ShopperId: "shopper-0", Lines: newItemShape("last unit")(o)}
+		holder.Lines = append(holder.Lines, &jorvikv1.OrderLine{ItemId: "absent", Quantity: 1})
+		var lockedAt time.Duration
+		o.Intercept(func(message simenv.Message) bool {
+			if message.Channel != transport.ChannelShardRequest || string(message.From) != holder.OrderId && !bytes.Contains(message.Data, []byte(holder.OrderId)) {
+				return true
+			}
+			if lockedAt == 0 {
+				lockedAt = o.Now()
+			}
+			return o.Now() == lockedAt
+		})
+		holderGateway := &gateway{Host: o.AddHost("holder")}
+		o.startGateway(holderGateway)
+		o.RunFor(time.Second)
+		holderGateway.service.PlaceOrder(holder, ignoreAnswer)
+		o.RunFor(200 * time.Millisecond)
+		holderGateway.Kill()
+
+		const duration = 4 * time.Second
+		o.startStream(newItemShape("last unit"), 1500, 0)
+		o.RunFor(time.Second)
+		contenders, others := o.startStream(newItemShape("last unit"), 20_000, duration), o.startStream(oneLine, 4000, duration)
+		others.requireUnaffected(0, latencyTarget)
+		refused := contenders.getLatencies(0, codes.ResourceExhausted)
+		require.Equal(t, contenders.totalCount, len(refused), "refused contenders")
+		// Only a waiter at the shard takes this long.
+		promptCount, _ := slices.BinarySearch(refused, 2500*time.Millisecond)
+		require.Less(t, len(refused)-promptCount, 10*flow.KeyFloor, "waiters")
+		o.Intercept(nil)
+	})
+}
+
+func TestFailoverRefusesNothingAndItsBacklogYields(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
+		const outage = 1500 * time.Millisecond
+		stream := o.startStream(oneLine, o.measureCapacity(oneLine)*3, 5*time.Second)
+		o.RunFor(time.Second / 2)
+		isCutOff := true
+		o.Intercept(func(message simenv.Message) bool {
+			return !isCutOff || message.Channel != transport.ChannelShardRequest || message.To != o.servers[0].Address()
+		})
+		o.After(outage, func() { isCutOff = false })
+		stream.requireUnaffected(outage+1500*time.Millisecond, 600*time.Millisecond)
+	})
+}
+
+func TestImportYieldsToOrders(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
+		stream := o.startStream(oneLine, o.measureCapacity(oneLine), 4*time.Second)
+		request := &jorvikv1.CreateCouponsRequest{}
+		for index := range jorvikv1.MaxBatchSize {
+			request.CouponCodes = append(request.CouponCodes, formatID("coupon", index))
+		}
+		callService(o, (*order.Service).CreateCoupons, request)
+		stream.requireUnaffected(0, 600*time.Millisecond)
+	})
+}
+
+func TestBulkReadsYieldToOrders(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime/5, func(o *overload) {
+		const readerCount, duration = 96, 2 * time.Second
+		pageCount, isReading := 0, true
+		var readPage func()
+		readPage = func() {
+			o.gateways[0].service.ListItems(&jorvikv1.ListItemsRequest{PageSize: 5000}, func(_ *jorvikv1.ListItemsResponse, err error) {
+				require.NoError(t, err)
+				if pageCount++; isReading {
+					o.After(0, readPage)
+				}
+			})
+		}
+		for range readerCount {
+			readPage()
+		}
+		o.RunFor(duration / 2)
+		idleCount := pageCount
+		require.Greater(t, idleCount, 30, "pages in a second without orders")
+		o.startStream(oneLine, 4000, duration).requireUnaffected(duration/4, latencyTarget)
+		require.Greater(t, pageCount-idleCount, idleCount/2, "pages beside the orders")
+		isReading = false
+	})
+}
+
+func TestCommandsShareMessagesAndEntriesUnderLoad(t *testing.T) {
+	runOverload(t, 3, 4, time.Microsecond, func(o *overload) {
+		const orderCount = 10_000
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 3 * time.Millisecond})
+		counts := o.countMessages()
+		o.startStream(oneLine, orderCount, time.Second/4).requireUnaffected(0, latencyTarget)
+		require.Less(t, counts[transport.ChannelShardRequest], orderCount/4, "messages to shards")
+		require.Less(t, counts[transport.ChannelRaft], orderCount*3/4, "Raft messages")
+	})
+}
+
+func TestWideFanOutFlushesLessOften(t *testing.T) {
+	runOverload(t, 12, 1, time.Microsecond, func(o *overload) {
+		const orderCount = 300
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 10 * time.Millisecond})
+		counts := o.countMessages()
+		o.startStream(newCartShape(20), orderCount, time.Second).requireUnaffected(0, 4*latencyTarget)
+		require.Less(t, counts[transport.ChannelShardRequest], 15*orderCount, "messages to shards")
+	})
+}
