@@ -24,15 +24,20 @@ const (
 	AbsenceBeforeSplit
 )
 
-// ClassifyAbsence explains why process lacks replica id of m. heldRanges are those
-// of the process's replicas that can still apply entries.
-func ClassifyAbsence(m Membership, id keyspace.ReplicaID, process ProcessID, heldRanges []keyspace.Range) Absence {
+// HeldRange is the range of a replica that can still apply entries. A child that it splits off gets its ID.
+type HeldRange struct {
+	keyspace.Range
+	Replica keyspace.ReplicaID
+}
+
+// ClassifyAbsence explains why process, which has heldRanges, lacks replica id of m.
+func ClassifyAbsence(m Membership, id keyspace.ReplicaID, process ProcessID, heldRanges []HeldRange) Absence {
 	switch {
 	case id == m.NextReplicaID-1 && m.NamedProcess == process:
 		return AbsenceNamed
 	case m.Epoch == 1:
 		return AbsenceInitial
-	case slices.ContainsFunc(heldRanges, m.Range.Overlaps):
+	case slices.ContainsFunc(heldRanges, func(held HeldRange) bool { return held.Replica == id && held.Overlaps(m.Range) }):
 		return AbsenceBeforeSplit
 	default:
 		return AbsenceLost

@@ -17,7 +17,7 @@ func isSplitFrom(child, keys keyspace.Range) bool {
 func (s *Survey) hasChild(keys keyspace.Range) bool {
 	isListed := s.Directory != nil && slices.ContainsFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return isSplitFrom(d.Range, keys) })
 	return isListed || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
-		return slices.ContainsFunc(server.HeldRanges, func(held keyspace.Range) bool { return isSplitFrom(held, keys) })
+		return slices.ContainsFunc(server.HeldRanges, func(held HeldRange) bool { return isSplitFrom(held.Range, keys) })
 	})
 }
 

@@ -104,6 +104,16 @@ func (g *group) isLost(replica keyspace.Replica) bool {
 	}
 }
 
+// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that its own disk
+// has no record of does not count. Either it was never created, or the disk is like any other old copy.
+func (g *group) hasManyLostVoters() bool {
+	lost := slices.DeleteFunc(slices.Clone(g.missing), func(voter keyspace.Replica) bool {
+		server, report := g.findReport(voter)
+		return !g.isNamed(voter) && server.NodeID == voter.NodeID && report == nil
+	})
+	return len(lost) > 1
+}
+
 func (g *group) isRequired(id keyspace.ReplicaID) bool {
 	return slices.ContainsFunc(g.required, func(voter keyspace.Replica) bool { return voter.ID == id })
 }
@@ -202,7 +212,7 @@ func (g *group) isLeavingIn(source Member, id keyspace.ReplicaID) bool {
 // missing voter, the staying voters have every commit. Any replica that resumes
 // must ask them, so none can return to Raft while one of them holds a plan.
 func (g *group) listCandidates() []Member {
-	if len(g.missing) > 1 {
+	if g.hasManyLostVoters() {
 		return g.members
 	}
 	return slices.DeleteFunc(slices.Clone(g.members), func(m Member) bool { return m.IsLearner || g.isLeavingIn(m, m.ID) })

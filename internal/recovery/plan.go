@@ -42,6 +42,9 @@ type Plan struct {
 	Survivor Member
 	// Force is sent to Survivor.
 	Force ForceRequest
+	// Excused, unless zero, is the one missing voter. Another voter will be the survivor, so a
+	// stopped replica need not ask this one whether the plan is still in progress (Rejoin.Restart).
+	Excused Excuse
 	// NewerLogs holds the members that were not compared, and whose logs are newer than the chosen one.
 	NewerLogs []Member
 	// LosesCommits reports that the plan needs Authority.AcceptsLoss.
@@ -88,6 +91,9 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
+	if len(g.missing) == 1 && !g.authority.AcceptsLoss {
+		plan.Excused = Excuse{g.missing[0].ID, g.known.Epoch}
+	}
 	var err error
 	plan.Force, err = g.buildForceRequest(survivor, source, plan.LosesCommits)
 	return plan, err
@@ -124,7 +130,7 @@ func (g *group) checkSurvey(shard keyspace.ShardID) error {
 		return fmt.Errorf("%w: no server that answers has held the shard", ErrNoSurvivor)
 	case len(g.silent) > 0:
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
-	case !g.authority.IsOperator && len(g.missing) > 1:
+	case !g.authority.IsOperator && g.hasManyLostVoters():
 		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
 	case len(g.listUnknownSeeds()) > 0:
 		return g.newSilenceError(g.listUnknownSeeds())

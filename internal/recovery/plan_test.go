@@ -106,11 +106,11 @@ func TestCopiedLogKeepsASplitThatItsOwnerHasTruncated(t *testing.T) {
 func TestParentDoesNotTakeBackTheRangeOfItsChild(t *testing.T) {
 	state := newState(dataShardID, replicaA, replicaB)
 	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newServerReport(replicaB, ConditionDamaged, state)}}
-	survey.Servers[0].HeldRanges, survey.Servers[1].HeldRanges = []keyspace.Range{wholeRange}, []keyspace.Range{{Start: 20, End: 30}}
+	survey.Servers[0].HeldRanges, survey.Servers[1].HeldRanges = []HeldRange{{Range: wholeRange}}, []HeldRange{{Range: keyspace.Range{Start: 20, End: 30}}}
 	_, err := NewPlan(dataShardID, survey, Authority{})
 	require.NoError(t, err)
 
-	survey.Servers[1].HeldRanges = []keyspace.Range{childRange}
+	survey.Servers[1].HeldRanges = []HeldRange{{Range: childRange}}
 	_, err = NewPlan(dataShardID, survey, Authority{})
 	require.ErrorIs(t, err, ErrCommitsMissing)
 
@@ -176,4 +176,19 @@ func TestAcceptedLossAwaitsTheServersThatMayHoldAChild(t *testing.T) {
 		_, err = NewPlan(dataShardID, survey, authority)
 		require.Equal(t, &SilenceError{Addresses: []keyspace.Address{replicaC.Address}}, err)
 	}
+}
+
+func TestVoterThatItsOwnDiskNeverCreatedIsNoSecondLoss(t *testing.T) {
+	state := newState(dataShardID, replicaA, replicaB, replicaC)
+	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), newErasedReport(replicaC)}}
+	_, err := NewPlan(dataShardID, survey, Authority{})
+	require.ErrorIs(t, err, ErrNeedsOperator)
+
+	survey.Servers[2].NodeID, survey.Servers[2].HeldRanges = replicaC.NodeID, []HeldRange{{wholeRange, replicaC.ID}}
+	_, err = NewPlan(dataShardID, survey, Authority{})
+	require.ErrorIs(t, err, ErrSilentServers, "a split may still create the voter")
+
+	survey.Servers[2].HeldRanges[0].Replica--
+	_, err = NewPlan(dataShardID, survey, Authority{})
+	require.NoError(t, err)
 }

@@ -44,12 +44,21 @@ type Rejoin struct {
 	Term uint64
 	// MissingCommit is the newest reported commit that the log lacks, or zero (R4).
 	MissingCommit EntryID
-	// InitialCommit is the entry of the membership under which StageWaiting ended.
+	// InitialCommit is the entry of the membership under which StageWaiting ended, or
+	// the floor from before a Restart if that is newer.
 	InitialCommit EntryID
+	// Excused need not respond. Only Restart sets it.
+	Excused Excuse
 
 	// lastSequence numbers the requests. Those through obsoleteSequence preceded Restart.
 	lastSequence, obsoleteSequence uint64
 	responses                      []peerResponse
+}
+
+// Excuse is a voter of the membership at Epoch. The zero value is none.
+type Excuse struct {
+	Voter keyspace.ReplicaID
+	Epoch uint64
 }
 
 type peerResponse struct {
@@ -57,9 +66,15 @@ type peerResponse struct {
 	RejoinResponse
 }
 
-// Restart waits for the voters again, after the replica has been stopped (S27).
-func (r *Rejoin) Restart() {
-	*r = Rejoin{MissingCommit: r.MissingCommit, lastSequence: r.lastSequence, obsoleteSequence: r.lastSequence}
+// Restart waits for the voters again, after the replica has been stopped (S27). A replica that had
+// rejoined has forgotten nothing, and only needs to know that no survivor still relies on its stop.
+// It does not wait for excused, so a recovery that is abandoned leaves the group as it found it.
+func (r *Rejoin) Restart(excused Excuse) {
+	next := Rejoin{MissingCommit: r.MissingCommit, lastSequence: r.lastSequence, obsoleteSequence: r.lastSequence}
+	if excused.Voter != 0 && (r.Stage == StageRejoined || r.Excused == excused) {
+		next.Excused, next.InitialCommit = excused, chooseNewer(r.Floor, r.InitialCommit)
+	}
+	*r = next
 }
 
 // NextSequence returns the sequence of a new round of requests.
@@ -122,7 +137,7 @@ func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, a
 		if voter.ID == self {
 			continue
 		}
-		if required = append(required, voter); r.findResponse(voter.ID, state).Sequence == 0 {
+		if required = append(required, voter); r.findResponse(voter.ID, state).Sequence == 0 && r.Excused != (Excuse{voter.ID, state.Membership.Epoch}) {
 			awaited = append(awaited, voter)
 		}
 	}
@@ -138,7 +153,7 @@ func (r *Rejoin) Evaluate(self keyspace.ReplicaID, state State) {
 			floor = chooseNewer(floor, r.findResponse(voter.ID, state).LastEntry)
 		}
 		if r.Stage == StageWaiting {
-			r.InitialCommit = state.Membership.Entry
+			r.InitialCommit = chooseNewer(r.InitialCommit, state.Membership.Entry)
 		}
 		// Each floor is valid by itself, so a busy leader's later entries need not raise it.
 		if r.Stage == StageWaiting || CompareEntries(floor, r.Floor) < 0 {
@@ -157,7 +172,7 @@ func (r *Rejoin) ObserveLog(log Log) {
 		r.MissingCommit = EntryID{}
 	}
 	if r.Stage == StageBelowFloor && CompareEntries(log.GetLast(), r.Floor) >= 0 {
-		r.Stage, r.responses = StageRejoined, nil
+		r.Stage, r.Excused, r.responses = StageRejoined, Excuse{}, nil
 	}
 }
 

@@ -40,6 +40,8 @@ type StopRequest struct {
 	LastEntry EntryID
 	// RunID lets a repeated request keep the token that the first one drew.
 	RunID uint64
+	// Excused is Plan.Excused.
+	Excused Excuse `json:",omitzero"`
 }
 
 // Stop identifies one period in which a replica is stopped.
@@ -119,7 +121,7 @@ type ServerReport struct {
 	MetadataEpoch uint64
 	HasDiskFault  bool
 	// HeldRanges is the argument of ClassifyAbsence.
-	HeldRanges []keyspace.Range
+	HeldRanges []HeldRange
 	Replicas   []ReplicaReport
 	// RetainedLogs are those of damaged replicas that have been removed. They never change, so they need no stop.
 	RetainedLogs []ReplicaReport `json:",omitzero"`

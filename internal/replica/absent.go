@@ -60,10 +60,10 @@ func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record registration,
 }
 
 // listHeldRangesLocked returns the ranges from which the local replicas can still split off a child.
-func (h *Host) listHeldRangesLocked() (ranges []keyspace.Range) {
+func (h *Host) listHeldRangesLocked() (ranges []recovery.HeldRange) {
 	for _, r := range h.sortedReplicas {
 		if state := r.getPublishedState(); state.phase < phaseRepaired {
-			ranges = append(ranges, state.heldRange)
+			ranges = append(ranges, recovery.HeldRange{Range: state.heldRange, Replica: r.id})
 		}
 	}
 	return ranges

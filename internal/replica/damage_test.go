@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -122,4 +123,18 @@ func TestStateRecordOfAnotherReplicaIsCorruption(t *testing.T) {
 	ofOtherCluster := stateRecord{applied: r.applied, membership: r.copyMembership()}
 	ofOtherCluster.membership.Replicas[1].NodeID++
 	require.ErrorIs(t, r.checkStateRecord(ofOtherCluster), storage.ErrCorrupt)
+}
+
+// Node 2's disk is a copy from before the bootstrap, and no intact replica is left to ask it for its state.
+func TestDamagedReplicasMakeAnOldDiskCreateItsInitialReplica(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	c.nodes[2].restoreDisk(diskImage{c.nodes[2].id, true, simenv.NewDisk()})
+	for _, n := range c.nodes[:2] {
+		n.failMachine(firstShard, storage.ErrCorrupt)
+	}
+	c.RunFor(time.Second)
+	c.nodes[2].start()
+	c.writeMany(positionCount)
+	c.waitForConvergence()
 }

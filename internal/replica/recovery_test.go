@@ -280,3 +280,19 @@ func TestStopEndsByItselfAndVoidsItsPlan(t *testing.T) {
 	require.EqualValues(t, 1, getStaleCount())
 	c.write(0)
 }
+
+// The command's second survey and its requests to resume are lost, so the stops end by their timeout.
+func TestAbandonedDeclarationLeavesNoWaitForTheDeadVoter(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.listInDirectory(0)
+	getStopCount := watchPath("recovery_stop")
+	c.Intercept(func(message simenv.Message) bool {
+		return decodeRaftMessage(message) == nil && (message.Channel != transport.ChannelMetaRequest || getStopCount() < 2)
+	})
+	c.nodes[0].Kill()
+	_, err := c.tryDeclareLost(false, c.nodes[0])
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	require.EqualValues(t, 2, getStopCount())
+	c.Intercept(nil)
+	c.write(0)
+}

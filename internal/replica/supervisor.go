@@ -88,10 +88,23 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 			continue
 		}
 		err := results[index].Err
+		if silence, isSilence := errors.AsType[*recovery.SilenceError](err); isSilence && silence.Cause == nil {
+			h.postToReplica(r.shard, func(r *replica) { r.sendMembershipTo(silence.Addresses) })
+		}
 		if recovery.GetRemedy(err) == "" {
 			r.obstacle.Store(nil)
 		} else if former := r.obstacle.Swap(&err); former == nil || !errors.Is(*former, getSentinel(err)) {
 			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
+		}
+	}
+}
+
+// sendMembershipTo lets the servers at addresses create the members that a recovery waits for (S14).
+// They otherwise hear of them only from a replica that runs S15, which a damaged one does not.
+func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
+	for _, member := range r.membership.Replicas {
+		if member.ID != r.id && slices.Contains(addresses, member.Address) {
+			r.sendMembership(member)
 		}
 	}
 }

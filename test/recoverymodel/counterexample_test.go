@@ -27,6 +27,7 @@ var weakenedCases = []weakenedCase{
 	{"skips_rejoin_of_child", skipsRejoinOfChild, splitDamage, damageSafety},
 	{"never_announces_child", neverAnnouncesChild, threeSplitWalks, propertyAutomatic},
 	{"never_awaits_child", neverAwaitsChild, split, safety},
+	{"counts_forced_entry_of_child", countsForcedEntryOfChild, threeSplitWalks, propertyR5},
 	{"ignores_initial_commit", ignoresInitialCommit, splitDamage, damageSafety},
 	{"ignores_held_child", ignoresHeldChild, splitDamage, damageSafety},
 
@@ -58,7 +59,7 @@ var weakenedCases = []weakenedCase{
 	{"forces_in_same_term", forcesInSameTerm, command, safety},
 	{"forces_one_voter", forcesOneVoter, twoVoters, propertyR2},
 	{"accepts_loss_silently", acceptsLossSilently, oldAndDeclared, propertyR4},
-	{"never_recovers_automatically", neverRecoversAutomatically, emptyDisk, propertyAutomatic},
+	{"never_recovers_automatically", neverRecoversAutomatically, twoVoters, propertyAutomatic},
 	{"acts_as_operator", actsAsOperator, twoEmptyDisks, propertyR1},
 	{"surveys_only_members", surveysOnlyMembers, historyRecovery, propertyR1},
 	{"ignores_metadata_epoch", ignoresMetadataEpoch, historyAddition.useMetadataGroup(), propertyR1},
@@ -66,6 +67,8 @@ var weakenedCases = []weakenedCase{
 	{"never_compares_learners", neverComparesLearners, fourServers, propertyR5},
 	{"ignores_pending_changes", ignoresPendingChanges, oneOfTwo, propertyR1},
 	{"erases_without_waiting", erasesWithoutWaiting, decommission.useMetadataGroup(), propertyR1},
+	{"never_excuses", neverExcuses, command, propertyAutomatic},
+	{"excuses_before_rejoining", excusesBeforeRejoining, abandonedCommand, propertyR1},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},

@@ -29,28 +29,34 @@ func (m *model) isCreatable(g *group, i int, membership entryID) bool {
 	return r.role == roleAbsent && c.replicaIDs[i] > r.disk.removedID && c.identities[i] == m.servers[i].disk.identity
 }
 
-// heldRanges has a membership with the range of each of a server's replicas, or zero.
-type heldRanges [groupCount]entryID
+// heldRanges has the ID of each of a server's replicas and a membership with its range, or zero.
+type heldRanges struct {
+	memberships [groupCount]entryID
+	ids         [groupCount]uint8
+}
 
 func (m *model) getHeldRanges(i int) (held heldRanges) {
 	for _, g := range m.getGroups() {
-		switch r := &g.replicas[i]; {
-		case !r.isIntact() || !m.includes(withSplit):
+		r := &g.replicas[i]
+		if !r.isIntact() || !m.includes(withSplit) {
+			continue
+		}
+		switch held.ids[g.id] = r.disk.id; {
 		case r.last == 0 || g.id == childGroup:
-			held[g.id] = r.disk.registered
+			held.memberships[g.id] = r.disk.registered
 		case r.disk.hasSplit:
-			held[g.id] = m.get(r.last).split
+			held.memberships[g.id] = m.get(r.last).split
 		default:
-			held[g.id] = m.findPrefix(r.last, 1)
+			held.memberships[g.id] = m.findPrefix(r.last, 1)
 		}
 	}
 	return held
 }
 
-func (m *model) listRanges(held heldRanges) (ranges []keyspace.Range) {
-	for _, membership := range held {
+func (m *model) listRanges(held heldRanges) (ranges []recovery.HeldRange) {
+	for id, membership := range held.memberships {
 		if membership != 0 {
-			ranges = append(ranges, m.getMembership(membership).Range)
+			ranges = append(ranges, recovery.HeldRange{Range: m.getMembership(membership).Range, Replica: keyspace.ReplicaID(held.ids[id])})
 		}
 	}
 	return ranges
@@ -86,7 +92,7 @@ func (m *model) announceChild(i, j int) bool {
 	switch {
 	case m.get(root).origin == 0 || !parent.replicas[j].isInRaft() || !m.hasMember(parent, parent.replicas[j].known, i) || m.weakening == neverAnnouncesChild:
 		return false
-	case parent.replicas[i].role < roleWaiting || m.get(m.getHeldRanges(i)[parentGroup]).isSplit || !m.hasMember(parent, root, i) || !m.isCreatable(child, i, root):
+	case parent.replicas[i].role < roleWaiting || m.get(m.getHeldRanges(i).memberships[parentGroup]).isSplit || !m.hasMember(parent, root, i) || !m.isCreatable(child, i, root):
 		return false
 	}
 	m.createChild(i, root)
@@ -124,9 +130,17 @@ func (m *model) applySplit(i int) bool {
 }
 
 // awaitsChild reports whether a parent's leader must propose no change and send no snapshot,
-// because its own server's replica of the child has committed nothing beyond the split entry.
+// because its own server's replica of the child has committed no entry of a leader.
 func (m *model) awaitsChild(g *group, leader int) bool {
 	child := &m.groups[childGroup].replicas[leader]
-	return g.id == parentGroup && g.replicas[leader].disk.hasSplit && m.get(child.disk.registered).origin != 0 && m.get(child.commit).parent == 0 &&
+	return g.id == parentGroup && g.replicas[leader].disk.hasSplit && m.get(child.disk.registered).origin != 0 && !m.hasProposedEntry(child.commit) &&
 		!m.servers[leader].isReleased && m.weakening != neverAwaitsChild
+}
+
+// hasProposedEntry reports whether log has an entry of a leader. A forced entry commits on one disk.
+func (m *model) hasProposedEntry(log entryID) bool {
+	for m.get(log).isForced && m.weakening != countsForcedEntryOfChild {
+		log = m.get(log).parent
+	}
+	return m.get(log).parent != 0
 }

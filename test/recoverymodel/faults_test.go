@@ -27,7 +27,7 @@ func (m *model) restartServer(i int) {
 			r.role = roleDamaged
 		default:
 			m.rejoins[g.id][i] = &recovery.Rejoin{}
-			m.leaveRaft(g, i, roleWaiting)
+			m.leaveRaft(g, i, roleWaiting, recovery.Excuse{})
 			m.evaluateResponses(g, i)
 		}
 	}

@@ -54,6 +54,7 @@ var designCases = []struct {
 	{command, safety | reachability},
 	{slowCommand, safety},
 	{twoCommands, safety},
+	{abandonedCommand, safety | reachability},
 	{commandLearner, safety | reachability},
 	{commandOldDisk, safety | reachability},
 	{history, safety},

@@ -27,10 +27,11 @@ const (
 	propertyR3
 	// propertyR4: no leader commits, and no recovery proceeds, without a commit that was reported to it.
 	propertyR4
-	// propertyR5: two or more servers, of which one member has every commit, commit again after one command.
+	// propertyR5: two or more servers, of which one member has every commit, commit again after one command,
+	// and every key then has one shard.
 	propertyR5
 	// propertyAutomatic: a group commits again with no operator if every server runs, and
-	// also if one of three or more settled voters dies.
+	// also if one of three or more settled voters dies, even after an abandoned command.
 	propertyAutomatic
 	// propertyTarget: a group commits again if one server stays dead and another restarts later.
 	propertyTarget
@@ -68,6 +69,8 @@ func (m *model) recordCommit(g *group, i int, id entryID, holders serverSet) {
 		m.endLosses(g, leader)
 	}
 	switch {
+	case g == child && slices.ContainsFunc(parent.replicas[:], func(r replica) bool { return m.get(m.get(r.last).split).isForced }):
+		// An operator has accepted the loss of the split entry, and the parent has given up the range without it.
 	case g == child:
 		// Once the child has committed, the parent must not take its range back.
 		m.acknowledge(parent, m.get(m.findRoot(id)).origin)

@@ -33,6 +33,7 @@ func (m *model) findUnreachable() (violated property) {
 	check(propertyAutomatic, func() bool { return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() })
 	for dead := range m.serverCount {
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAll(m.getServers()&^makeSet(dead), nil) })
+		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAfterAbandonedCommand(dead) })
 		check(propertyTarget, func() bool { return m.checkTarget(dead) })
 	}
 	for running := range m.getServers() + 1 {
@@ -109,6 +110,20 @@ func (m *model) isSettled(server int) bool {
 	})
 }
 
+// commitAfterAbandonedCommand lets a command that names the dead server stop the members, and then end.
+func (m *model) commitAfterAbandonedCommand(dead int) bool {
+	running := m.getServers() &^ makeSet(dead)
+	for _, g := range m.getGroups() {
+		r := m.newRun(g, running, true, makeSet(dead))
+		if _, err := m.planRun(&r, true); err == nil {
+			for i := range r.members.all() {
+				m.stopReplica(&r, i)
+			}
+		}
+	}
+	return m.commitAll(running, nil)
+}
+
 // checkTarget lets the groups settle, kills a voter, lets the leaders demote it, and restarts
 // another server. The other properties cover the cases that it skips.
 func (m *model) checkTarget(dead int) bool {
@@ -120,11 +135,7 @@ func (m *model) checkTarget(dead int) bool {
 		return true
 	}
 	for _, g := range m.getGroups() {
-		for leader := range running.all() {
-			if m.proposeChange(g, leader, dead, withDemotion) {
-				m.replicateLog(g, leader, running)
-			}
-		}
+		m.demoteSilentVoters(g, running)
 	}
 	demoted := m.state
 	for restarted := range running.all() {
@@ -134,6 +145,16 @@ func (m *model) checkTarget(dead int) bool {
 		}
 	}
 	return true
+}
+
+func (m *model) demoteSilentVoters(g *group, running serverSet) {
+	for leader := range running.all() {
+		for silent := range (m.getServers() &^ running).all() {
+			if m.proposeChange(g, leader, silent, withDemotion) {
+				m.replicateLog(g, leader, running)
+			}
+		}
+	}
 }
 
 // removeCorruptMembers is placement's first step of a rebuild. It ends a parent's wait for a corrupt replica of its child.
@@ -155,18 +176,35 @@ func (m *model) commitAll(running serverSet, recoverGroup recoverFunc) bool {
 	for range roundCount {
 		isComplete := true
 		for _, g := range m.getGroups() {
-			// A split that only a forced log has committed may be lost, and its child with it.
-			if hasCommitted[g.id] || g.acknowledged == 0 && (hasCommitted[parentGroup] || m.findNewestKnown(g, running) == 0) {
+			// A split that only a forced log has committed may be lost. The parent then keeps the range.
+			isOptional := m.findNewestKnown(g, running) == 0
+			if hasCommitted[parentGroup] {
+				isOptional = !m.get(m.groups[parentGroup].acknowledged).isSplit
+			}
+			if hasCommitted[g.id] || g.acknowledged == 0 && isOptional {
 				continue
 			}
 			hasCommitted[g.id] = m.commitAgain(g, running) || recoverGroup != nil && recoverGroup(g, running) && m.commitAgain(g, running)
 			isComplete = isComplete && hasCommitted[g.id]
 		}
 		if isComplete || !m.includes(withSplit) {
-			return isComplete && m.violated&(propertyNoPanic|propertyR1) == 0
+			return isComplete && m.violated&(propertyNoPanic|propertyR1) == 0 && !m.hasOverlap(running)
+		}
+		// The parent's leader may await its own replica of the child, which S15 keeps waiting for a silent voter.
+		child := &m.groups[childGroup]
+		m.demoteSilentVoters(child, running)
+		for i := range running.all() {
+			if child.replicas[i].role == roleLeader {
+				m.replicateLog(child, i, running)
+			}
 		}
 	}
 	return false
+}
+
+// hasOverlap reports whether a running server has a replica of the child although the parent commits the child's keys.
+func (m *model) hasOverlap(running serverSet) bool {
+	return !m.get(m.groups[parentGroup].acknowledged).isSplit && m.findNewestKnown(&m.groups[childGroup], running) != 0
 }
 
 // exchangeMessages lets the running servers resume, learn memberships, apply the split and finish S15.

@@ -29,7 +29,7 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 		}
 	}
 	// The digest leaves out what no later step reads, so that more states are equal.
-	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}}
+	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}, {Index: uint64(rejoin.Excused.Voter), Term: rejoin.Excused.Epoch}}
 	switch rejoin.Stage {
 	case recovery.StageWaiting:
 		summary[2].Term = max(rejoin.Term, uint64(r.disk.term))
@@ -43,7 +43,7 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 }
 
 // leaveRaft discards a replica's role, and what it has collected for S15.
-func (m *model) leaveRaft(g *group, i int, next role) {
+func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 	r := &g.replicas[i]
 	if next == roleWaiting && r.disk.isRetired {
 		next = roleRepaired
@@ -55,7 +55,11 @@ func (m *model) leaveRaft(g *group, i int, next role) {
 	if delayed := &m.delayedResponse; delayed.view.known != 0 && delayed.group == g.id && int(delayed.to) == i {
 		delayed.isSuperseded = true
 	}
-	m.updateRejoin(g, i, (*recovery.Rejoin).Restart)
+	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) {
+		if rejoin.Restart(excused); m.weakening == excusesBeforeRejoining {
+			rejoin.Excused = excused
+		}
+	})
 }
 
 // evaluateResponses is what a replica does after any news.

@@ -120,6 +120,7 @@ var (
 	command          = newScenario("command", 3, 0, 3, 3, counts{entries: 2, runs: 1}, withOperator)
 	slowCommand      = newScenario("slow_command", 3, 0, 3, 2, counts{entries: 2, runs: 1}, withOperator|withSlowSurveys)
 	twoCommands      = newScenario("two_commands", 3, 0, 3, 1, counts{entries: 2, runs: 2}, withOperator|withOverlappingRuns)
+	abandonedCommand = newScenario("abandoned_command", 3, 0, 3, 2, counts{entries: 2, restores: 1, runs: 1}, withOperator|withPhases).restrictTargets(serverB, 0)
 	commandLearner   = newScenario("command_learner", 2, 1, 3, 3, counts{entries: 2, runs: 1}, withOperator)
 	commandOldDisk   = newScenario("command_old_disk", 2, 0, 3, 3, counts{entries: 2, restores: 1, runs: 1}, withOperator)
 	history          = newScenario("history", 3, 1, 4, 2, counts{entries: 4, changes: 3, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withAtomicRuns)

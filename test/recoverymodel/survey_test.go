@@ -32,9 +32,10 @@ type run struct {
 	views              [maxServerCount]serverView
 	surveyed, expected serverSet
 	// stops are the requests of the first plan, for the servers in members.
-	stops   [maxServerCount]stopRequest
-	members serverSet
-	force   forceRequest
+	stops                   [maxServerCount]stopRequest
+	members                 serverSet
+	excusedID, excusedEpoch uint8
+	force                   forceRequest
 	// namedCounts holds how many identities of each server the operator has named.
 	namedCounts             [maxServerCount]uint8
 	isOperator, acceptsLoss bool
@@ -160,6 +161,9 @@ func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
 		i := getServer(member.Address)
 		next.members, next.stops[i].id, next.stops[i].last = next.members|makeSet(i), uint8(member.ID), next.views[i].replica.last
 	}
+	if m.weakening != neverExcuses {
+		next.excusedID, next.excusedEpoch = uint8(plan.Excused.Voter), uint8(plan.Excused.Epoch)
+	}
 	next.phase, next.expected, next.surveyed, next.views = phaseStopping, next.surveyed, 0, [maxServerCount]serverView{}
 	*r = next
 	return plan, nil
@@ -177,7 +181,7 @@ func (m *model) stopReplica(r *run, i int) bool {
 		target.disk.isRetired = m.weakening != neverRetires
 	} else {
 		m.syncDisk(target)
-		m.leaveRaft(g, i, roleStopped)
+		m.leaveRaft(g, i, roleStopped, recovery.Excuse{Voter: keyspace.ReplicaID(r.excusedID), Epoch: uint64(r.excusedEpoch)})
 	}
 	target.stopCount++
 	if target.token, target.stoppingRun = target.stopCount, r.number; r.phase == phaseStopping && request.token == 0 {
@@ -191,7 +195,7 @@ func (m *model) resumeReplica(g *group, i int) bool {
 	if g.replicas[i].role != roleStopped {
 		return false
 	}
-	m.leaveRaft(g, i, roleWaiting)
+	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Excused)
 	m.evaluateResponses(g, i)
 	return true
 }
@@ -256,7 +260,7 @@ func (m *model) forceMembership(r *run) bool {
 	survivor.disk.term, r.phase = uint32(forced.id.Term), phaseIdle
 	m.syncDisk(survivor)
 	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
-	m.leaveRaft(g, i, roleWaiting)
+	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Excused)
 	m.evaluateResponses(g, i)
 	return true
 }

@@ -21,6 +21,7 @@ const (
 	skipsRejoinOfChild
 	neverAnnouncesChild
 	neverAwaitsChild
+	countsForcedEntryOfChild
 	ignoresInitialCommit
 	ignoresHeldChild
 
@@ -63,6 +64,8 @@ const (
 	neverComparesLearners
 	ignoresPendingChanges
 	erasesWithoutWaiting
+	neverExcuses
+	excusesBeforeRejoining
 
 	// R6.
 	ignoresDamagedLog
@@ -144,7 +147,7 @@ func (w weakening) filterSurvey(survey *recovery.Survey) {
 			server.MetadataEpoch = 0
 		}
 		if w == ignoresHeldChild {
-			server.HeldRanges = slices.DeleteFunc(server.HeldRanges, func(held keyspace.Range) bool { return held == splitRanges[childGroup] })
+			server.HeldRanges = slices.DeleteFunc(server.HeldRanges, func(held recovery.HeldRange) bool { return held.Range == splitRanges[childGroup] })
 		}
 		for j := range server.Replicas {
 			w.filterReport(&server.Replicas[j])
