@@ -84,7 +84,8 @@ func (r *replica) writeCheckpoint(done func()) {
 // needs. Through pinnedIndex it also discards those that a member needs, unless
 // a live follower is catching up from a log of moderate size.
 func (r *replica) truncateLog(pinnedIndex uint64) {
-	if r.node == nil {
+	// hasReplicatedCommit needs the type of the last committed entry.
+	if r.node == nil || r.unconfirmedParent != 0 {
 		return
 	}
 	index := r.retainedIndex.Load()

@@ -90,7 +90,7 @@ func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request rout
 
 func (r *replica) receiveMessage(e envelope) {
 	sender := e.getSender()
-	if r.phase.isUnusable() && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest && e.kind != kindSplitChild {
+	if r.phase.isUnusable() && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest {
 		r.host.replyGone(sender, e.kind, e.route, r.membership)
 		return
 	}
@@ -113,7 +113,6 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindSplitChild:
 		handleBody(e, readMembership, r.createChildWithoutStore)
 	case kindMembershipRequest:
-		r.announceToParent(sender)
 		r.sendMembership(sender)
 	case kindGone:
 		handleBody(e, readMembership, func(m membership) { r.receiveGone(sender.ID, m) })

@@ -8,9 +8,6 @@ import (
 
 // sendMembership lets member's node create it, or delete it if it was removed.
 func (r *replica) sendMembership(member keyspace.Replica) {
-	if r.membership.HasRemoved(member.ID) {
-		r.announceChildren(member)
-	}
 	r.host.send(member, appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership))
 }
 

@@ -63,7 +63,7 @@ type replica struct {
 	appliedMembership membership
 	// logged is the newest descriptor in the log. It is valid on a candidate or leader.
 	logged keyspace.Descriptor
-	// unconfirmedParent is the shard that split this one off, until this one has committed an entry.
+	// unconfirmedParent is the shard that split this one off, until hasReplicatedCommit.
 	unconfirmedParent keyspace.ShardID
 	// contacts holds the senders that membership does not list yet.
 	contacts map[keyspace.ReplicaID]keyspace.Replica

@@ -102,8 +102,8 @@ func (r *replica) startChildRejoin(splitEntry entryID) recovery.Rejoin {
 	return rejoin
 }
 
-// announceChildren tells member of the splits that a snapshot or its removal may make it skip.
-// Its replicas of those children would otherwise be lost, although no disk has failed (S14).
+// announceChildren tells member of the splits that a snapshot may make it skip. A child may need
+// that voter for its first commit, for which the snapshot waits.
 func (r *replica) announceChildren(member keyspace.Replica) {
 	for _, other := range r.host.listReplicas() {
 		if other.registration.parent != r.shard {
@@ -115,22 +115,11 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 	}
 }
 
-// announceToParent asks member's replica of the parent to create this shard, which has no leader.
-// That replica may be damaged, or about to be removed by a recovery, and never apply the split.
-func (r *replica) announceToParent(member keyspace.Replica) {
-	created := r.registration.membership
-	if _, isMember := created.FindMember(member.ID); isMember && r.registration.parent != 0 && r.isStalled(r.getPublishedState()) {
-		r.host.send(member, appendMembership(newMessage(kindSplitChild, route{r.registration.parent, r.id, member.ID}, 0), created))
-	}
-}
-
 // createChildWithoutStore creates the child of a committed split that this replica may never
 // apply. The child gets its rows from its own leader, unless the split applies first.
 func (r *replica) createChildWithoutStore(child membership) {
 	member, isMember := child.FindMember(r.id)
-	// A damaged replica may know only the range that it was created with. Its intact log would list the child.
-	isRangeKnown := r.phase == phaseLoaded || r.isInitialized() && !r.isTerminated() || r.getCondition() == recovery.ConditionDamaged
-	if !isRangeKnown || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
+	if r.phase != phaseLoaded || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
 	}
 	r.host.mutex.Lock()
@@ -148,10 +137,18 @@ func (r *replica) getHeldRange() keyspace.Range {
 	return r.registration.membership.Range
 }
 
-// hasUnconfirmedChild reports a child that has not committed an entry yet, so that a majority of
-// its voters may have its rows only in their replicas of this shard. A snapshot or a removal would
-// discard those rows. Every leader either has applied the split, and so has the child, or has
-// passed it by a snapshot that its sender withheld until the child had committed.
+// hasReplicatedCommit reports whether a leader has committed an entry after the split that created this
+// replica. A forced membership commits on one disk, so a command counts only in the term of a known leader.
+func (r *replica) hasReplicatedCommit() bool {
+	commit := r.log.getEntryID(r.getCommitIndex())
+	return commit.Index > r.registration.membership.Entry.Index &&
+		(r.leaderID != 0 && commit.Term == r.term || !slices.Contains(r.log.ListConfChanges(commit.Index-1), commit.Index))
+}
+
+// hasUnconfirmedChild reports a child whose leader has not committed an entry yet, so that a
+// majority of its voters may have its rows only in their replicas of this shard. A snapshot or a
+// removal would discard those rows. Every leader either has applied the split, and so has the
+// child, or has passed it by a snapshot that its sender withheld until the child had committed.
 func (r *replica) hasUnconfirmedChild() bool {
 	return slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool { return other.getPublishedState().unconfirmedParent == r.shard })
 }

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 // One store and every log are intact, so neither shard needs an operator.
@@ -25,4 +28,63 @@ func TestChildRecoversIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T
 	}
 	c.write(childPosition)
 	c.write(0)
+}
+
+// Node 2 is removed from the parent before it applies the split, and so never creates the child.
+func TestChildThatAVoterNeverCreatedSurvivesOneDiskFault(t *testing.T) {
+	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
+	for name, isErased := range map[string]bool{"empty disk": true, "disk from before the split": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{nodeCount: 4})
+			faulty, skipping := c.nodes[0], c.nodes[2]
+			image := faulty.copyDisk()
+			skipping.Kill()
+			require.NoError(t, c.tryChange(faulty, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+			c.write(childPosition)
+			c.addVoter(c.nodes[3])
+			c.changeMember(Remove, skipping)
+			if isErased {
+				faulty.eraseDisk()
+			} else {
+				c.changeMember(Remove, faulty)
+				faulty.restoreDisk(image)
+			}
+			require.Len(t, c.nodes[1].getStatus(child).Descriptor.ListVoters(), 3)
+			faulty.start()
+			skipping.start()
+			c.registerNodes()
+			getForceCount := watchPath("recovery_membership_forced")
+			c.write(childPosition)
+			c.write(0)
+			require.NotZero(t, getForceCount())
+		})
+	}
+}
+
+// The child's forced membership is on one disk, so the parent's other replicas still hold the second copy of its rows.
+func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
+	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
+	c := newCluster(t, clusterOptions{})
+	c.Intercept(func(message simenv.Message) bool {
+		e, _ := decode(message.Data, readEnvelope)
+		return message.Channel != transport.ChannelRaft || e.shard != child
+	})
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	c.waitUntil("the child on node 2", func() bool { return c.nodes[2].machines[child] != nil })
+	getForceCount := watchPath("recovery_membership_forced")
+	c.nodes[2].failMachine(child, storage.ErrCorrupt)
+	c.waitUntil("the forced entry", func() bool { return getForceCount() > 0 })
+	for range 2 {
+		c.RunFor(time.Second)
+		require.Equal(t, c.nodes[0], c.waitForLeader(0).node)
+		require.True(t, c.nodes[0].host.replicas[firstShard].hasUnconfirmedChild())
+		c.nodes[0].Kill()
+		c.nodes[0].start()
+		c.changeMember(TransferLeadership, c.nodes[0])
+	}
+	require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Demote, NodeID: c.nodes[2].id}), ErrTimeout)
+
+	c.Intercept(nil)
+	c.write(childPosition)
+	c.changeMember(Demote, c.nodes[2])
 }

@@ -81,7 +81,7 @@ type publishedFollower struct {
 
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
-	if r.unconfirmedParent != 0 && r.getCommitIndex() > r.registration.membership.Entry.Index {
+	if r.unconfirmedParent != 0 && r.hasReplicatedCommit() {
 		r.unconfirmedParent = 0
 	}
 	if r.rejoin.Stage == recovery.StageRejoined {
