@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -187,7 +185,6 @@ func (r *faultRun) repair() {
 	}
 	r.heal()
 	r.SetNetworkConditions(simenv.NetworkConditions{})
-	defer r.repeat(5*time.Second, r.recoverFromTwoLostVoters)()
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
 		r.write(position)
@@ -196,24 +193,6 @@ func (r *faultRun) repair() {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
-}
-
-// recoverFromTwoLostVoters plays the operator in the one case that is not automatic. Beside
-// the faulty disk, a voter is lost if it has skipped a split, or restarted before creating
-// the replica that a recovery gave it.
-func (r *faultRun) recoverFromTwoLostVoters() {
-	if r.mayLoseData {
-		return
-	}
-	for _, n := range r.nodes {
-		for _, status := range n.host.GetReplicas() {
-			if errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {
-				r.t.Log("the operator recovers from", status.Obstacle)
-				r.startDeclaration(false, nil, func(recovery.Progress, error) {})
-				return
-			}
-		}
-	}
 }
 
 // isFullyReplicated also requires that no removed replica remains.

@@ -74,22 +74,6 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 			servers = append(servers, s)
 		}
 	}
-	// A damaged parent never applies a split, so its replica of the child can be lost beside R1's faulty disk.
-	if !o.scenario.damagesManyStores {
-		return servers
-	}
-	var lost []*server
-	isReported := false
-	for _, voter := range shard.newest.ListVoters() {
-		s := o.findServer(voter.Address)
-		status, exists := s.findReplica(shard.newest.ID, voter.ID)
-		if isReported = isReported || errors.Is(status.Obstacle, recovery.ErrNeedsOperator); !exists && s != nil && s.Process() != nil {
-			lost = append(lost, s)
-		}
-	}
-	if isReported && !o.isActive {
-		return append(servers, lost...)
-	}
 	return servers
 }
 
@@ -117,8 +101,26 @@ func (o *operator) recordPendingDepartures(shard *shardHistory) {
 // mayWaitFor reports whether a shard may need the declaration of a server that is gone: if a
 // second server failed before the shard had committed without it, or if a replica is lost or damaged.
 func (o *operator) mayWaitFor(shard *shardHistory, gone *server) bool {
-	return shard != nil && (gone.hasSecondFailure[shard] || o.mayWaitFor(shard.parent, gone) ||
+	return shard != nil && (gone.hasSecondFailure[shard] || o.mayWaitFor(shard.parent, gone) || o.hasAbsentVoter(shard) ||
 		slices.ContainsFunc(o.servers, func(s *server) bool { return s.isFaultyFor(shard) || s.hasDamagedStore(shard) }))
+}
+
+// hasAbsentVoter reports a replica that is lost without a disk fault: its running server has skipped
+// the split, or restarted before it created the replica that a recovery gave it.
+func (o *operator) hasAbsentVoter(shard *shardHistory) bool {
+	voters := shard.newest.ListVoters()
+	for _, s := range o.servers {
+		for _, status := range s.getReplicas() {
+			if status.Descriptor.ID == shard.newest.ID {
+				voters = append(voters, status.AwaitedVoters...)
+			}
+		}
+	}
+	return slices.ContainsFunc(voters, func(voter keyspace.Replica) bool {
+		s := o.findServer(voter.Address)
+		_, exists := s.findReplica(shard.newest.ID, voter.ID)
+		return !exists && s != nil && s.Process() != nil
+	})
 }
 
 // recordSecondFailures notes the shards in which a voter fails or restarts while they depend on a server that is gone.
