@@ -56,6 +56,22 @@ This took four steps, each found by a test:
 4. A removal announces too, and so does a child without a leader, also to a damaged parent. With longer faults added to the test, 6 of about 3,700 seeds
    still lose two voters before the last of those changes. No commit is lost, and one command ends the wait.
 
+Seeds 543704 and 546708 of the cluster simulation then showed that no set of announcements is complete: a server that was down during the
+removal, or whose old disk predates the split, hears none. The fault was in counting such a voter as a second lost disk.
+
+| Option | Verdict |
+|---|---|
+| Any member of a child's first membership creates it without a store, and runs S15 | A server whose old disk has forgotten the child's tombstone would create it again for any later old disk. That is the counterexample `creates_lost_replica`, with a window as long as the parent's life. Not built. |
+| More announcements | Each depends on a message that can be lost. |
+| A voter of which its own disk has no record does not count toward the limit of one | Chosen. It has acknowledged nothing, or its disk is an old copy, which R1 already counts. Its server has joined, so the recovery surveys every server. |
+
+Step 4 is deleted, and with it both simulated operators' permission to run `declare-lost` for two lost voters. Step 3 stays, because it
+ends the deadlock without a recovery. The price: a child whose parent is damaged or removed has a lost voter where it used to get an empty one, so
+a restart before that voter's demotion needs every server to answer (seed 610102, with a third server dead).
+
+The model also showed that the parent's wait ended at the child's forced entry, which is on one disk. It now needs a leader's commit
+(`TestForcedEntryDoesNotConfirmAChild`).
+
 ### The metadata group
 
 A recovery must survey every server in the directory if a member is damaged or the lost voter's server has rejoined. For the metadata group the directory is
