@@ -58,13 +58,14 @@ No run within R1 or R6 gave a wrong answer or silently lost a commit.
 
 1. **A quickly replaced disk stopped the cluster while the third server was dead.** A metadata leader without a quorum admitted
    the empty server, so the recovery had to survey the dead one. 29a1f19 fixed it: 6 of 8 runs failed before, and 0 of 12 after.
-2. **Two faulty disks change outcomes with no operator involved** (6 of 52 runs; open, outside R1). One server is paused, and
+2. **Two faulty disks change outcomes with no operator involved** (6 of 52 runs). One server is paused, and
    the shards move to two new servers. A second is decommissioned, erased and started while the new servers are down, so it cannot
    join. The third starts on an old copy. The three force the obsolete membership, and committed orders were answered "aborted".
    R1 counts the erased disk as faulty until it joins, although it held no replica. The first diagnosis blamed finding 1;
    the logs showed that the forced entry came before the join. The default set now restores the old copy only after the join.
+   2d734ba fixed it (recovery-obsolete-membership.md).
 3. `declare-lost` exited with 1 for replaced disks after the cluster had recovered by itself, which the documents did not say. 29a1f19 addresses it.
-4. `--accept-loss` continued from a voter at entry 4/216 although an intact learner had committed 4/229. It gave up more than it had to. Open.
+4. `--accept-loss` continued from a voter at entry 4/216 although an intact learner had committed 4/229. It gave up more than it had to. 2d734ba fixed it.
 5. After all three disks were rolled back, running gateways once got no timestamps for a minute while every server was ready.
    The rollback had repeated a metadata term with another leader, and the gateway kept the earlier one. No promise covers that fault.
    The control case now restarts its gateways.

@@ -23,6 +23,9 @@ The design's own checker had a private copy of the rules, one group and one vers
 | Copying a truncated log undid a split. | The survivor's pending descriptor counts. If it is ambiguous, the log is not copied. |
 | A parent took back the range of a child that had committed. | A held or listed child is a reported commit of the split. |
 | A child skipped S15, because a new voter's empty log had set the parent's floor. | The split must also be newer than the membership under which the parent rejoined. |
+| A child's forced entry, which is on one disk, ended its parent's wait. A snapshot then discarded the second copy of its rows (R5). | Only an entry of one of the child's leaders ends it. |
+| With that fix, a child's new voter waited for a split that could never create it, and the parent for that child. | Only a local replica with the same ID can create an absent child. |
+| With `--accept-loss`, a lost child's range had no shard. | The survivor creates the child again, or keeps the range. R5 now requires one shard for every key. |
 
 ## Errors of the model
 
@@ -31,15 +34,13 @@ The design's own checker had a private copy of the rules, one group and one vers
   Until then that leader demotes nobody.
 - Exhaustive searches found no counterexample for several weakenings, which showed gaps: no server reported a disk fault,
   and no history added a member after the copy.
+- A child's commit required the parent's split entry, even after an operator had accepted the loss of that entry and the parent had given up the range.
+- The schedule never let a child's leader demote a dead voter, so the parent's leader waited forever for its own replica of the child.
 
-## Open
+## Not checked
 
-- `walks_3_servers_split` and `walks_4_servers_split` violate R5 with `-long`. In both, a forced entry commits a split, and the
-  child's only store is on the survivor. That resembles the stated case in which the survivor fails before a second copy
-  exists, but this is not proved, so the property is unchanged. Their earlier counterexamples are fixed in 1f9b994: with
-  `--accept-loss` a survivor committed a superseded split and then took back the whole range, and the model let a forced entry create a child.
-- By reading: with `--accept-loss`, a survivor that has heard of a split but lacks its entry gives up the child's range, even if
-  no running server has the child. No property checks that every key has a shard.
+- An unjoined server's `--join` list, which is no guarantee (recovery-obsolete-membership.md).
+- An accepted loss with more than one child, or with a child that only the directory lists. `internal/replica/accepted_loss_test.go` has those.
 
 ## Results
 

@@ -125,6 +125,47 @@ The test for it, `TestQuickDiskReplacementBesideDeadServerNeedsNoOperator`, then
 checked its quorum only when an address became silent. A new identity that appeared within the failure timeout never
 caused that, so the leader stayed, with `/readyz` at 200, and its shard missed the recovery. A new process now causes the check.
 
+## Accepting a loss
+
+`--accept-loss` compared only voters, as a plan without a loss must: a voter that resumes does not ask a learner. So it continued from entry 4/216
+although a learner had committed 4/229. A plan that loses commits keeps no other replica anyway, and now takes the newest log of any member.
+
+A survivor that had heard of a split, but lacked its entry, gave up the child's range and deleted those rows, even if they were the last copy.
+The range then had no shard. A test had recorded that as the expected result.
+
+| Option | Verdict |
+|---|---|
+| The parent always takes the range back | It would overlap a child that survives. |
+| It does so if the child has no store | Neither the directory nor a replica without a store ever forgets a shard, so `declare-lost` would fail on that child forever. |
+| Append the lost split entry again | The child would have its former members, whose real logs conflict with it if a declared server returns. |
+| A forced entry that also creates the child, with the forced members and a higher epoch | Chosen for a child that anybody knows. Otherwise the parent keeps the range. |
+
+The plan needs the range that the log really has, which is now reported. It also needs the directory, and the servers that could hold the child.
+If the survivor's own server has a tombstone or a damaged replica of the child, the child is not created again, and says that it has no intact store.
+
+## A command that made things worse
+
+Seeds 542752 and 548330: one server was dead and not yet demoted, and another's disk stalled for 11 s, so the group had no leader. `declare-lost` stopped the two
+live voters, could not confirm the stalled one's stop, and reached its timeout. Without the command the group would have resumed after the stall. Now both voters ran
+S15, and waited for the dead one.
+
+| Option | Verdict |
+|---|---|
+| The simulated operator repeats the command | It hides that a failed command leaves a group worse than it found it. |
+| The command outlasts its timeout while replicas are stopped | Unbounded for a disk that stays stalled, and no help if the command is killed. |
+| Sync in the first survey, so that a stalled server is not stopped | The stall can begin just after it. |
+| A stopped replica that had rejoined does not wait for the one missing voter | Chosen. It has forgotten nothing, and only needs to know that no survivor relies on its stop. With one missing voter, the survivor is among the voters that it still asks. |
+
+A replica that had not rejoined gets no such excuse: `excuses_before_rejoining` loses a commit in 11 steps.
+
+## Voters that were never created
+
+- Seed 546271 waited without a reason. Two replicas were damaged, and the third disk was a copy from before its first replica. A server learned of such a member only
+  from a rejoin request, which damaged replicas do not send. The model had always let them. A survey that finds a member not ready now sends it the membership.
+- Seeds 543704, 546708 and 700200 needed an operator after one disk fault, because another server had skipped a split, and so two voters were lost. A voter of which its own
+  disk has no record no longer counts. The price is outside R1: an erased disk beside a copy from before the replica existed used to wait, and now continues from the
+  third disk, as it always did beside a later copy.
+
 ## Cost to an order
 
 `bench/run.sh --binary ./jorvik -- --workload zipf --rate 300000 --duration 40s`, alternately, on a 32-vCPU AMD EPYC virtual
