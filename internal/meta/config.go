@@ -3,6 +3,8 @@ package meta
 import (
 	"cmp"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // The defaults that the server's flags show.
@@ -10,6 +12,9 @@ const (
 	DefaultDeadNodeDelay  = time.Minute
 	DefaultSplitSizeBytes = 8 << 30
 )
+
+// DefaultMaxBatchRecordBytes holds an hour of 20,000 batches a second.
+const DefaultMaxBatchRecordBytes = 512 << 20
 
 // Config holds the timings and thresholds of the metadata group. A zero value
 // selects the default. The current leader's values apply.
@@ -32,6 +37,13 @@ type Config struct {
 	// Retention is how long a snapshot stays readable after it was issued or held.
 	// Default 11 min: the promised ten, and a margin for requests in flight.
 	Retention time.Duration
+	// BatchRetention is the age at which batch records may be dropped, and the period of
+	// doing so. Default 5 s.
+	BatchRetention time.Duration
+	// MaxBatchRecordBytes is the size of the batch records at which the oracle refuses coordinators.
+	MaxBatchRecordBytes int
+	// CloseFastAttempts runs S25 over every order shard. If it is nil, no record is dropped.
+	CloseFastAttempts func(upTo keyspace.Timestamp, done func(error))
 }
 
 func (c *Config) setDefaults() {
@@ -42,6 +54,8 @@ func (c *Config) setDefaults() {
 	c.SplitSizeBytes = cmp.Or(c.SplitSizeBytes, DefaultSplitSizeBytes)
 	c.GCInterval = cmp.Or(c.GCInterval, time.Minute)
 	c.Retention = cmp.Or(c.Retention, 11*time.Minute)
+	c.BatchRetention = cmp.Or(c.BatchRetention, 5*time.Second)
+	c.MaxBatchRecordBytes = cmp.Or(c.MaxBatchRecordBytes, DefaultMaxBatchRecordBytes)
 }
 
 func (c *Config) getLivenessTimeout() time.Duration { return c.HeartbeatInterval * 7 / 2 }

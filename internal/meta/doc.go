@@ -2,8 +2,8 @@
 // agent through which every storage node reports to it.
 //
 // The group replicates the nodes, the shard directory, the next shard ID, the
-// oracle's bound, the safe point and the versions. Liveness, snapshot holds and placement
-// steps in flight exist only on its leader, which rebuilds them from heartbeats.
+// oracle's bound and batch records, the safe point and the versions. Liveness, snapshot
+// holds and placement steps in flight exist only on its leader, which rebuilds them from heartbeats.
 //
 // Invariants:
 //   - A shard's own Raft log decides its range and members. The directory follows

@@ -15,13 +15,14 @@ import (
 // leader is the state of one leadership of the metadata group. None of it is
 // replicated: a successor rebuilds it from heartbeats. The group's loop owns it.
 type leader struct {
-	server  *Server
-	config  *Config
-	runtime loop.Runtime
-	logger  *slog.Logger
-	group   replica.Group
-	state   *state
-	oracle  *tso.Oracle
+	server       *Server
+	config       *Config
+	runtime      loop.Runtime
+	logger       *slog.Logger
+	group        replica.Group
+	state        *state
+	oracle       *tso.Oracle
+	batchRecords *tso.BatchRecords
 
 	isStopped bool
 	sessions  map[keyspace.Address]*session
@@ -29,16 +30,17 @@ type leader struct {
 	// heartbeats. Silence before it says nothing about a node.
 	observingSince, lastTickAt time.Duration
 
-	executor  executor
-	collector collector
-	upgrader  upgrader
+	executor    executor
+	collector   collector
+	upgrader    upgrader
+	batchExpiry batchExpiry
 }
 
 func startLeader(m *machine) *leader {
 	config := &m.server.config
 	l := &leader{
 		server: m.server, config: &config.Config, runtime: config.Runtime, logger: config.Logger,
-		group: m.group, state: &m.state, sessions: map[keyspace.Address]*session{},
+		group: m.group, state: &m.state, batchRecords: &m.batchRecords, sessions: map[keyspace.Address]*session{},
 		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
 		collector: collector{safePoint: m.state.SafePoint},
@@ -51,6 +53,8 @@ func startLeader(m *machine) *leader {
 		Runtime: config.Runtime, Network: config.Network, Group: m.group,
 		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
+		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
+		GetClusterVersion: func() keyspace.ClusterVersion { return m.state.Versions.Cluster },
 	})
 	m.server.oracle.Store(l.oracle)
 	m.publishHint()
@@ -59,6 +63,7 @@ func startLeader(m *machine) *leader {
 		l.tick()
 	})
 	l.repeat(l.config.GCInterval, l.collectGarbage)
+	l.repeat(l.config.BatchRetention, l.expireBatches)
 	return l
 }
 

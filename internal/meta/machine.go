@@ -6,14 +6,16 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/storage"
+	"github.com/jorvik-market/jorvik/internal/tso"
 )
 
 // machine is one replica of the metadata group. Its checkpoint is the state
 // record alone, without cells.
 type machine struct {
-	server *Server
-	group  replica.Group
-	state  state
+	server       *Server
+	group        replica.Group
+	state        state
+	batchRecords tso.BatchRecords
 	// appliedBytes counts the entries since the last checkpoint.
 	appliedBytes int
 	isLeading    bool
@@ -28,7 +30,7 @@ func (s *Server) OpenMachine(group replica.Group, record []byte, view storage.Vi
 	m := &machine{server: s, group: group}
 	if len(record) > 0 {
 		var err error
-		if m.state, err = decode[state](record); err != nil {
+		if m.state, m.batchRecords, err = decodeCheckpoint(record); err != nil {
 			return nil, fmt.Errorf("%w: metadata state record: %w", storage.ErrCorrupt, err)
 		}
 	}
@@ -37,25 +39,36 @@ func (s *Server) OpenMachine(group replica.Group, record []byte, view storage.Vi
 }
 
 func (m *machine) Apply(data []byte) {
-	decoded, err := decode[command](data)
-	if err != nil {
+	apply := m.applyCommand
+	if tso.IsBatchEntry(data) {
+		apply = m.batchRecords.Apply
+	}
+	if err := apply(data); err != nil {
 		m.group.Fail(fmt.Errorf("%w: metadata command: %w", storage.ErrCorrupt, err))
 		return
+	}
+	m.appliedBytes += len(data)
+}
+
+func (m *machine) applyCommand(data []byte) error {
+	decoded, err := decode[command](data)
+	if err != nil {
+		return err
 	}
 	formerVersions := m.state.Versions
 	m.state.apply(decoded)
 	if m.state.Versions != formerVersions {
 		m.server.client.locator.observe(leaderHint{ClusterID: m.state.ClusterID, Versions: m.state.Versions})
 	}
-	m.appliedBytes += len(data)
 	m.startLeaderIfInitialized()
+	return nil
 }
 
 func (m *machine) BufferedBytes() int { return m.appliedBytes }
 
 func (m *machine) BeginCheckpoint(uint64) storage.Checkpoint {
 	m.appliedBytes = 0
-	return storage.Checkpoint{State: encode(m.state)}
+	return storage.Checkpoint{State: encodeCheckpoint(m.state, &m.batchRecords)}
 }
 
 func (m *machine) FinishCheckpoint(view storage.View) { view.Release() }

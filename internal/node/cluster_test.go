@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/tso"
@@ -34,10 +35,11 @@ var (
 // cluster is simulated servers and one gateway.
 type cluster struct {
 	*simenv.Simulator
-	t       *testing.T
-	config  meta.Config
-	seeds   []keyspace.Address
-	servers []*server
+	t        *testing.T
+	config   meta.Config
+	tuneHost func(*replica.Config)
+	seeds    []keyspace.Address
+	servers  []*server
 
 	metadata    *meta.Client
 	oracle      *tso.Client
@@ -90,7 +92,7 @@ func (c *cluster) start(s *server) {
 	var err error
 	s.node, err = Open(Config{
 		Runtime: process, Network: process, FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
-		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, Version: s.version,
+		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, Version: s.version, TuneHost: c.tuneHost,
 		OnFatal: func(err error) { s.fatalErr = err },
 	})
 	require.NoError(c.t, err)

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/jorvik-market/jorvik/internal/raftlog"
+import (
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+)
 
 const (
 	mebibyte = 1 << 20
@@ -24,6 +27,8 @@ type MemoryPlan struct {
 	CheckpointBytes     int
 	MaxUncommittedBytes int
 	CounterCacheSize    int
+	// BatchRecordBytes is used only by the metadata group, and only while an order shard is down.
+	BatchRecordBytes int
 	// StoreCacheBytes and PeerQueueBytes are for the caller's Engine and Network.
 	StoreCacheBytes int64
 	PeerQueueBytes  int
@@ -41,6 +46,7 @@ func PlanMemory(budget int64) MemoryPlan {
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
 		CounterCacheSize:    int(budget / 16 / bytesPerCachedCounter),
+		BatchRecordBytes:    int(getShare(32, 1, meta.DefaultMaxBatchRecordBytes/mebibyte)),
 		StoreCacheBytes:     budget * 3 / 16,
 		PeerQueueBytes:      int(getShare(16, 8, 32)),
 		Log: raftlog.Config{

@@ -66,6 +66,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MemoryBudget = cmp.Or(config.MemoryBudget, defaultMemoryBudget)
+	config.Meta.MaxBatchRecordBytes = cmp.Or(config.Meta.MaxBatchRecordBytes, PlanMemory(config.MemoryBudget).BatchRecordBytes)
 	if config.OnFatal == nil {
 		config.OnFatal = func(err error) { config.Logger.Error("the node cannot continue", "error", err) }
 	}

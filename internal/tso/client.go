@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	// maxInFlight bounds the unanswered requests. Calls beyond it share a request.
-	maxInFlight = 4
+	// maxInFlight bounds the unanswered requests. Calls beyond it wait and share a request, so
+	// it is far above the flushes of a gateway during one reply's latency.
+	maxInFlight = 256
 	// checkInterval is the period of the timer that runs while calls are open.
 	checkInterval = 20 * time.Millisecond
 	// resendDelay is the age at which a request is resent and the leader is searched.
-	resendDelay = 40 * time.Millisecond
-	callTimeout = 5 * time.Second
+	resendDelay    = 40 * time.Millisecond
+	maxResendDelay = 500 * time.Millisecond
+	callTimeout    = 5 * time.Second
 )
 
 // ErrUnavailable reports that no oracle answered within the timeout.
@@ -64,21 +66,23 @@ type Client struct {
 	mutex sync.Mutex
 	// lastID starts at a random value, so a reply to an earlier process matches nothing.
 	lastID         uint64
-	inFlight       []batch
+	inFlight       []openRequest
 	waiting        []call
 	isTimerRunning bool
 }
 
 type call struct {
+	// count is zero if the call is for batch.
 	count     int
+	batch     batchQuery
 	startedAt time.Duration
 	done      func(keyspace.Timestamp, error)
 }
 
-type batch struct {
-	id, count uint64
-	sentAt    time.Duration
-	calls     []call
+type openRequest struct {
+	request
+	sentAt time.Duration
+	calls  []call
 }
 
 // NewClient returns the process's client, which takes transport.ChannelOracleReply.
@@ -98,43 +102,67 @@ func (c *Client) GetTimestamps(count int, done func(first keyspace.Timestamp, er
 		c.loop.Post(func() { done(0, fmt.Errorf("timestamp count %d is outside [1, %d]", count, MaxCount)) })
 		return
 	}
-	now := c.config.Runtime.Now()
+	c.startCall(call{count: count, done: done})
+}
+
+// GetBatchTimestamp implements txn.Oracle (S17). Zero with a nil error means that batchID has
+// expired (S25) or, unless isRecovery, that the records are at their limit. It needs cluster
+// version 2. done must not block.
+func (c *Client) GetBatchTimestamp(batchID keyspace.Timestamp, isRecovery bool, done func(batchTS keyspace.Timestamp, err error)) {
+	c.startCall(call{batch: batchQuery{id: batchID, isRecovery: isRecovery}, done: done})
+}
+
+func (c *Client) startCall(started call) {
+	started.startedAt = c.config.Runtime.Now()
 	c.mutex.Lock()
-	c.waiting = append(c.waiting, call{count: count, startedAt: now, done: done})
+	c.waiting = append(c.waiting, started)
 	if !c.isTimerRunning {
 		c.isTimerRunning = true
 		c.loop.After(checkInterval, c.checkProgress)
 	}
 	c.mutex.Unlock()
-	c.sendWaiting(now)
+	c.sendWaiting(started.startedAt)
 }
 
 func (c *Client) sendWaiting(now time.Duration) {
+	for next, isOpened := c.openNextRequest(now); isOpened; next, isOpened = c.openNextRequest(now) {
+		c.send(next)
+	}
+}
+
+// openNextRequest moves as many waiting calls as fit into a new request in flight.
+func (c *Client) openNextRequest(now time.Duration) (next openRequest, isOpened bool) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(c.waiting) == 0 || len(c.inFlight) == maxInFlight {
-		c.mutex.Unlock()
-		return
+		return next, false
 	}
 	c.lastID++
-	next := batch{id: c.lastID, sentAt: now}
+	next.id, next.sentAt = c.lastID, now
 	callCount := 0
-	for ; callCount < len(c.waiting) && next.count+uint64(c.waiting[callCount].count) <= MaxCount; callCount++ {
-		next.count += uint64(c.waiting[callCount].count)
+	for _, waiting := range c.waiting {
+		if next.count+uint64(waiting.count) > MaxCount || len(next.batches) == maxBatchQueries {
+			break
+		}
+		if waiting.count == 0 {
+			next.batches = append(next.batches, waiting.batch)
+		}
+		next.count, callCount = next.count+uint64(waiting.count), callCount+1
 	}
 	next.calls, c.waiting = c.waiting[:callCount:callCount], c.waiting[callCount:]
 	c.inFlight = append(c.inFlight, next)
-	c.mutex.Unlock()
-	c.send(next)
+	return next, true
 }
 
 // send runs without the mutex: the network may call a local handler directly.
-func (c *Client) send(b batch) {
+func (c *Client) send(open openRequest) {
 	leader, clusterID := c.config.Locator.GetLeader()
 	if leader == "" {
 		c.config.Locator.Search()
 		return
 	}
-	c.config.Network.Send(leader, transport.ChannelOracleRequest, encodeRequest(request{clusterID: clusterID, id: b.id, count: b.count}))
+	open.clusterID = clusterID
+	c.config.Network.Send(leader, transport.ChannelOracleRequest, encodeRequest(open.request))
 }
 
 func (c *Client) handleReply(_ keyspace.Address, message []byte) {
@@ -143,8 +171,8 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 		return
 	}
 	c.mutex.Lock()
-	index := slices.IndexFunc(c.inFlight, func(b batch) bool { return b.id == decoded.id })
-	if index < 0 {
+	index := slices.IndexFunc(c.inFlight, func(open openRequest) bool { return open.id == decoded.id })
+	if index < 0 || len(decoded.batchTimestamps) != len(c.inFlight[index].batches) {
 		c.mutex.Unlock()
 		return
 	}
@@ -156,6 +184,11 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 	c.sendWaiting(now)
 	requestSeconds.Observe((now - calls[0].startedAt).Seconds())
 	for _, completed := range calls {
+		if completed.count == 0 {
+			completed.done(decoded.batchTimestamps[0], nil)
+			decoded.batchTimestamps = decoded.batchTimestamps[1:]
+			continue
+		}
 		completed.done(decoded.first, nil)
 		decoded.first += keyspace.Timestamp(completed.count)
 	}
@@ -165,11 +198,11 @@ func (c *Client) checkProgress() {
 	now := c.config.Runtime.Now()
 	var expired []call
 	c.mutex.Lock()
-	c.inFlight = slices.DeleteFunc(c.inFlight, func(b batch) bool {
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(open openRequest) bool {
 		// The newest call decides, so that each call gets the whole timeout.
-		isExpired := now-b.calls[len(b.calls)-1].startedAt >= callTimeout
+		isExpired := now-open.calls[len(open.calls)-1].startedAt >= callTimeout
 		if isExpired {
-			expired = append(expired, b.calls...)
+			expired = append(expired, open.calls...)
 		}
 		return isExpired
 	})
@@ -182,7 +215,7 @@ func (c *Client) checkProgress() {
 
 	if isStalled {
 		c.config.Locator.Search()
-		c.resend(resendDelay)
+		c.resend(isOverdue)
 	}
 	c.sendWaiting(now)
 	for _, failed := range expired {
@@ -190,23 +223,34 @@ func (c *Client) checkProgress() {
 	}
 }
 
-func (c *Client) resendAll() { c.resend(0) }
+func (c *Client) resendAll() {
+	c.resend(func(int, *openRequest, time.Duration) bool { return true })
+}
 
-// resend repeats the requests last sent at least minimumAge ago. They keep their
+// isOverdue backs off for all requests but the oldest, so that a stalled oracle's load does not multiply.
+func isOverdue(index int, open *openRequest, now time.Duration) bool {
+	delay := resendDelay
+	if index > 0 {
+		delay = min(max(delay, (now-open.calls[0].startedAt)/2), maxResendDelay)
+	}
+	return now-open.sentAt >= delay
+}
+
+// resend repeats the requests for which isDue holds. They keep their
 // IDs, because a reply to any copy was produced after the first was sent.
-func (c *Client) resend(minimumAge time.Duration) {
-	var due []batch
+func (c *Client) resend(isDue func(index int, open *openRequest, now time.Duration) bool) {
+	var due []openRequest
 	c.mutex.Lock()
 	now := c.config.Runtime.Now()
 	for i := range c.inFlight {
-		if now-c.inFlight[i].sentAt >= minimumAge {
+		if isDue(i, &c.inFlight[i], now) {
 			c.inFlight[i].sentAt = now
 			due = append(due, c.inFlight[i])
 		}
 	}
 	c.mutex.Unlock()
-	for _, b := range due {
+	for _, open := range due {
 		pathResend.Record()
-		c.send(b)
+		c.send(open)
 	}
 }

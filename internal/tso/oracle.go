@@ -1,6 +1,7 @@
 package tso
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,11 @@ const (
 	// that a wall clock that is wrong for a while does little lasting damage.
 	maxClockRate = 2
 
-	maxQueuedRequests = 1 << 16
+	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
+	// follower, and one per request would saturate the leader's node.
+	minRoundInterval = time.Millisecond
+	// maxQueuedCount bounds the requests and their batch queries together.
+	maxQueuedCount = 1 << 17
 )
 
 var (
@@ -42,6 +47,7 @@ var (
 // Group is the part of replica.Group that the oracle uses.
 type Group interface {
 	Loop() loop.Loop
+	Propose(data []byte)
 	Confirm(done func())
 }
 
@@ -55,6 +61,12 @@ type OracleConfig struct {
 	PreviousBound keyspace.Timestamp
 	// ProposeBound appends a new bound to Group's log.
 	ProposeBound func(keyspace.Timestamp)
+	// Records receives the entries that the oracle passes to Group.Propose, as they commit.
+	Records *BatchRecords
+	// MaxRecordBytes is the size of Records at which only recovery gets new records.
+	MaxRecordBytes int
+	// GetClusterVersion returns the version that Group has applied.
+	GetClusterVersion func() keyspace.ClusterVersion
 }
 
 // Oracle issues the timestamps of one leadership. Except for HandleRequest, its
@@ -67,6 +79,11 @@ type Oracle struct {
 	// physicalTime is the rate-limited wall clock at the monotonic time clockReadAt.
 	physicalTime time.Time
 	clockReadAt  time.Duration
+	batches      batchLog
+
+	openRoundCount int
+	lastRoundAt    time.Duration
+	roundTimer     loop.Timer
 
 	mutex sync.Mutex
 	queue []queuedRequest
@@ -87,17 +104,27 @@ func NewOracle(config OracleConfig) *Oracle {
 		proposedBound: config.PreviousBound,
 		physicalTime:  config.Runtime.WallTime().Round(0),
 		clockReadAt:   config.Runtime.Now(),
+		batches:       batchLog{proposed: map[keyspace.Timestamp]keyspace.Timestamp{}, proposedExpiredID: config.Records.expiredID},
 	}
 	o.Advance()
 	return o
 }
 
 // Stop ends the leadership. Unanswered requests are dropped; clients resend them.
-func (o *Oracle) Stop() { o.isStopped = true }
+func (o *Oracle) Stop() {
+	o.isStopped = true
+	batchRecordCount.Set(0)
+}
 
 // Advance follows the clock, extends the bound ahead of need, and returns a lower
 // bound of every timestamp that is issued later. Call it about once a second.
-func (o *Oracle) Advance() keyspace.Timestamp { return o.allocate(0) }
+func (o *Oracle) Advance() keyspace.Timestamp {
+	batchRecordCount.Set(float64(o.config.Records.count))
+	return o.allocate(0)
+}
+
+// Issue returns a timestamp, which may be used once a Group.Confirm that follows has completed.
+func (o *Oracle) Issue() keyspace.Timestamp { return o.allocate(1) }
 
 // AdvanceAbove makes later timestamps exceed floor, which is below MaxTimestamp.
 // That holds in later terms too, once a Group.Confirm that follows has completed.
@@ -115,40 +142,72 @@ func (o *Oracle) HandleRequest(from keyspace.Address, message []byte) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.queuedCount == maxQueuedRequests {
+	if o.queuedCount >= maxQueuedCount {
 		return
 	}
-	o.queuedCount++
+	o.queuedCount += 1 + len(decoded.batches)
 	o.queue = append(o.queue, queuedRequest{request: decoded, from: from})
 	if len(o.queue) == 1 {
-		o.config.Group.Loop().Post(o.serveBatch)
+		o.config.Group.Loop().Post(o.scheduleRound)
 	}
 }
 
-func (o *Oracle) serveBatch() {
+// scheduleRound serves the queue now, or at the end of minRoundInterval if a round is in flight.
+func (o *Oracle) scheduleRound() {
+	if o.roundTimer != nil {
+		o.roundTimer.Stop()
+		o.roundTimer = nil
+	}
+	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
+		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
+	} else if !o.isStopped {
+		o.startRound()
+	}
+}
+
+// startRound answers all queued requests with one Raft round.
+func (o *Oracle) startRound() {
 	o.mutex.Lock()
-	batch := o.queue
+	round := o.queue
 	o.queue = nil
 	o.mutex.Unlock()
-	if o.isStopped {
+	if len(round) == 0 {
 		return
 	}
 	var totalCount uint64
-	for _, queued := range batch {
-		totalCount += queued.count
+	queuedCount := len(round)
+	for _, queued := range round {
+		totalCount, queuedCount = totalCount+queued.count, queuedCount+len(queued.batches)
+	}
+	if o.config.GetClusterVersion() < keyspace.ClusterVersion2 {
+		// A follower of version 1 cannot apply a record. The client resends.
+		round = slices.DeleteFunc(round, func(queued queuedRequest) bool { return len(queued.batches) > 0 })
 	}
 	first := o.allocate(totalCount)
-	// Confirm also waits for every earlier proposal, so the bound has committed.
+	newIDs, batchTimestamps := o.assignBatchTimestamps(round)
+	o.openRoundCount, o.lastRoundAt = o.openRoundCount+1, o.config.Runtime.Now()
+	// Confirm also waits for every earlier proposal, so the bound and the records have committed.
 	o.config.Group.Confirm(func() {
-		for _, queued := range batch {
-			o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(reply{id: queued.id, first: first}))
-			first += keyspace.Timestamp(queued.count)
+		o.sendReplies(round, first, batchTimestamps)
+		for _, id := range newIDs {
+			delete(o.batches.proposed, id)
 		}
-		issuedTimestamps.Add(float64(totalCount))
+		issuedTimestamps.Add(float64(totalCount) + float64(len(newIDs)))
 		o.mutex.Lock()
-		o.queuedCount -= len(batch)
+		o.queuedCount -= queuedCount
 		o.mutex.Unlock()
+		if o.openRoundCount--; o.openRoundCount == 0 && o.roundTimer != nil {
+			o.scheduleRound()
+		}
 	})
+}
+
+func (o *Oracle) sendReplies(round []queuedRequest, first keyspace.Timestamp, batchTimestamps []keyspace.Timestamp) {
+	for _, queued := range round {
+		answer := reply{id: queued.id, first: first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
+		o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(answer))
+		first, batchTimestamps = first+keyspace.Timestamp(queued.count), batchTimestamps[len(queued.batches):]
+	}
 }
 
 // allocate reserves count timestamps, and proposes a bound above them once half

@@ -12,7 +12,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-const testClusterID = 7
+const (
+	testClusterID   = 7
+	testRecordBytes = 64 << 10
+)
 
 // fixture is one oracle host and one client. It stands in for the Raft group, in
 // which a proposal commits with the next confirmation, and for the locator.
@@ -28,13 +31,19 @@ type fixture struct {
 	termCount                     int
 	proposedBound, committedBound keyspace.Timestamp
 	proposalCount                 int
+	// entries are this term's proposals, of which records has the first appliedCount.
+	entries      [][]byte
+	appliedCount int
+	records      BatchRecords
+	roundLatency time.Duration
+	version      keyspace.ClusterVersion
 	// highestTS is the highest timestamp that a call has returned.
 	highestTS keyspace.Timestamp
 	openCount int
 }
 
 func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) *fixture {
-	f := &fixture{Simulator: simenv.New(seed, simenv.Config{Network: conditions}), t: t, hasQuorum: true}
+	f := &fixture{Simulator: simenv.New(seed, simenv.Config{Network: conditions}), t: t, hasQuorum: true, roundLatency: time.Millisecond, version: keyspace.ClusterVersion2}
 	f.host = f.AddHost("oracle")
 	process := f.host.Start()
 	f.loop = process.NewLoop("group")
@@ -51,20 +60,26 @@ func (f *fixture) startTerm() {
 		f.oracle.Stop()
 	}
 	f.termCount++
-	f.proposedBound = f.committedBound
+	f.proposedBound, f.entries, f.appliedCount = f.committedBound, nil, 0
 	f.oracle = NewOracle(OracleConfig{
 		Runtime: f.host.Process(), Network: f.host.Process(), Group: f, ClusterID: testClusterID, PreviousBound: f.committedBound,
 		ProposeBound: func(bound keyspace.Timestamp) { f.proposedBound, f.proposalCount = bound, f.proposalCount+1 },
+		Records:      &f.records, MaxRecordBytes: testRecordBytes, GetClusterVersion: func() keyspace.ClusterVersion { return f.version },
 	})
 }
 
 func (f *fixture) Loop() loop.Loop { return f.loop }
 
+func (f *fixture) Propose(entry []byte) { f.entries = append(f.entries, entry) }
+
 func (f *fixture) Confirm(done func()) {
-	term, bound := f.termCount, f.proposedBound
-	f.loop.After(time.Millisecond, func() {
+	term, bound, entryCount := f.termCount, f.proposedBound, len(f.entries)
+	f.loop.After(f.roundLatency, func() {
 		if f.hasQuorum && term == f.termCount {
 			f.committedBound = bound
+			for ; f.appliedCount < entryCount; f.appliedCount++ {
+				require.NoError(f.t, f.records.Apply(f.entries[f.appliedCount]))
+			}
 			done()
 		}
 	})
@@ -150,7 +165,7 @@ func TestCallsShareRequests(t *testing.T) {
 		}
 		return true
 	})
-	for range 100 {
+	for range maxInFlight + 100 {
 		f.startCall(1, func(keyspace.Timestamp) {})
 	}
 	require.True(t, f.RunUntil(func() bool { return f.openCount == 0 }, time.Second))
@@ -200,13 +215,14 @@ func TestInvalidCountIsAnError(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(encodeRequest(request{clusterID: 1, id: 2, count: 3}))
+	f.Add(encodeRequest(request{clusterID: 1, id: 2, batches: []batchQuery{{id: 3}, {id: 4, isRecovery: true}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if decoded, err := decodeRequest(message); err == nil {
-			require.Equal(t, message[:24], encodeRequest(decoded))
-			require.True(t, 1 <= decoded.count && decoded.count <= MaxCount)
+			require.Equal(t, message, encodeRequest(decoded))
+			require.True(t, (decoded.count > 0 || len(decoded.batches) > 0) && decoded.count <= MaxCount)
 		}
 		if decoded, err := decodeReply(message); err == nil {
-			require.Equal(t, message[:16], encodeReply(decoded))
+			require.Equal(t, message, encodeReply(decoded))
 		}
 	})
 }
