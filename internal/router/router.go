@@ -58,12 +58,12 @@ type Router struct {
 
 	// unroutedWindow stands for the shards that the directory lacks.
 	unroutedWindow flow.Window
-	contendedKeys  map[keyspace.Position]*contendedKey
+	contendedKeys  map[string]*contendedKey
 }
 
 // New returns a Router. Its owner passes it replies and disconnections.
 func New(config Config) *Router {
-	r := &Router{config: config, contendedKeys: map[keyspace.Position]*contendedKey{}}
+	r := &Router{config: config, contendedKeys: map[string]*contendedKey{}}
 	r.unroutedWindow.Suspect(0)
 	return r
 }

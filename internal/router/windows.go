@@ -11,7 +11,7 @@ import (
 // contentionTimeout forgets a contended key. Each resend of a waiter renews it.
 const contentionTimeout = 2 * flow.ResendInterval
 
-// contendedKey is a position at which a shard has reported a waiter.
+// contendedKey is a key for which a shard has reported a waiter.
 type contendedKey struct {
 	window    flow.Window
 	noticedAt time.Duration
@@ -32,11 +32,11 @@ func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
 	return &target.window
 }
 
-// FindKeyWindow returns the window of the key at position, or nil unless it is contended.
-func (r *Router) FindKeyWindow(position keyspace.Position) *flow.Window {
+// FindKeyWindow returns the window of key, or nil unless it is contended.
+func (r *Router) FindKeyWindow(key []byte) *flow.Window {
 	if len(r.contendedKeys) > 0 {
-		if key := r.contendedKeys[position]; key != nil {
-			return &key.window
+		if contended := r.contendedKeys[string(key)]; contended != nil {
+			return &contended.window
 		}
 	}
 	return nil
@@ -48,10 +48,12 @@ func (r *Router) handleWaitNotice(waiter *request) {
 	if waiter == nil || waiter.window == nil {
 		return
 	}
-	key := r.contendedKeys[waiter.position]
+	command := &r.group[0]
+	waiter.handler.FillCommand(int(waiter.tag), command)
+	key := r.contendedKeys[string(command.Key)]
 	if key == nil {
 		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor}}
-		r.contendedKeys[waiter.position] = key
+		r.contendedKeys[string(command.Key)] = key
 	}
 	key.noticedAt = r.now
 	r.moveToWindow(waiter, &key.window, !waiter.isWaiting)
@@ -67,7 +69,7 @@ func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bo
 }
 
 func (r *Router) pruneContendedKeys() {
-	maps.DeleteFunc(r.contendedKeys, func(_ keyspace.Position, key *contendedKey) bool {
+	maps.DeleteFunc(r.contendedKeys, func(_ string, key *contendedKey) bool {
 		return r.now-key.noticedAt > contentionTimeout
 	})
 }

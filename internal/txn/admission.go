@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 var (
@@ -92,8 +93,8 @@ func (w *worker) admitQueued() {
 func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 	w := t.worker
 	t.keyWindow = nil
-	for _, position := range t.positions {
-		if window := w.router.FindKeyWindow(position); window != nil {
+	for i, position := range t.positions {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !isIncrement(&t.Mutations[i]) {
 			if t.keyWindow = window; window.GetState(w.now, priority) != flow.StateOpen {
 				return window
 			}
@@ -107,6 +108,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 	}
 	return nil
 }
+
+// isIncrement reports a restock or a refund, which a key's waiters need and must not keep out.
+func isIncrement(mutation *kv.Mutation) bool { return mutation.Kind == kv.Add && mutation.Delta > 0 }
 
 // Start implements flow.Transaction.
 func (t *transaction) Start() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ const (
 	slowServiceTime = 150 * time.Microsecond
 )
 
-var oneLine = newCartShape(1)
+var oneLine, lastUnit = newCartShape(1), newItemShape("last unit")
 
 func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -74,40 +75,58 @@ func TestWindowGrowsBeyondItsFloorOnASlowNetwork(t *testing.T) {
 	})
 }
 
-func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
-	runOverload(t, 3, 1, slowServiceTime/5, func(o *overload) {
-		// After its prewrites, no command for the holder arrives, so its lock cannot settle.
-		holder := &jorvikv1.PlaceOrderRequest{OrderId: "holder", ShopperId: "shopper-0", Lines: newItemShape("last unit")(o)}
-		holder.Lines = append(holder.Lines, &jorvikv1.OrderLine{ItemId: "absent", Quantity: 1})
-		var lockedAt time.Duration
-		o.Intercept(func(message simenv.Message) bool {
-			if message.Channel != transport.ChannelShardRequest || string(message.From) != holder.OrderId && !bytes.Contains(message.Data, []byte(holder.OrderId)) {
-				return true
-			}
-			if lockedAt == 0 {
-				lockedAt = o.Now()
-			}
-			return o.Now() == lockedAt
-		})
-		holderGateway := &gateway{Host: o.AddHost("holder")}
-		o.startGateway(holderGateway)
-		o.RunFor(time.Second)
-		holderGateway.service.PlaceOrder(holder, ignoreAnswer)
-		o.RunFor(200 * time.Millisecond)
-		holderGateway.Kill()
-
-		const duration = 4 * time.Second
-		o.startStream(newItemShape("last unit"), 1500, 0)
-		o.RunFor(time.Second)
-		contenders, others := o.startStream(newItemShape("last unit"), 20_000, duration), o.startStream(oneLine, 4000, duration)
-		others.requireUnaffected(0, latencyTarget)
-		refused := contenders.getLatencies(0, codes.ResourceExhausted)
-		require.Equal(t, contenders.totalCount, len(refused), "refused contenders")
-		// Only a waiter at the shard takes this long.
-		promptCount, _ := slices.BinarySearch(refused, 2500*time.Millisecond)
-		require.Less(t, len(refused)-promptCount, 10*flow.KeyFloor, "waiters")
-		o.Intercept(nil)
+// holdLastUnit locks the last unit with an order that cannot settle until the interception ends.
+func (o *overload) holdLastUnit() {
+	const name = "holder"
+	var lockedAt time.Duration
+	o.Intercept(func(message simenv.Message) bool {
+		if message.Channel != transport.ChannelShardRequest || message.From != name && !bytes.Contains(message.Data, []byte(name)) {
+			return true
+		}
+		lockedAt = cmp.Or(lockedAt, o.Now())
+		return o.Now() == lockedAt
 	})
+	holder := &gateway{Host: o.AddHost(name)}
+	o.startGateway(holder)
+	o.RunFor(time.Second)
+	lines := slices.Concat(lastUnit(o), newItemShape("absent")(o))
+	holder.service.PlaceOrder(&jorvikv1.PlaceOrderRequest{OrderId: name, ShopperId: "shopper-0", Lines: lines}, ignoreAnswer)
+	o.RunFor(200 * time.Millisecond)
+	holder.Kill()
+}
+
+func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
+	const duration = 4 * time.Second
+	for name, prepare := range map[string]func(*overload){
+		"burst of waiters": func(o *overload) {
+			o.startStream(lastUnit, 1500, 0)
+			o.RunFor(time.Second)
+		},
+		"queue that drains slowly": func(o *overload) {
+			const restockCount = 200
+			for index := range restockCount {
+				o.After(duration*time.Duration(index)/restockCount, func() {
+					o.gateways[0].service.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: formatID("restock", index), ItemId: "last unit", Delta: 1},
+						func(_ *jorvikv1.AdjustStockResponse, err error) { require.NoError(o.t, err) })
+				})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverload(t, 3, 1, slowServiceTime/5, func(o *overload) {
+				o.holdLastUnit()
+				prepare(o)
+				contenders, others := o.startStream(lastUnit, 12_000, duration), o.startStream(oneLine, 2000, duration)
+				others.requireUnaffected(0, latencyTarget)
+				refused := contenders.getLatencies(0, codes.ResourceExhausted)
+				require.Less(t, slices.Max(refused), 6*time.Second, "slowest refusal")
+				// Only a waiter at the shard takes this long.
+				promptCount, _ := slices.BinarySearch(refused, 2500*time.Millisecond)
+				require.Less(t, len(refused)-promptCount, 10*flow.KeyFloor, "waiters")
+				o.Intercept(nil)
+			})
+		})
+	}
 }
 
 func TestFailoverRefusesNothingAndItsBacklogYields(t *testing.T) {

@@ -1,0 +1,158 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLimitsAreConsistent(t *testing.T) {
+	// These belong to internal/txn, internal/shard and internal/order.
+	const timeout, sweepAge, waiterTimeout, maxScanRows = 12 * time.Second, 3 * time.Second, 2500 * time.Millisecond, 4096
+	// A lock lives for its prewrite, the primary's commit and its own.
+	const lockLifetime = 3 * (MaxLatency + maxFanOutGatherTime)
+	for reason, pair := range map[string][2]time.Duration{
+		"gathering alone would fill a window":                  {maxFanOutGatherTime, Horizon + 1},
+		"a full window would cut its own floor":                {2 * Horizon, MaxLatency},
+		"a backlog would cause resends":                        {2 * MaxLatency, ResendInterval},
+		"the sweep would roll back live attempts":              {lockLifetime, sweepAge},
+		"one lost resend would drop a waiter":                  {2 * ResendInterval, waiterTimeout},
+		"one lost message would refuse a waiter":               {2 * ResendInterval, GetKeyWaitTimeout(timeout)},
+		"a failover would time out as a burst":                 {2 * MaxLatency, burstTimeout},
+		"a failover would get less time than a burst":          {burstTimeout, stallTimeout},
+		"a failover's backlog would have no time to drain":     {2 * stallTimeout, GetQueueTimeout(timeout)},
+		"a transaction that queued and waited would time out":  {GetQueueTimeout(timeout) + GetKeyWaitTimeout(timeout) + lockLifetime, timeout},
+		"scans would yield only once windows are already full": {slowLatency, Horizon / 2},
+	} {
+		require.Less(t, pair[0], pair[1], reason)
+	}
+	require.Less(t, minFloor, KeyFloor, "RecordLatency would raise a floor")
+	require.LessOrEqual(t, maxRunningScans*maxScanRows, MaxReadKeys/2, "bulk scans would get other reads refused")
+	require.Less(t, MinBulkScanRows, maxScanRows, "no scan would yield")
+}
+
+// request is a Transaction that takes one unit of one window.
+type request struct {
+	window                     *Window
+	now                        *time.Duration
+	startedCount, refusedCount int
+}
+
+func (r *request) FindClosedWindow(priority Priority) *Window {
+	if r.window.GetState(*r.now, priority) == StateOpen {
+		return nil
+	}
+	return r.window
+}
+
+func (r *request) Start() {
+	r.window.Acquire()
+	r.startedCount++
+}
+
+func (r *request) Refuse(State) { r.refusedCount++ }
+
+func TestQueuesAreBoundedInKeysForEachPriority(t *testing.T) {
+	const keyCount, submittedCount = 128, 10_000
+	var now time.Duration
+	admission, window := Admission{Timeout: time.Minute}, &Window{}
+	for priority := range priorityCount {
+		submitted := &request{window: window, now: &now}
+		for range submittedCount {
+			admission.Submit(now, submitted, keyCount, priority)
+		}
+		require.Equal(t, submittedCount-maxQueuedKeys/keyCount, submitted.refusedCount)
+	}
+}
+
+func TestEveryTransactionIsStartedOrRefusedOnce(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var now time.Duration
+		admission, windows := Admission{Timeout: 12 * time.Second}, []Window{{Floor: 16}, {Floor: 16}, {Floor: 16}}
+		var requests []*request
+		for range 5000 {
+			now += time.Duration(random.Int64N(int64(PollInterval)))
+			switch window, draw := &windows[random.IntN(len(windows))], random.IntN(200); {
+			case draw == 0:
+				window.Suspect(now)
+			case draw == 1:
+				window.ClearSuspicion()
+			case draw < 60 && window.openCount > 0:
+				window.Release(now, true)
+			default:
+				requests = append(requests, &request{window: window, now: &now})
+				admission.Submit(now, requests[len(requests)-1], 1, Priority(random.IntN(int(priorityCount))))
+			}
+			admission.Poll(now)
+		}
+		now += admission.Timeout
+		admission.Poll(now)
+		require.Empty(t, admission.queues)
+		require.Zero(t, admission.queuedKeyCounts)
+		for _, each := range requests {
+			require.Equal(t, 1, each.startedCount+each.refusedCount, "seed %d", seed)
+		}
+	}
+}
+
+func TestFloorReturnsAfterABacklog(t *testing.T) {
+	window := Window{Floor: ShardFloor}
+	window.RecordLatency(0, MaxLatency)
+	require.Equal(t, minFloor, window.getLimit(0))
+	for range ShardFloor {
+		window.RecordLatency(0, time.Millisecond)
+	}
+	require.Equal(t, ShardFloor, window.getLimit(0))
+}
+
+func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {
+	now, limiter := time.Minute, ScanLimiter{}
+	for range maxQueuedScans {
+		require.True(t, limiter.Submit(func() {}))
+	}
+	require.False(t, limiter.Submit(func() {}))
+	// runPeriods restarts every scan in each period, and returns how many then run.
+	runPeriods := func(count int, latency time.Duration) int {
+		for range count {
+			now += scanPeriod
+			limiter.RecordTransaction(now, latency)
+			for limiter.runningCount > 0 {
+				limiter.Finish()
+			}
+			limiter.Poll(now)
+		}
+		return limiter.runningCount
+	}
+	require.Equal(t, maxRunningScans, runPeriods(2*maxRunningScans, time.Millisecond))
+	require.Equal(t, 1, runPeriods(6, slowLatency))
+	limiter.Poll(now + 2*idleTimeout)
+	require.Equal(t, maxRunningScans, limiter.runningCount)
+
+	runPeriods(2*maxRunningScans, time.Millisecond)
+	limiter.queue = nil
+	runPeriods(2, time.Millisecond)
+	require.Zero(t, limiter.extraCount, "the next export starts with one scan")
+}
+
+func TestRefusedClientsResendLittle(t *testing.T) {
+	sendCount := 0
+	// A client's jitter may halve each delay.
+	for elapsed := time.Duration(0); elapsed < Horizon; elapsed += GetRetryDelay(true, sendCount) / 2 {
+		sendCount++
+	}
+	require.LessOrEqual(t, sendCount, 3, "sends of one order while a window drains")
+}
+
+func BenchmarkSubmit(b *testing.B) {
+	var now time.Duration
+	admission, submitted := Admission{}, &request{window: &Window{Floor: ShardFloor}, now: &now}
+	b.ReportAllocs()
+	for b.Loop() {
+		now += time.Microsecond
+		admission.Submit(now, submitted, 1, PriorityHigh)
+		submitted.window.Release(now, true)
+	}
+}

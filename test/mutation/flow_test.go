@@ -1,0 +1,76 @@
+package mutation
+
+import (
+	"flag"
+	"os/exec"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var flowFlag = flag.Bool("flow", false, "disable each rule of flow control, and require its test to fail")
+
+const (
+	overloadTrace   = "test/sim/TestOverloadCommitsAtCapacityAndRefusesTheRest"
+	contentionTrace = "test/sim/TestContendedKeySlowsOnlyItsOwnOrders"
+	failoverTrace   = "test/sim/TestFailoverRefusesNothingAndItsBacklogYields"
+	batchingTrace   = "test/sim/TestCommandsShareMessagesAndEntriesUnderLoad"
+	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
+	scanTest        = "internal/flow/TestScanLimitFollowsTheLatencyOfTransactions"
+)
+
+// flowRules has, for each rule, the package and name of a test that fails after the edit.
+var flowRules = []struct {
+	name, test string
+	edit       edit
+}{
+	{"window", overloadTrace, edit{"flow/window.go", "w.openCount < w.getLimit(now)>>priority", "true"}},
+	{"window grows", "test/sim/TestWindowGrowsBeyondItsFloorOnASlowNetwork", edit{"flow/window.go", "w.answeredCount++", ""}},
+	{"floor shrinks", overloadTrace, edit{"flow/window.go", "w.floorCut+unusedCount+1", "0*unusedCount"}},
+	{"floor returns", "internal/flow/TestFloorReturnsAfterABacklog", edit{"flow/window.go", "w.floorCut-1", "w.floorCut"}},
+	{"reservations", overloadTrace, edit{"txn/admission.go", "t.first.state == stateAwaitingStartTS", "false"}},
+	{"bursts queue", burstTrace, edit{"flow/admission.go", "burstTimeout = time.Second", "burstTimeout = time.Millisecond"}},
+	{"overload refuses at once", overloadTrace, edit{"flow/admission.go", "id.window.isOverloaded = true", ""}},
+	{"overload ends", burstTrace, edit{"flow/window.go", "w.openCount > limit/2", "limit > 0"}},
+	{"queues are bounded", "internal/flow/TestQueuesAreBoundedInKeysForEachPriority", edit{"flow/admission.go", ">= maxQueuedKeys", "< 0"}},
+	{"a silence is no failover", overloadTrace, edit{"flow/window.go", " && now-w.suspectedAt >= MaxLatency", ""}},
+	{"a suspect shard gets nothing", "internal/router/TestOpenCommandsMoveToTheNextLeader", edit{"flow/window.go", "!w.isSuspect && ", ""}},
+	{"a failover gets longer", failoverTrace, edit{"flow/admission.go", "stallTimeout = 2 * time.Second", "stallTimeout = time.Second"}},
+	{"a failover's backlog yields", failoverTrace, edit{"flow/admission.go", "priority = PriorityLow", ""}},
+	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"flow/window.go", ">>priority", ""}},
+	{"waiters are no backlog", contentionTrace, edit{"router/windows.go", "r.moveToWindow(waiter, &key.window, !waiter.isWaiting)", ""}},
+	{"waiters are bounded", contentionTrace, edit{"router/windows.go", "len(r.contendedKeys) > 0", "false"}},
+	{"future waiters count", contentionTrace, edit{"txn/admission.go", "t.keyWindow = window; ", ""}},
+	{"a waiter is refused, not unknown", contentionTrace, edit{"txn/admission.go", `unreachable", ErrOverloaded`, `unreachable", ErrUnavailable`}},
+	{"restocks pass the waiters", contentionTrace, edit{"txn/admission.go", "mutation.Delta > 0", "false"}},
+	{"a wait ends early", contentionTrace, edit{"flow/admission.go", "return timeout / 4", "return timeout"}},
+	{"scans yield", "test/sim/TestBulkReadsYieldToOrders", edit{"flow/scans.go", "s.extraCount /= 2", "s.extraCount++"}},
+	{"scans speed up", scanTest, edit{"flow/scans.go", "s.extraCount+1", "s.extraCount"}},
+	{"scans run freely without orders", scanTest, edit{"flow/scans.go", " || now > s.periodEnd+idleTimeout", ""}},
+	{"an unused scan limit falls", scanTest, edit{"flow/scans.go", "min(s.extraCount, s.runningCount)", "s.extraCount+0"}},
+	{"reads are bounded", "internal/txn/TestReadsAreBounded", edit{"txn/admission.go", ">= flow.MaxReadKeys", "< 0"}},
+	{"no resend into a backlog", "internal/router/TestShardWithABacklogIsUnreachableUntilItDrains", edit{"flow/window.go", "now+backlogMemory*latency", "0"}},
+	{"unapplied bytes", "internal/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"flow/leader.go", "> MaxUnappliedBytes", "< 0"}},
+	{"queued loads", "internal/shard/TestLeaderDropsPrewritesAtItsLimitOfLoads", edit{"flow/leader.go", "> MaxQueuedLoads", "< 0"}},
+	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerTransaction = 10", "gatherTimePerTransaction = 0"}},
+	{"gathering by fan-out", "test/sim/TestWideFanOutFlushesLessOften", edit{"flow/batching.go", "maxFanOutGatherTime = 150", "maxFanOutGatherTime = 0"}},
+	{"pipeline delay", batchingTrace, edit{"flow/batching.go", "pipelineDelayPerLock = 20", "pipelineDelayPerLock = 0"}},
+	{"clients back off", "internal/flow/TestRefusedClientsResendLittle", edit{"flow/retry.go", "if wasRefused", "if false"}},
+}
+
+func TestEachFlowRuleHasATestThatNeedsIt(t *testing.T) {
+	for _, rule := range flowRules {
+		t.Run(rule.name, func(t *testing.T) {
+			overlay := writeOverlay(t, []edit{rule.edit})
+			if !*flowFlag {
+				return // writeOverlay has checked that the edit matches the source.
+			}
+			t.Parallel()
+			directory, name := path.Split(rule.test)
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+directory, "-run=^"+name+"$").CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: "+name)
+			t.Logf("%s", output)
+		})
+	}
+}
