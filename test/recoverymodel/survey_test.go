@@ -37,7 +37,9 @@ type run struct {
 	excusedID, excusedEpoch uint8
 	force                   forceRequest
 	// namedCounts holds how many identities of each server the operator has named.
-	namedCounts             [maxServerCount]uint8
+	namedCounts [maxServerCount]uint8
+	// faulty is ghost state: the faulty disks at the start of a command's second survey.
+	faulty                  serverSet
 	isOperator, acceptsLoss bool
 	group                   groupID
 	number                  uint8
@@ -130,7 +132,9 @@ func (m *model) surveyServer(r *run, i int) bool {
 		return false
 	}
 	if r.phase == phaseStopping {
-		r.phase = phaseConfirming
+		if r.phase = phaseConfirming; r.isOperator {
+			r.faulty = m.findFaultyServers()
+		}
 	}
 	r.surveyed |= makeSet(i)
 	r.views[i] = serverView{replica: m.getView(&m.groups[r.group], i), held: m.getHeldRanges(i), disk: m.servers[i].disk, restartCount: m.servers[i].restartCount}
@@ -235,7 +239,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	}
 	m.checkPlan(&next, plan, source)
 	r.force = forceRequest{m.intern(forced), log.last, uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
-	r.phase, r.surveyed, r.views = phaseForcing, 0, [maxServerCount]serverView{}
+	r.phase, r.surveyed, r.faulty, r.views = phaseForcing, 0, 0, [maxServerCount]serverView{}
 	return nil
 }
 
