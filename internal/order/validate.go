@@ -6,6 +6,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -82,9 +83,12 @@ func validatePlacement(request *jorvikv1.PlaceOrderRequest) error {
 }
 
 func validateLines(lines []*jorvikv1.OrderLine) error {
+	const smallCartLineCount = 4
 	if len(lines) == 0 || len(lines) > jorvikv1.MaxLineCount {
 		return newInvalidError("lines must have 1 to %d elements", jorvikv1.MaxLineCount)
 	}
+	// seenHashes spares most lines of a large cart the comparison with all earlier ones.
+	var seenHashes [16]uint64
 	for index, line := range lines {
 		if err := validateElement("lines[%d].item_id", index, line.GetItemId()); err != nil {
 			return err
@@ -94,6 +98,13 @@ func validateLines(lines []*jorvikv1.OrderLine) error {
 		}
 		if line.PerShopperLimit < 0 {
 			return newInvalidError("lines[%d].per_shopper_limit is %d; the minimum is 0", index, line.PerShopperLimit)
+		}
+		if len(lines) > smallCartLineCount {
+			hash := xxhash.Sum64String(line.ItemId)
+			if word, bit := &seenHashes[hash/64%uint64(len(seenHashes))], uint64(1)<<(hash%64); *word&bit == 0 {
+				*word |= bit
+				continue
+			}
 		}
 		for earlierIndex, earlier := range lines[:index] {
 			if earlier.ItemId == line.ItemId {

@@ -23,6 +23,8 @@ const (
 	// Rates per sender at which its goroutines and its connection are mostly idle.
 	streamSenderRate = 100_000
 	callSenderRate   = 15_000
+	// linesPerOrderCost lines cost a sender as much as an order.
+	linesPerOrderCost = 4
 )
 
 // run is one worker's execution of a workload.
@@ -151,6 +153,7 @@ func (r *run) chooseSenderCount() int {
 	if r.Interface == InterfaceStream {
 		senderRate = streamSenderRate
 	}
+	senderRate /= max(1, float64(r.Spec.MinLines+max(r.Spec.MinLines, r.Spec.MaxLines))/2/linesPerOrderCost)
 	// A multiple of the number of gateways loads them equally.
 	return len(r.Connection.Addresses) * int(math.Ceil(r.getPeakRate()/senderRate/float64(len(r.Connection.Addresses))))
 }

@@ -186,6 +186,7 @@ func TestCollectionSettlesALockThatASplitMoves(t *testing.T) {
 // commitOnlyPrimary places an order, and kills its gateway before its secondaries commit.
 func (f *injector) commitOnlyPrimary() (orderID string) {
 	request, g := f.workload.addProbeOrder(), f.gateways[0]
+	request.Lines[0].PerShopperLimit = 1000 // Its counter does not exist until the lock commits.
 	call := f.workload.history.StartCall(request, string(g.Address()))
 	response, err := waitForResult(f.simulation, func(done func(*jorvikv1.PlaceOrderResponse, error)) {
 		g.service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {

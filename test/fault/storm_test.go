@@ -1,0 +1,79 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/workload"
+)
+
+// sumGatewayPath returns how often all gateways have taken a path of package coverage.
+func (c *testCluster) sumGatewayPath(path string) (total int64) {
+	pattern := regexp.MustCompile(`(?m)^jorvik_rare_path_total\{path="` + path + `"\} (.+)$`)
+	for _, gateway := range c.Gateways() {
+		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+gateway.HTTPAddress+"/metrics", nil)
+		require.NoError(c.t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(c.t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(c.t, errors.Join(err, response.Body.Close()))
+		match := pattern.FindSubmatch(body)
+		require.NotNil(c.t, match, "%s does not export path %s", gateway.Name, path)
+		count, err := strconv.ParseFloat(string(match[1]), 64)
+		require.NoError(c.t, err)
+		total += int64(count)
+	}
+	return total
+}
+
+// countContinuedRetries counts the retries that no check has ended. They may queue for a key.
+func (c *testCluster) countContinuedRetries() int64 {
+	return c.sumGatewayPath("attempt_retried") - c.sumGatewayPath("check_failed")
+}
+
+// Each storm is one burst of orders that need the same key, and that can be answered without waiting
+// for it. It is too small to overload a slow machine, which would be a reason to refuse.
+func TestStormsAreAnsweredWithoutQueueing(t *testing.T) {
+	const stormSize, unrelatedCount = 400, 100
+	c := startCluster(t, localcluster.Config{})
+	spec, err := workload.LoadSpec("zipf")
+	require.NoError(t, err)
+	spec = spec.Scale(2*unrelatedCount, time.Second/2)
+	spec.Accounts, spec.Items = 1000, 50
+	for index, test := range []struct {
+		fields   string
+		expected workload.Counts
+	}{
+		{"distinct_orders: 1", workload.Counts{Scheduled: stormSize, Committed: stormSize}},
+		{"stock: 1, balance: 0", workload.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
+		{"coupons: 1, balance: 0", workload.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
+	} {
+		storm, err := workload.ParseStorm(fmt.Sprintf("rate: %d, seconds: 0.001, %s", 1000*stormSize, test.fields), spec)
+		require.NoError(t, err)
+		retryCount := -c.countContinuedRetries()
+		report, err := workload.Run(t.Context(), workload.Config{
+			Spec: spec, Storms: []workload.Storm{storm}, Interface: workload.InterfaceStream,
+			Connection: c.getConnection(), Prefix: fmt.Sprint("storm", index), WorkerCount: 1, Logf: c.logf,
+		}, nil)
+		require.NoError(t, err)
+		retryCount += c.countContinuedRetries()
+		c.logf("%s: %d continued retries, %v", test.fields, retryCount, report.Storms[0].Summary.Orders)
+
+		assert.Empty(t, report.Violations, test.fields)
+		assert.Equal(t, workload.Counts{Scheduled: unrelatedCount, Committed: unrelatedCount}, report.Summary.Counts, test.fields)
+		assert.Equal(t, test.expected, report.Storms[0].Summary.Counts, test.fields)
+		assert.LessOrEqual(t, retryCount, int64(stormSize/4), test.fields)
+	}
+	c.waitUntilUnlocked()
+	c.checkAudit()
+}
