@@ -30,7 +30,7 @@ const (
 	maxCopiesPerOrder = 1 << 14
 	maxCopyCount      = 1 << 16
 	// Lookups bypass admission. Beyond this count a repeat starts a transaction, which does not.
-	maxLookupCount = 1 << 12
+	maxLookupCount = 1 << 15
 )
 
 var (
