@@ -29,7 +29,8 @@ const (
 
 	maxCopiesPerOrder = 1 << 14
 	maxCopyCount      = 1 << 16
-	// Lookups bypass admission. Beyond this count a repeat starts a transaction, which does not.
+	// Lookups bypass admission, and may outlive their copies. Beyond this count a repeat is refused:
+	// a transaction in its place would add to the overload (journal/storms.md).
 	maxLookupCount = 1 << 15
 )
 
@@ -130,11 +131,11 @@ func (s *Service) registerPlacement(p *placement) (mustSubmit bool) {
 	group := bucket.findGroup(p.request.OrderId)
 	isIdle := group == nil && !bucket.hasSubmitted(p)
 	switch {
-	case isIdle && (!bucket.isRecent(p.hash) || table.lookupCount.Load() >= maxLookupCount || table.copyCount.Load() >= maxCopyCount):
+	case isIdle && !bucket.isRecent(p.hash):
 		bucket.addSubmitted(p)
 		bucket.mutex.Unlock()
 		return true
-	case !isIdle && table.copyCount.Load() >= maxCopyCount || group != nil && len(group.copies) >= maxCopiesPerOrder:
+	case isIdle && table.lookupCount.Load() >= maxLookupCount || table.copyCount.Load() >= maxCopyCount || group != nil && len(group.copies) >= maxCopiesPerOrder:
 		bucket.mutex.Unlock()
 		refuseCopies([]waitingCopy{{placement: p}})
 		return false

@@ -201,7 +201,7 @@ func TestWaitingCopiesAreBounded(t *testing.T) {
 	require.Len(t, f.transactions, orderCount+1)
 }
 
-func TestRepeatsBeyondTheLookupLimitGoThroughAdmission(t *testing.T) {
+func TestRepeatsBeyondTheLookupLimitAreRefused(t *testing.T) {
 	f := newCopyFixture(t)
 	for order := range maxLookupCount + 1 {
 		f.placeOrder(fmt.Sprint(order), 1)
@@ -211,6 +211,8 @@ func TestRepeatsBeyondTheLookupLimitGoThroughAdmission(t *testing.T) {
 		f.placeOrder(fmt.Sprint(order), 1)
 	}
 	require.Len(t, f.lookups, maxLookupCount)
+	require.Equal(t, []string{"", answerRefused}, f.answers[len(f.answers)-2:])
+	f.placeOrder("new", 1)
 	require.Len(t, f.transactions, 1)
 }
 
