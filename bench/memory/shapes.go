@@ -36,6 +36,44 @@ var shapes = map[string]func(ctx context.Context){
 			_ = connection.Invoke(ctx, jorvikv1.OrderService_PlaceOrder_FullMethodName, request, new(jorvikv1.PlaceOrderResponse))
 		})
 	},
+
+	"unread-carts": func(ctx context.Context) { runStreams(ctx, 100, 100, newBatch(1500, jorvikv1.MaxLineCount), false) },
+	"empty-orders": func(ctx context.Context) {
+		order := &jorvikv1.PlaceOrderRequest{Lines: slices.Repeat([]*jorvikv1.OrderLine{{}}, jorvikv1.MaxLineCount)}
+		message := encodeMessage(&jorvikv1.PlaceOrdersRequest{Orders: slices.Repeat([]*jorvikv1.PlaceOrderRequest{order}, rowCount)})
+		runStreams(ctx, 1000, 4000, func() encodedMessage { return message }, false)
+	},
+	// The same large order is read 10,000 times, so a request of 60 KB has a reply of 100 MB.
+	"amplified-reads": func(ctx context.Context) {
+		runGRPCClients(ctx, 50, 50, func(connection *grpc.ClientConn) {
+			sendUnreadCall(ctx, connection, jorvikv1.OrderService_ReadSnapshot_FullMethodName, &jorvikv1.ReadSnapshotRequest{OrderIds: slices.Repeat([]string{"cart"}, rowCount)})
+		})
+	},
+	"abandoned-creates": func(ctx context.Context) {
+		request := new(jorvikv1.CreateCouponsRequest)
+		for index := range rowCount {
+			request.CouponCodes = append(request.CouponCodes, getRowID(index))
+		}
+		message := encodeMessage(request)
+		runGRPCClients(ctx, 100, 1000, func(connection *grpc.ClientConn) {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			_ = connection.Invoke(ctx, jorvikv1.CatalogService_CreateCoupons_FullMethodName, message, new(jorvikv1.CreateCouponsResponse))
+		})
+	},
+	"empty-json-lines": func(ctx context.Context) {
+		runHTTPClients(ctx, 16, newPost("/v1/orders", slices.Concat([]byte(`{"lines":[`), bytes.Repeat([]byte("{},"), 5_000_000), []byte("{}]}"))))
+	},
+	"stalled-headers": func(ctx context.Context) {
+		request := []byte("GET /v1/status HTTP/1.1\r\nHost: localhost\r\n")
+		for index := 0; len(request) < 60<<10; index++ {
+			request = fmt.Appendf(request, "%x:\r\n", index)
+		}
+		runHTTPClients(ctx, 8000, request)
+	},
+	"idle-connections": func(ctx context.Context) {
+		runHTTPClients(ctx, 17_000, []byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	},
 }
 
 // encodedMessage spares the generator the encoding of each copy. jorvikv1.Codec calls its methods.

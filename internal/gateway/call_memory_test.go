@@ -125,12 +125,14 @@ func TestClientThatReadsNoRepliesIsEvictedWhileOthersCommit(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
 	defer cancel()
-	for index := 0; err == nil; index++ {
+	for index := 0; f.gateway.memory.overdraft.Load() == nil; index++ {
 		_, err = sendUnreadList(ctx, connection)
+		require.NoError(t, err)
 		require.LessOrEqual(t, f.gateway.memory.usedBytes.Load(), f.gateway.memory.capacity/2)
 		require.Equal(t, committed, f.placeOrder(newOrder(fmt.Sprint(index))).Status)
 	}
-	require.Equal(t, codes.Unavailable, status.Code(err))
+	// This read needs the overdraft, which an unread reply holds.
+	callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{OrderIds: slices.Repeat([]string{"0"}, jorvikv1.MaxBatchSize)})
 	require.Equal(t, codes.Unavailable, status.Code(first.RecvMsg(new(jorvikv1.ListCouponsResponse))))
 	require.NoError(t, connection.Close())
 	f.waitUntilOnlyConnectionsAreReserved()

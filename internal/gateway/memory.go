@@ -37,9 +37,9 @@ type memoryPool struct {
 	// overdraft is the one reservation that may grow without being charged. It admits a
 	// request that exceeds every share, and breaks a deadlock of partly granted requests.
 	overdraft atomic.Pointer[reservation]
-	// isExhausted is set by a denied request, and cleared by evictStalled.
-	isExhausted atomic.Bool
-	tickCount   atomic.Int64
+	// isExhausted is set by a denied request, and hasClosedDenial by the end of its connection. evictStalled clears both.
+	isExhausted, hasClosedDenial atomic.Bool
+	tickCount                    atomic.Int64
 
 	mutex    sync.Mutex
 	accounts map[*account]struct{}
@@ -57,9 +57,9 @@ type account struct {
 	retryTurn *semaphore.Weighted
 
 	// mutex guards the fields below it, and those of the account's reservations.
-	mutex     sync.Mutex
-	heldBytes int64
-	isClosed  bool
+	mutex               sync.Mutex
+	heldBytes           int64
+	isClosed, wasDenied bool
 	// waitStarts has the tickCount at which each reservation began to wait for the client.
 	waitStarts map[*reservation]int64
 }
@@ -80,6 +80,9 @@ func (a *account) close() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isClosed = true
+	if a.wasDenied {
+		a.pool.hasClosedDenial.Store(true)
+	}
 	for r := range a.waitStarts {
 		if r.isQueuedReply {
 			r.releaseLocked()
@@ -87,24 +90,29 @@ func (a *account) close() {
 	}
 }
 
-// evictStalled is called once per second. If a request was denied since the last call, it
-// closes the connections with the most stalled bytes until the rest are within their share.
+// evictStalled is called once per second. If a connection that is not itself stalling was denied
+// memory since the last call, it closes the connections with the most stalled bytes until the rest
+// are within their share. Otherwise pushing back is enough, and provokes no reconnection.
 func (p *memoryPool) evictStalled() {
-	lastStalledStart := p.tickCount.Add(1) - stallTickCount
+	tickCount := p.tickCount.Add(1)
 	if !p.isExhausted.Swap(false) {
 		return
 	}
 	p.mutex.Lock()
 	accounts := slices.Collect(maps.Keys(p.accounts))
 	p.mutex.Unlock()
-	stalledBytes, total := map[*account]int64{}, int64(0)
+	stalledBytes, total, hasDemand := map[*account]int64{}, int64(0), p.hasClosedDenial.Swap(false)
 	for _, a := range accounts {
-		if size := a.countStalledBytes(lastStalledStart); size > 0 {
+		a.mutex.Lock()
+		if size := a.countWaitingBytes(tickCount - stallTickCount); size > 0 {
 			stalledBytes[a], total = size, total+size
 		}
+		hasDemand = hasDemand || a.wasDenied && a.countWaitingBytes(tickCount-stallTickCount+1) <= a.heldBytes/2
+		a.wasDenied = false
+		a.mutex.Unlock()
 	}
 	for _, a := range slices.SortedFunc(maps.Keys(stalledBytes), func(a, b *account) int { return cmp.Compare(stalledBytes[b], stalledBytes[a]) }) {
-		if total <= p.capacity/stalledShare {
+		if !hasDemand || total <= p.capacity/stalledShare {
 			return
 		}
 		total -= stalledBytes[a]
@@ -113,13 +121,12 @@ func (p *memoryPool) evictStalled() {
 	}
 }
 
-func (a *account) countStalledBytes(lastStalledStart int64) (size int64) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+// countWaitingBytes returns the bytes that have waited for the client since lastStart or longer.
+func (a *account) countWaitingBytes(lastStart int64) (size int64) {
 	overdraft := a.pool.overdraft.Load()
 	for r, start := range a.waitStarts {
 		switch {
-		case start > lastStalledStart:
+		case start > lastStart:
 		case overdraft == r || r.isQueuedReply && overdraft != nil && overdraft.account == a:
 			return a.pool.capacity
 		case r.isQueuedReply: // It blocks the results behind it.
@@ -165,6 +172,7 @@ func (r *reservation) tryResize(size int64) bool {
 			return true
 		}
 	}
+	a.wasDenied = true
 	pool.isExhausted.Store(true)
 	return false
 }

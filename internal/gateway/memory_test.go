@@ -101,12 +101,15 @@ func TestOnlyTheLargestStalledConnectionsAreEvictedAndOnlyOnDemand(t *testing.T)
 		pool.evictStalled()
 	}
 	reserve("small", testCapacity/stalledShare).beginClientWait()
-	reserve("sending", testCapacity/4).beginClientWait()
+	sending := reserve("sending", testCapacity/4)
+	sending.beginClientWait()
 	(&reservation{account: reserve("not reading", testCapacity/3).account}).queueReply(1)
 	(&reservation{account: reserve("working, with a health watch", testCapacity/2).account}).beginClientWait()
 	for range stallTickCount - 1 {
 		denyAndTick()
 	}
+	pool.evictStalled()
+	require.False(t, sending.tryResize(testCapacity))
 	pool.evictStalled()
 	require.Empty(t, evicted)
 	reserve("recent", testCapacity/2).beginClientWait()
@@ -120,7 +123,7 @@ func TestStalledHolderOfTheOverdraftIsEvicted(t *testing.T) {
 	require.NoError(t, r.resize(t.Context(), testCapacity, 0))
 	r.beginClientWait()
 	for range stallTickCount {
-		pool.isExhausted.Store(true)
+		require.False(t, (&reservation{account: pool.openAccount(nil)}).tryResize(testCapacity))
 		pool.evictStalled()
 	}
 	require.True(t, isEvicted)
