@@ -78,6 +78,7 @@ type Gateway struct {
 	memory                 *memoryPool
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
+	decoderSlots           *semaphore.Weighted
 	// draining is done once Close has been called.
 	draining    context.Context
 	gracePeriod time.Duration
@@ -92,6 +93,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits, gracePeriod: defaultGracePeriod,
 		memory: newMemoryPool(limits.poolCapacity), pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
+		decoderSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 	}
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})

@@ -19,10 +19,12 @@ const (
 	refusalFlushTimeout = 100 * time.Millisecond
 
 	// net/http parses up to maxHTTPHeaderSize bytes before it calls a handler, into a map that
-	// can be httpHeaderByteCost times as large. httpConnectionCost covers a usual header.
-	usualHTTPHeaderSize = 4 << 10
-	maxHTTPHeaderSize   = 68 << 10
-	httpHeaderByteCost  = 24
+	// can take httpHeaderByteCost times as much while it grows. httpConnectionCost covers a usual header.
+	usualHTTPHeaderSize = 512
+	// The first read is never refused, because it may be a health check or its TLS handshake.
+	firstHTTPReadSize  = 4 << 10
+	maxHTTPHeaderSize  = 68 << 10
+	httpHeaderByteCost = 40
 
 	// gRPC queues a status for each call that it reads while a write is blocked, without a bound.
 	// Reads therefore stop after maxBlockedInputSize bytes, which hold up to 2,000 calls.
@@ -125,7 +127,9 @@ func (c *limitedConnection) chargeHTTPHeader(readSize int) error {
 	if size <= usualHTTPHeaderSize {
 		return nil
 	}
-	if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
+	if size <= firstHTTPReadSize {
+		c.input.forceGrowth(httpHeaderByteCost * int64(readSize))
+	} else if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
 		return errNoMemory
 	}
 	c.input.beginClientWait()

@@ -19,6 +19,8 @@ const (
 	stallTickCount = 3
 	// Stalled connections may keep 1/stalledShare of the capacity.
 	stalledShare = 8
+	// A grant leaves marginFactor times its size free, up to 1/marginShare of the capacity.
+	marginFactor, marginShare = 32, 8
 	// Health checks may exceed the capacity by 1/healthShare.
 	healthShare = 32
 
@@ -28,9 +30,9 @@ const (
 var errNoMemory = status.Error(codes.ResourceExhausted, "the gateway has no memory for this connection's request; nothing was changed")
 
 // memoryPool accounts for the memory that clients make the gateway hold (journal/memory.md).
-// A connection that holds h bytes gets n more only while h + 3n are free. So one connection
-// gets at most half, greedy ones converge on equal shares, and every grant leaves room for a
-// smaller request. A semaphore would queue that request behind the greedy ones.
+// After a grant, as much must be free as its connection holds, plus a margin. So one connection
+// gets at most half, greedy ones converge on equal shares, and every grant leaves room for
+// smaller requests. A semaphore would queue those behind the greedy ones.
 type memoryPool struct {
 	capacity  int64
 	usedBytes atomic.Int64
@@ -162,10 +164,11 @@ func (r *reservation) tryResize(size int64) bool {
 	if pool.overdraft.Load() == r {
 		return true
 	}
-	maxUsedBytes := pool.capacity - a.heldBytes - 3*growth
+	margin := min(marginFactor*growth, pool.capacity/marginShare)
 	if r.isHealthCheck {
-		maxUsedBytes += pool.capacity / healthShare
+		margin = growth - pool.capacity/healthShare
 	}
+	maxUsedBytes := pool.capacity - a.heldBytes - 2*growth - margin
 	for usedBytes := pool.usedBytes.Load(); usedBytes <= maxUsedBytes; usedBytes = pool.usedBytes.Load() {
 		if pool.usedBytes.CompareAndSwap(usedBytes, usedBytes+growth) {
 			r.size, a.heldBytes = size, a.heldBytes+growth

@@ -33,9 +33,9 @@ func TestGreedyConnectionsShareThePoolAndLeaveRoom(t *testing.T) {
 		}
 		reserveUntilDenied(size, accounts...)
 		for _, a := range accounts {
-			require.InDelta(t, testCapacity/(accountCount+1), a.heldBytes, 2*size)
+			require.InDelta(t, (testCapacity-marginFactor*size)/(accountCount+1), a.heldBytes, 2*size)
 		}
-		require.True(t, (&reservation{account: pool.openAccount(nil)}).tryResize(size), "another connection")
+		require.True(t, (&reservation{account: pool.openAccount(nil)}).tryResize(size/2), "a smaller request of another connection")
 	}
 }
 

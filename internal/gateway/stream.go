@@ -28,6 +28,8 @@ const (
 	// most maxBatchCost. A usual message is one batch.
 	batchByteCost = 32
 	maxBatchCost  = 8 << 20
+	// largeBatchCost is that of about 400 usual orders, which take half a millisecond to start.
+	largeBatchCost = 1 << 20
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
@@ -150,21 +152,46 @@ func (s *orderStream) receiveMessage(size int, memory *reservation) error {
 	if err := s.gateway.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
 		return err
 	}
+	var prepaid *orderBatch
+	var prepaidCost int64
+	defer func() {
+		if prepaid != nil {
+			memory.tryResize(prepaidCost)
+			memory.transferTo(&prepaid.memory)
+		}
+	}()
 	for orderCount > 0 {
 		extent := measureBatch(message, batchCost)
 		batch := &orderBatch{stream: s, receivedAt: receivedAt, memory: reservation{account: s.account}, resultCost: int(extent.cost) / extent.orderCount}
-		s.reserveBatch(batch, extent.cost)
-		if err := batch.decode(message[:extent.size], extent.orderCount); err != nil {
-			batch.memory.release()
-			return convertDecodingError(err)
+		if !s.reserveBatch(batch, extent.cost) {
+			batch.memory.forceGrowth(max(extent.cost-batchCost, 1))
+			prepaid, prepaidCost = batch, min(extent.cost, batchCost)
 		}
-		if !s.acceptBatch(batch) {
+		if err := s.startBatch(batch, message[:extent.size], extent); err != nil {
 			batch.memory.release()
-			return errDraining // The stream ends with its earlier error.
+			return err
 		}
-		s.placeBatch(batch)
 		message, orderCount = message[extent.size:], orderCount-extent.orderCount
 	}
+	return nil
+}
+
+// startBatch decodes and places a batch. Large ones take turns on half of the cores, since
+// hundreds of runnable decoders would starve the coordinator's loops and the health checks.
+func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExtent) error {
+	if extent.cost > largeBatchCost {
+		if err := s.gateway.decoderSlots.Acquire(s.stream.Context(), 1); err != nil {
+			return status.FromContextError(err).Err()
+		}
+		defer s.gateway.decoderSlots.Release(1)
+	}
+	if err := batch.decode(data, extent.orderCount); err != nil {
+		return convertDecodingError(err)
+	}
+	if !s.acceptBatch(batch) {
+		return errDraining // The stream ends with its earlier error.
+	}
+	s.placeBatch(batch)
 	return nil
 }
 
@@ -179,17 +206,17 @@ func (s *orderStream) placeBatch(batch *orderBatch) {
 }
 
 // reserveBatch waits while the client is behind in reading, or while memory is short and
-// the stream has earlier orders. A batch without earlier orders is the prepaid one.
-func (s *orderStream) reserveBatch(batch *orderBatch, cost int64) {
+// the stream has earlier orders. Without earlier orders it returns false: the batch is the prepaid one.
+func (s *orderStream) reserveBatch(batch *orderBatch, cost int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.sentCount < s.acceptedCount && !s.isEnding {
 		if s.backlogBytes <= maxStreamBacklogBytes && batch.memory.tryResize(cost) {
-			return
+			return true
 		}
 		s.canReceive.Wait()
 	}
-	batch.memory.forceGrowth(cost)
+	return false
 }
 
 // acceptBatch numbers the orders, unless the stream is ending.

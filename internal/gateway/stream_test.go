@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -171,7 +173,7 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			// Orders without lines are answered at once, with no cluster.
 			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-			gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder()}
+			gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
 			gateway.config.Authenticator = new(security.Authenticator)
 			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
 			pool := newMemoryPool(capacity)
@@ -192,7 +194,7 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 			}
 			client.unblocked <- io.ErrClosedPipe
 			require.ErrorIs(t, <-ended, io.ErrClosedPipe)
-			synctest.Wait()
+			time.Sleep(2 * maxRetryDelay) // The receiver may be waiting for memory.
 			require.Equal(t, stream.acceptedCount, stream.sentCount)
 			require.Zero(t, pool.usedBytes.Load())
 			require.Nil(t, pool.overdraft.Load())
