@@ -64,7 +64,8 @@ func (m *model) hasCompleteMembers(running serverSet) bool {
 		required := cmp.Or(g.acknowledged, m.findRoot(known))
 		for i := range running.all() {
 			holder := g
-			if g.replicas[i].last == 0 {
+			// A lost replica may have acknowledged entries, so the split gives it no store.
+			if g.replicas[i].last == 0 && g.replicas[i].role != roleLost {
 				holder = &m.groups[parentGroup]
 			}
 			isMember := m.hasMember(holder, required, i) && m.hasMember(holder, cmp.Or(known, required), i) && m.hasMember(holder, m.findNewestKnown(holder, running), i)
