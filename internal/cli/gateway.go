@@ -16,6 +16,7 @@ type gatewayFlags struct {
 	listenAddress, httpAddress string
 	joinAddresses              []string
 	tokenFile                  string
+	usesFastCommit             bool
 	abandonRate                float64
 	process                    process.Options
 	security                   security.Options
@@ -54,6 +55,7 @@ On SIGTERM or SIGINT it closes its listeners, answers the calls in progress, and
 	set.StringVar(&flags.httpAddress, "http-listen", "127.0.0.1:7401", "`address` for HTTP/JSON, the status page, health and metrics")
 	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; callers then need a token")
+	set.BoolVar(&flags.usesFastCommit, "fast-commit", true, "answer an order once its locks are durable; with false, once its record is")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
@@ -65,6 +67,7 @@ func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
 		return config, err
 	}
+	config.IsFastCommitDisabled = !f.usesFastCommit
 	if config.AbandonRate = f.abandonRate; !(0 <= f.abandonRate && f.abandonRate <= 1) {
 		return config, newUsageError("--fault-abandon-rate is %v; it must be between 0 and 1", f.abandonRate)
 	}

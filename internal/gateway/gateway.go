@@ -52,7 +52,9 @@ type Config struct {
 	// lets tests measure the settlement of orphaned locks (journal/gateway.md), and
 	// is 0 otherwise because each such caller gets UNAVAILABLE.
 	AbandonRate float64
-	Logger      *slog.Logger
+	// IsFastCommitDisabled is that of txn.Config.
+	IsFastCommitDisabled bool
+	Logger               *slog.Logger
 }
 
 // Gateway is a running gateway.
@@ -102,6 +104,7 @@ func Start(config Config) *Gateway {
 	g.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: system, Network: g.network, Directory: g.metadata, Oracle: g.oracle,
 		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, AbandonRate: config.AbandonRate,
+		IsFastCommitDisabled: config.IsFastCommitDisabled,
 	})
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
 	g.phase.orders = g.orders

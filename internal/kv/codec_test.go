@@ -19,6 +19,9 @@ var testCommands = []Command{
 	}},
 	{Op: OpPrewriteFirst, Lock: Lock{Mutation: Mutation{Kind: Add, Key: testKey, Delta: -3, Bound: -1 << 63}, Primary: testKey}},
 	{Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 12},
+	{Op: OpPrewriteFast, Lock: Lock{
+		Mutation: Mutation{Kind: Insert, Key: testKey, Value: []byte("new"), Expected: []byte{}}, StartTS: 9, Priority: 9, Primary: []byte{}, BatchID: 9,
+	}},
 	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
 }
 
@@ -30,6 +33,8 @@ var invalidCommands = []Command{
 	{ID: 5, Op: OpPrewrite, Lock: Lock{Mutation: Mutation{Kind: AddOrCreate + 1, Key: testKey}}},
 	{ID: 6, Op: 0, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
 	{ID: 7, Op: opCount, Lock: Lock{Mutation: Mutation{Key: testKey}}},
+	{ID: 8, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
+	{ID: 9, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}, Primary: testKey, MinCommitTS: 1}},
 }
 
 func decodeCommand(encoded []byte) (Command, error) {
@@ -109,7 +114,8 @@ func FuzzReply(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, page, again)
 		}
-		if bounds, err := DecodeScanBounds(reply.Value); err == nil {
+		scan := Command{Op: OpScan, Lock: Lock{Mutation: Mutation{Value: reply.Value}}}
+		if bounds, _, err := scan.DecodeReadValue(); err == nil {
 			require.True(t, bounds.Limit >= 1 && bounds.Limit <= maxScanLimit)
 		}
 		if statistics, err := DecodeShardStatistics(reply.Value); err == nil {

@@ -19,23 +19,24 @@ const (
 	OpPrewriteFirst
 	// OpCommitPrimary commits the attempt if its lock is still there (S2).
 	OpCommitPrimary
-	// OpRollbackPrimary rolls the attempt back unless it has committed (S4).
+	// OpRollbackPrimary rolls the attempt back unless it has committed (S4). It waits
+	// for the attempt's fast lock to settle (S23).
 	OpRollbackPrimary
 	// OpCommitSecondary commits the attempt's lock, if there is one.
 	OpCommitSecondary
 	// OpRollbackSecondary removes the attempt's lock and queued prewrites.
 	OpRollbackSecondary
 	// OpFence records Value as the key's fence unless it has a record or a fence
-	// (S6). StartTS, if set, is the caller's own attempt.
+	// (S6). StartTS, if set, is the caller's own attempt, whose commit it reports.
 	OpFence
-	// OpInspect returns the key's latest version or its fence.
+	// OpInspect returns the key's latest version or its fence. It waits for a fast lock (S23).
 	OpInspect
 	// OpRestore writes the encoded row in Value if the key is absent.
 	OpRestore
-	// OpRead returns the row at snapshot StartTS (S11).
+	// OpRead returns the row at snapshot StartTS (S11). Value is from AppendPushTS.
 	OpRead
 	// OpScan returns a Page of rows from Key on, at snapshot StartTS. Value is an
-	// encoded ScanBounds.
+	// encoded ScanBounds, followed by AppendPushTS.
 	OpScan
 	// OpSetSafePoint refuses prewrites and reads below StartTS, and returns the
 	// end of the shard's range once no lock below it is left (S13).
@@ -51,23 +52,47 @@ const (
 	// OpCheck answers as OpPrewrite would if the condition fails however the key's
 	// locks settle, and with StatusOK otherwise. It neither locks nor waits.
 	OpCheck
+	// OpPrewriteFast is OpPrewrite for a fast attempt. The reply's CommitTS is the
+	// lock's MinCommitTS, which is zero if the leader has made it classic (S19).
+	OpPrewriteFast
+	// OpCommitAnswered is an OpCommitPrimary for which no caller waits.
+	OpCommitAnswered
+	// OpAbort is an OpRollbackPrimary that also removes a fast lock. Only the
+	// attempt's coordinator (S22) and its recovery (S24) may use it.
+	OpAbort
+	// OpCloseAttempt lets attempt StartTS get no further fast lock in the shard. The
+	// reply's CommitTS is the MinCommitTS of its lock on Key, or zero (S24).
+	OpCloseAttempt
+	// OpCloseOldAttempts closes every attempt up to StartTS, and returns the end of
+	// the shard's range once none of them has a lock (S25).
+	OpCloseOldAttempts
 	opCount
 )
 
 // IsPrewrite reports whether the operation takes a lock.
-func (o Op) IsPrewrite() bool { return o <= OpPrewriteFirst }
+func (o Op) IsPrewrite() bool { return o <= OpPrewriteFirst || o == OpPrewriteFast }
 
 // HasMutation reports whether the operation carries a whole Lock.
 func (o Op) HasMutation() bool { return o.IsPrewrite() || o == OpCheck }
 
 // IsCommit reports whether the operation carries a CommitTS.
-func (o Op) IsCommit() bool { return o == OpCommitPrimary || o == OpCommitSecondary }
+func (o Op) IsCommit() bool {
+	return o == OpCommitPrimary || o == OpCommitSecondary || o == OpCommitAnswered
+}
 
 // IsRollback reports whether the operation rolls back a primary or a secondary.
-func (o Op) IsRollback() bool { return o == OpRollbackPrimary || o == OpRollbackSecondary }
+func (o Op) IsRollback() bool {
+	return o == OpRollbackPrimary || o == OpRollbackSecondary || o == OpAbort
+}
 
 // IsSecondary reports whether the operation commits or rolls back a secondary.
 func (o Op) IsSecondary() bool { return o == OpCommitSecondary || o == OpRollbackSecondary }
+
+// IsBackground reports whether the operation follows its transaction's answer.
+func (o Op) IsBackground() bool { return o.IsSecondary() || o == OpCommitAnswered }
+
+// IsRead reports whether the operation returns rows of a snapshot.
+func (o Op) IsRead() bool { return o == OpRead || o == OpScan }
 
 // RequestID pairs a command with its reply, within one router session.
 type RequestID uint64
@@ -130,7 +155,8 @@ func (c *Command) Decode(reader *wire.Reader) error {
 	switch {
 	case c.Op.HasMutation():
 		c.EncodedLock = reader.Section()
-		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil
+		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil && c.MinCommitTS == 0 &&
+			(c.BatchID != 0) == (c.Op == OpPrewriteFast && len(c.Primary) == 0)
 	case c.Op.IsCommit():
 		c.Key, c.StartTS = reader.Bytes(), keyspace.Timestamp(reader.Uint64())
 		c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint())

@@ -23,7 +23,14 @@ type Lock struct {
 	RetryCount uint8
 	// Primary is the transaction's primary key, or empty if that is Key.
 	Primary []byte
+	// BatchID is set on the primary of a fast attempt (S17).
+	BatchID keyspace.Timestamp
+	// MinCommitTS is set by the leader if it makes the lock fast (S19).
+	MinCommitTS keyspace.Timestamp
 }
+
+// IsFastPrimary reports whether the lock's attempt may have been answered as committed.
+func (l *Lock) IsFastPrimary() bool { return l.MinCommitTS != 0 && len(l.Primary) == 0 }
 
 // GetPrimary returns the key that decides the attempt.
 func (l *Lock) GetPrimary() []byte {
@@ -33,7 +40,7 @@ func (l *Lock) GetPrimary() []byte {
 	return l.Primary
 }
 
-// Append appends the lock's encoding.
+// Append appends the lock's encoding. Version 1 has neither BatchID nor MinCommitTS.
 func (l *Lock) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(buffer, l.Key)
 	buffer = wire.AppendUint64(buffer, l.StartTS)
@@ -41,9 +48,22 @@ func (l *Lock) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, l.StartTS-l.Priority)
 	buffer = wire.AppendBytes(buffer, l.Primary)
 	if l.Kind.IsCounter() {
-		return wire.AppendVarint(wire.AppendVarint(buffer, l.Delta), l.Bound)
+		buffer = wire.AppendVarint(wire.AppendVarint(buffer, l.Delta), l.Bound)
+	} else {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, l.Value), l.Expected)
 	}
-	return wire.AppendBytes(wire.AppendBytes(buffer, l.Value), l.Expected)
+	if l.BatchID != 0 {
+		buffer = wire.AppendUvarint(buffer, l.BatchID-l.StartTS)
+	}
+	return l.AppendMinCommitTS(buffer)
+}
+
+// AppendMinCommitTS appends what the leader adds to the encoding in a prewrite.
+func (l *Lock) AppendMinCommitTS(buffer []byte) []byte {
+	if l.MinCommitTS == 0 {
+		return buffer
+	}
+	return wire.AppendUvarint(buffer, l.MinCommitTS-l.StartTS)
 }
 
 // Decode replaces the lock with the one in encoded, which it then aliases.
@@ -59,6 +79,13 @@ func (l *Lock) Decode(encoded []byte) error {
 		l.Delta, l.Bound, l.Value, l.Expected = reader.Varint(), reader.Varint(), nil, nil
 	} else {
 		l.Delta, l.Bound, l.Value, l.Expected = 0, 0, readValue(&reader), reader.Bytes()
+	}
+	l.BatchID, l.MinCommitTS = 0, 0
+	if reader.Len() > 0 && len(l.Primary) == 0 {
+		l.BatchID = l.StartTS + keyspace.Timestamp(reader.Uvarint())
+	}
+	if reader.Len() > 0 {
+		l.MinCommitTS = l.StartTS + keyspace.Timestamp(reader.Uvarint())
 	}
 	if l.Kind < Insert || l.Kind > AddOrCreate || !IsValidKey(l.GetPrimary()) {
 		reader.Fail()

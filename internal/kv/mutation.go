@@ -7,8 +7,8 @@ type MutationKind uint8
 const (
 	// Insert writes Value if the key has neither a version nor a fence.
 	Insert MutationKind = iota + 1
-	// InsertDependent is an Insert whose key cannot exist unless the primary's
-	// does, so the primary's check covers it and the shard reads nothing.
+	// InsertDependent writes Value to a key that only transactions with the same primary
+	// write. The primary's condition covers it, so the shard reads nothing.
 	InsertDependent
 	// CompareAndPut writes Value if the latest version equals Expected.
 	CompareAndPut

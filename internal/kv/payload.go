@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -53,12 +54,27 @@ func (b ScanBounds) Encode() []byte {
 // maxScanLimit bounds the work of one OpScan.
 const maxScanLimit = 20_000
 
-// DecodeScanBounds decodes the result of ScanBounds.Encode.
-func DecodeScanBounds(encoded []byte) (ScanBounds, error) {
-	reader := wire.NewReader(encoded)
-	bounds := ScanBounds{End: readKey(&reader), Limit: int(min(max(reader.Uvarint(), 1), maxScanLimit))}
-	bounds.IncludeFences = reader.Byte() != 0
-	return bounds, reader.Err()
+// AppendPushTS ends the Value of a read with the timestamp that later fast locks
+// must commit at or above (S18). Version 1 neither sends nor reads it.
+func AppendPushTS(value []byte, pushTS keyspace.Timestamp) []byte {
+	return wire.AppendUint64(value, pushTS)
+}
+
+// DecodeReadValue decodes the Value of an OpRead, which has no bounds, or of an OpScan.
+func (c *Command) DecodeReadValue() (bounds ScanBounds, pushTS keyspace.Timestamp, err error) {
+	reader := wire.NewReader(c.Value)
+	if c.Op == OpScan {
+		bounds = ScanBounds{End: readKey(&reader), Limit: int(min(max(reader.Uvarint(), 1), maxScanLimit))}
+		if bounds.IncludeFences = reader.Byte() != 0; bytes.Compare(c.Key, bounds.End) >= 0 {
+			reader.Fail()
+		}
+	}
+	if reader.Len() > 0 {
+		if pushTS = keyspace.Timestamp(reader.Uint64()); pushTS <= c.StartTS {
+			reader.Fail()
+		}
+	}
+	return bounds, pushTS, reader.Err()
 }
 
 // Page is the result of an OpScan.

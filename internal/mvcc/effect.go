@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -28,8 +29,12 @@ type slotIndex uint32
 // effects builds one log entry.
 type effects []byte
 
-func (e *effects) addLock(slot slotIndex, encodedLock []byte) {
-	*e = wire.AppendBytes(wire.AppendUvarint(append(*e, effectLock), slot), encodedLock)
+// addLock logs the lock as the prewrite encoded it, and the leader's choice of its kind.
+func (e *effects) addLock(lock *Lock, requested []byte) {
+	var buffer [binary.MaxVarintLen64]byte
+	choice := lock.AppendMinCommitTS(buffer[:0])
+	*e = wire.AppendUvarint(wire.AppendUvarint(append(*e, effectLock), lock.slot), len(requested)+len(choice))
+	*e = append(append(*e, requested...), choice...)
 }
 
 func (e *effects) addUnlock(slot slotIndex) {

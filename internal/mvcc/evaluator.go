@@ -15,6 +15,7 @@ type Evaluator struct {
 	rows     rowTable
 	counters counterCache
 	commits  recentCommits
+	Floors   Floors
 
 	locks        lockList
 	sharedLocks  lockTable
@@ -123,7 +124,7 @@ func (e *Evaluator) Unpin(row *Row) {
 
 // NeedsHistory reports whether row must be loaded before command is evaluated.
 func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
-	if row.isLoaded {
+	if row.isLoaded || command.Op == kv.OpCloseAttempt {
 		return false
 	}
 	kind := command.Kind
@@ -146,16 +147,23 @@ func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
 // pinned, and loaded if NeedsHistory says so.
 func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) kv.Reply {
 	switch command.Op {
-	case kv.OpPrewrite, kv.OpPrewriteFirst:
+	case kv.OpPrewrite, kv.OpPrewriteFirst, kv.OpPrewriteFast:
 		return e.prewrite(row, command, now)
 	case kv.OpCheck:
 		return e.checkCondition(row, command.Lock)
-	case kv.OpCommitPrimary:
+	case kv.OpCommitPrimary, kv.OpCommitAnswered:
 		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpCommitSecondary:
 		return e.commitSecondary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpRollbackPrimary:
+		if row.hasFastLock() && row.locks.first.StartTS == command.StartTS {
+			return kv.Reply{Status: MustWait}
+		}
 		return e.rollbackPrimary(row, command.StartTS)
+	case kv.OpAbort:
+		return e.rollbackPrimary(row, command.StartTS)
+	case kv.OpCloseAttempt:
+		return e.closeAttempt(row, command.StartTS)
 	case kv.OpRollbackSecondary:
 		return e.rollbackSecondary(row, command.StartTS)
 	case kv.OpFence:
@@ -163,6 +171,9 @@ func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) k
 	case kv.OpRestore:
 		return e.restore(row, command.Value)
 	default:
+		if row.hasFastLock() {
+			return kv.Reply{Status: MustWait}
+		}
 		return row.inspect()
 	}
 }

@@ -11,6 +11,9 @@ var pathFenceRace = coverage.NewPath("fence_race")
 // fence returns the primary's record or fence, writing fence if it has neither
 // (S6). It rolls back the caller's own attempt, and waits for any other.
 func (e *Evaluator) fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte) kv.Reply {
+	if reply, _ := row.findDecision(ownStartTS); reply.Status == kv.StatusCommitted {
+		return reply // A recovery has committed the caller's attempt (S22).
+	}
 	if row.isFenced || row.hasVersion() {
 		return row.inspect()
 	}

@@ -20,14 +20,18 @@ var (
 
 // prewrite checks the command's condition and, if it holds, takes the lock.
 func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
-	if e.FindLock(row, command.StartTS) != nil {
-		return kv.Reply{Status: kv.StatusOK}
+	if lock := e.FindLock(row, command.StartTS); lock != nil {
+		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
 	}
 	reply := e.checkLock(row, &command.Lock)
 	if reply.Status == kv.StatusOK {
 		lock := e.allocateLock()
 		e.addLock(row, lock, &command.Lock, now)
-		e.effects.addLock(lock.slot, command.EncodedLock)
+		if command.Op == kv.OpPrewriteFast {
+			lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
+		}
+		e.effects.addLock(lock, command.EncodedLock)
+		reply.CommitTS = lock.MinCommitTS
 	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && hasOlderLock(row, &command.Lock) {
 		pathBlockedByOlder.Record()
 		reply.Status = kv.StatusBlocked
@@ -56,10 +60,12 @@ func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {
 }
 
 func checkValue(row *Row, request *kv.Lock) kv.Reply {
-	if row.isFenced || request.Kind == kv.Insert && row.hasVersion() {
+	// The attempt's own commit comes first, so StatusExists proves that it has none (S22).
+	reply, isDecided := row.findDecision(request.StartTS)
+	if reply.Status != kv.StatusCommitted && (row.isFenced || request.Kind == kv.Insert && row.hasVersion()) {
 		return row.inspect()
 	}
-	if reply, isDecided := row.findDecision(request.StartTS); isDecided {
+	if isDecided {
 		if reply.Status == kv.StatusRolledBack {
 			pathPrewriteAfterRollback.Record()
 		}

@@ -40,7 +40,10 @@ type Config struct {
 	MemoryBudget int64
 	Meta         meta.Config
 	// Version is meta.ClientConfig.Version.
-	Version keyspace.ClusterVersion
+	Version    keyspace.ClusterVersion
+	FastLayout txn.FastLayout
+	// AbandonRate is txn.Config.AbandonRate, for the recoveries of fast attempts.
+	AbandonRate float64
 	// TuneHost, if not nil, may change the host's limits and timings.
 	TuneHost func(*replica.Config)
 	// OnFatal reports that the node must stop, because its directory belongs to
@@ -93,7 +96,13 @@ func (n *Node) start(config *Config) error {
 		Runtime: config.Runtime, Network: config.Network, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true, Version: config.Version,
 	})
 	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: config.Network, Locator: n.metaClient.Locator()})
-	n.coordinator = txn.NewCoordinator(txn.Config{Runtime: config.Runtime, Network: config.Network, Directory: n.metaClient, Oracle: n.oracle})
+	n.coordinator = txn.NewCoordinator(txn.Config{
+		Runtime: config.Runtime, Network: config.Network, Directory: n.metaClient, Oracle: n.oracle,
+		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate,
+	})
+	if config.Meta.CloseFastAttempts == nil {
+		config.Meta.CloseFastAttempts = n.coordinator.CloseFastAttempts
+	}
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, Client: n.metaClient,
 		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, Versions: loaded.Versions,
@@ -117,7 +126,7 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, CounterCacheSize: memory.CounterCacheSize,
+		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
 	})
 	hostConfig := replica.Config{
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,

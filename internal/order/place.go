@@ -78,9 +78,10 @@ func (s *Service) submitPlacements(placements []*placement) {
 		start := len(mutations)
 		mutations = appendPlacementMutations(mutations, &keys, placements[index].request)
 		transactions[index] = txn.Transaction{
-			Mutations: slices.Clip(mutations[start:]),
-			Class:     txn.ClassFaultInjected,
-			Handler:   placements[index],
+			Mutations:     slices.Clip(mutations[start:]),
+			MayCommitFast: true,
+			Class:         txn.ClassFaultInjected,
+			Handler:       placements[index],
 		}
 	}
 	s.Coordinator.Submit(transactions)

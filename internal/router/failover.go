@@ -158,7 +158,7 @@ func (r *Router) scanRequests() {
 	for i := range r.requests.slots {
 		switch scanned := &r.requests.slots[i]; {
 		case scanned.handler == nil:
-		case r.now >= scanned.deadline:
+		case r.hasExpired(scanned):
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
 		case scanned.sentTo != nil && !scanned.sentTo.window.IsSuspect() && scanned.sentTo.window.IsResendDue(r.now, scanned.sentAt):
 			pathResend.Record()

@@ -23,6 +23,8 @@ type request struct {
 	window                        *flow.Window
 	tag                           int32
 	wasSent, isWaiting, isSampled bool
+	// expiresOnSilence is set by ExpireOnSilence.
+	expiresOnSilence bool
 }
 
 func (r *request) clearSent() {

@@ -88,6 +88,22 @@ func (r *Router) send(position keyspace.Position, handler Handler, tag int, dead
 	return added.id
 }
 
+// ExpireOnSilence brings a queued request's StatusTimeout forward to when its shard has
+// been without a leader that answers for twice silenceTimeout.
+func (r *Router) ExpireOnSilence(id kv.RequestID) {
+	queued := r.requests.find(id)
+	queued.expiresOnSilence, queued.sentAt = true, r.now
+}
+
+func (r *Router) hasExpired(open *request) bool {
+	if open.expiresOnSilence && r.now-open.sentAt >= 2*silenceTimeout {
+		if target := r.findShard(open.position); target == nil || target.window.IsSuspect() {
+			return true
+		}
+	}
+	return r.now >= open.deadline
+}
+
 // Cancel forgets a request, and reports whether a shard may have received it.
 func (r *Router) Cancel(id kv.RequestID) (wasSent bool) {
 	cancelled := r.requests.find(id)

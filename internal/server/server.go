@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/node"
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
 	"github.com/jorvik-market/jorvik/internal/storage"
@@ -78,7 +79,8 @@ func Run(ctx context.Context, config Config) error {
 
 	runtime := loop.NewSystem()
 	running, err := node.Open(node.Config{
-		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
+		FastLayout: order.FastLayout,
+		Runtime:    runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },

@@ -49,8 +49,7 @@ func (l *leader) reply(r *request, reply kv.Reply) {
 		l.sampledArrivals = append(l.sampledArrivals, r.receivedAt)
 	}
 	l.open.replies.add(l, r, reply)
-	// Secondaries settle after their transaction's answer.
-	l.open.isUrgent = l.open.isUrgent || !r.Op.IsSecondary()
+	l.open.isUrgent = l.open.isUrgent || !r.Op.IsBackground()
 }
 
 func (l *leader) isBackedUp() bool {

@@ -54,7 +54,7 @@ type harness struct {
 	resolutions []resolution
 }
 
-// resolution is a call of ResolveLock.
+// resolution is a call of ResolveLock or RecoverAttempt.
 type resolution struct {
 	startTS keyspace.Timestamp
 	done    func(keyspace.Timestamp, error)
@@ -73,7 +73,7 @@ func newHarness(t *testing.T, stock int64) *harness {
 	h.store = store
 	_, view, err := store.Load()
 	require.NoError(t, err)
-	h.machine, err = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h}).OpenMachine(h, nil, view)
+	h.machine, err = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h, Oracle: h}).OpenMachine(h, nil, view)
 	require.NoError(t, err)
 	h.machine.StartLeading()
 	h.requireStatus(kv.StatusOK, h.send(newPrewrite(1, kv.Mutation{Kind: kv.CreateCounter, Key: stockKey, Delta: stock})))
@@ -140,6 +140,12 @@ func (h *harness) ResolveLock(primary []byte, startTS keyspace.Timestamp, done f
 	require.Equal(h.t, primaryKey, primary)
 	h.resolutions = append(h.resolutions, resolution{startTS, done})
 }
+
+func (h *harness) RecoverAttempt(primary kv.Lock, done func(keyspace.Timestamp, error)) {
+	h.resolutions = append(h.resolutions, resolution{primary.StartTS, done})
+}
+
+func (h *harness) GetTimestamps(_ int, done func(keyspace.Timestamp, error)) { done(1, nil) }
 
 // waitForResolution returns the oldest call of ResolveLock, which must be for startTS.
 func (h *harness) waitForResolution(startTS keyspace.Timestamp) resolution {

@@ -53,8 +53,25 @@ func newLeader(m *machine) *leader {
 	_, l.term = m.group.Leader()
 	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
 	l.scheduleTimers()
+	l.requestStartFloor()
 	return l
 }
+
+// requestStartFloor lets the leader grant fast locks once the oracle has answered (S20).
+func (l *leader) requestStartFloor() {
+	l.machine.service.config.Oracle.GetTimestamps(1, func(timestamp keyspace.Timestamp, err error) {
+		l.post(func() {
+			if err != nil {
+				l.requestStartFloor()
+			} else {
+				l.evaluator.Floors.CoverEarlierLeaders(timestamp)
+			}
+		})
+	})
+}
+
+// post calls run on the leader's loop.
+func (l *leader) post(task func()) { l.machine.loop.Post(func() { l.run(task) }) }
 
 // stop tells the routers to send their unanswered commands elsewhere.
 func (l *leader) stop() {
@@ -135,10 +152,13 @@ func (l *leader) handleRequest(r *request) {
 		l.reply(r, kv.Reply{Status: kv.StatusWrongShard})
 	case r.Op.IsPrewrite() && l.isBackedUp():
 		droppedPrewrites.Inc() // The router sends it again.
-	case r.Op == kv.OpRead || r.Op == kv.OpScan:
+	case r.Op.IsRead():
 		l.startRead(r)
 	case r.Op == kv.OpSetSafePoint:
 		l.evaluator.SetSafePoint(r.StartTS)
+		l.startRead(r)
+	case r.Op == kv.OpCloseOldAttempts:
+		l.evaluator.Floors.RaiseStartFloor(r.StartTS)
 		l.startRead(r)
 	case r.Op == kv.OpCollectGarbage:
 		l.evaluator.CollectGarbage(r.StartTS)
@@ -157,8 +177,13 @@ func (l *leader) handleRequest(r *request) {
 }
 
 func (l *leader) evaluateOrQueue(row *mvcc.Row, r *request) {
-	if !l.tryEvaluate(row, r) {
-		l.addWaiter(row, r)
+	if l.tryEvaluate(row, r) {
+		return
+	}
+	l.addWaiter(row, r)
+	if r.Op == kv.OpRollbackPrimary {
+		// Its sender has already waited for a lock timeout.
+		l.settleLock(row.OldestLock())
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/mvcc"
 )
 
-// read is an OpRead, an OpScan, or the lock scan of an OpSetSafePoint. It waits
-// only for the locks that existed when it arrived: later ones commit above its
-// snapshot (S1, S11).
+// read is an OpRead, an OpScan, or the lock scan of an OpSetSafePoint or an
+// OpCloseOldAttempts. It waits only for the locks that existed when it arrived:
+// later ones commit above its snapshot (S1, S11, S18).
 type read struct {
 	request
 	lockSequence uint64
@@ -21,12 +21,14 @@ type read struct {
 
 func (l *leader) startRead(r *request) {
 	started := read{request: *r, lockSequence: l.evaluator.LockSequence()}
-	if r.Op == kv.OpScan {
-		var err error
-		if started.bounds, err = kv.DecodeScanBounds(r.Value); err != nil || bytes.Compare(r.Key, started.bounds.End) >= 0 {
+	if r.Op.IsRead() {
+		bounds, pushTS, err := r.DecodeReadValue()
+		if err != nil {
 			l.refuseInvalid(r)
 			return
 		}
+		started.bounds = bounds
+		l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)
 	}
 	if !l.tryUnblock(&started) {
 		l.blockedReads = append(l.blockedReads, started)
@@ -42,7 +44,8 @@ func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 		}
 		for ; lock != nil && lock.Sequence <= r.lockSequence; lock = next(lock) {
 			isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
-			if lock.StartTS <= r.StartTS && isInScan && !yield(lock) {
+			isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
+			if lock.StartTS <= r.StartTS && !isAboveSnapshot && isInScan && !yield(lock) {
 				return
 			}
 		}
@@ -54,7 +57,7 @@ func (l *leader) tryUnblock(r *read) bool {
 	for range l.getBlockers(r) {
 		return false
 	}
-	if r.Op == kv.OpSetSafePoint {
+	if !r.Op.IsRead() {
 		l.replyWithRangeEnd(&r.request)
 	} else {
 		l.open.reads = append(l.open.reads, *r)

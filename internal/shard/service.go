@@ -20,6 +20,14 @@ const defaultCounterCacheSize = 1 << 20
 type Resolver interface {
 	// ResolveLock calls done once, on any loop. A zero commitTS is a rollback.
 	ResolveLock(primary []byte, startTS keyspace.Timestamp, done func(commitTS keyspace.Timestamp, err error))
+	// RecoverAttempt is called by the primary of a fast attempt, and returns in the
+	// same way what the attempt's other keys and its batch imply (S24).
+	RecoverAttempt(primary kv.Lock, done func(commitTS keyspace.Timestamp, err error))
+}
+
+// Oracle is the part of txn.Oracle that a leader uses.
+type Oracle interface {
+	GetTimestamps(count int, done func(first keyspace.Timestamp, err error))
 }
 
 // Config holds the dependencies of a Service.
@@ -27,6 +35,7 @@ type Config struct {
 	Runtime  loop.Runtime
 	Network  transport.Network
 	Resolver Resolver
+	Oracle   Oracle
 	// CounterCacheSize is the most counters that each leader caches, at 64 bytes each.
 	CounterCacheSize int
 }

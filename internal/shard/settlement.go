@@ -89,40 +89,57 @@ func (l *leader) sweepLocks() {
 }
 
 // settleLock asks the lock's primary once for all who wait, and then commits or
-// rolls back the lock as a coordinator would.
+// rolls back the lock as a coordinator would. A fast primary asks the attempt's other
+// keys instead. The result applies only in the leadership that saw the lock, so it
+// can commit only after that very lock has (S5, S24).
 func (l *leader) settleLock(lock *mvcc.Lock) {
 	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
 		return
 	}
 	lock.IsSettling = true
 	l.settlingCount++
-	key, startTS := lock.Key, lock.StartTS
-	l.machine.service.config.Resolver.ResolveLock(lock.GetPrimary(), startTS, func(commitTS keyspace.Timestamp, err error) {
-		l.machine.loop.Post(func() {
-			l.run(func() { l.finishSettlement(key, startTS, commitTS, err) })
-		})
-	})
+	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
+	done := func(commitTS keyspace.Timestamp, err error) {
+		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, commitTS), CommitTS: commitTS}}
+		settle.Key, settle.StartTS = key, startTS
+		l.post(func() { l.finishSettlement(&settle, err) })
+	}
+	if isFastPrimary {
+		resolver.RecoverAttempt(lock.Lock, done)
+	} else {
+		resolver.ResolveLock(lock.GetPrimary(), startTS, done)
+	}
 }
 
-func (l *leader) finishSettlement(key []byte, startTS, commitTS keyspace.Timestamp, err error) {
+func chooseSettlement(isFastPrimary bool, commitTS keyspace.Timestamp) kv.Op {
+	switch {
+	case isFastPrimary && commitTS != 0:
+		return kv.OpCommitPrimary
+	case isFastPrimary:
+		return kv.OpAbort
+	case commitTS != 0:
+		return kv.OpCommitSecondary
+	default:
+		return kv.OpRollbackSecondary
+	}
+}
+
+func (l *leader) finishSettlement(settle *request, err error) {
 	l.settlingCount--
-	settle := request{Command: kv.Command{Op: kv.OpCommitSecondary, CommitTS: commitTS}}
-	settle.Key, settle.StartTS = key, startTS
 	switch {
 	case err != nil:
-		row := l.evaluator.Pin(key)
-		if lock := l.evaluator.FindLock(row, startTS); lock != nil {
+		row := l.evaluator.Pin(settle.Key)
+		if lock := l.evaluator.FindLock(row, settle.StartTS); lock != nil {
 			lock.IsSettling = false
 		}
 		l.evaluator.Unpin(row)
 		return
-	case commitTS == 0:
+	case settle.CommitTS == 0:
 		pathRollBack.Record()
-		settle.Op = kv.OpRollbackSecondary
 	default:
 		pathRollForward.Record()
 	}
-	l.handleRequest(&settle)
+	l.handleRequest(settle)
 }
 
 // sampleLifetime records how long a lock lived until its own coordinator

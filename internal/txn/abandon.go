@@ -2,8 +2,10 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -18,8 +20,9 @@ const (
 )
 
 var (
-	errAbandoned  = fmt.Errorf("%w: the attempt was abandoned by fault injection", ErrUnavailable)
-	pathAbandoned = coverage.NewPath("attempt_abandoned")
+	errAbandoned          = fmt.Errorf("%w: the attempt was abandoned by fault injection", ErrUnavailable)
+	pathAbandoned         = coverage.NewPath("attempt_abandoned")
+	pathRecoveryAbandoned = coverage.NewPath("fast_attempt_recovery_abandoned")
 )
 
 // abandonment is the fault that Config.AbandonRate injects. It acts as a crash of the
@@ -65,4 +68,15 @@ func (a *attempt) dropsCommand(op kv.Op, index int) bool {
 	// One prewrite is certain, or the fault would leave nothing behind.
 	isCertain := current == stepPrewrite && index == int(uint64(a.startTS)%uint64(len(a.keys)))
 	return a.abandonment.hasBegun && (current != a.abandonment.step || !isCertain && a.worker.random.IntN(2) == 0)
+}
+
+// abandonRecovery returns the keys that a recovery checks. If the fault strikes, that
+// is a random part of them, and the recovery fails.
+func (w *worker) abandonRecovery(keys [][]byte, fail func(keyspace.Timestamp, error)) [][]byte {
+	if w.config.AbandonRate == 0 || w.random.Float64() >= w.config.AbandonRate {
+		return keys
+	}
+	pathRecoveryAbandoned.Record()
+	fail(0, errAbandoned)
+	return slices.DeleteFunc(keys, func([]byte) bool { return w.random.IntN(2) == 0 })
 }

@@ -60,8 +60,10 @@ const (
 	// stateLockingFirst has no lock, and waits in the queue of firstKey.
 	stateLockingFirst
 	stateLocking
+	// stateAwaitingBatchTS has a fast lock on every key.
+	stateAwaitingBatchTS
 	stateAwaitingCommitTS
-	// stateDeciding has sent the primary a commit or a fence.
+	// stateDeciding has sent the primary a commit, a fence or an abort, and goes by its reply alone (S22).
 	stateDeciding
 	// stateEnded ignores all replies.
 	stateEnded
@@ -75,6 +77,9 @@ type attempt struct {
 	state             attemptState
 	retryCount        uint8
 	hasWaited         bool
+	hasClassicLock    bool
+	// batch is set while a recovery may commit the attempt, which is then fast.
+	batch *batch
 	// firstKey, unless noKey, is prewritten alone, so that the attempt may wait for
 	// it without holding up an older transaction.
 	firstKey int
@@ -111,8 +116,8 @@ func (a *attempt) initialize(t *transaction, retryCount uint8, firstKey int) {
 // takeStartTS uses no prefetched timestamp for a retry, which may be due to an old one.
 func (a *attempt) takeStartTS() {
 	a.state = stateAwaitingStartTS
-	startTS := a.StartTS
-	if startTS == 0 && a.retryCount == 0 {
+	var startTS keyspace.Timestamp
+	if a.retryCount == 0 {
 		startTS = a.worker.takePrefetched()
 	}
 	if startTS == 0 {
@@ -129,6 +134,7 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 		a.priority = startTS
 	}
 	if a.firstKey == noKey {
+		a.joinBatch()
 		a.prewriteUnlockedKeys()
 		return
 	}
@@ -139,9 +145,13 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 
 func (a *attempt) prewriteUnlockedKeys() {
 	a.state = stateLocking
+	op := kv.OpPrewrite
+	if a.isFast() {
+		op = kv.OpPrewriteFast
+	}
 	for i := range a.keys {
 		if a.keys[i] != keyLocked {
-			a.keys[i] = a.send(kv.OpPrewrite, i, a.getDeadline())
+			a.keys[i] = a.send(op, i, a.getDeadline())
 		}
 	}
 }
@@ -155,27 +165,36 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 	switch reply.Status {
 	case kv.StatusTimeout:
 		a.keys[index] = keyLocked
-		if index == a.firstKey {
-			a.abort(Result{Err: errContended})
-		} else {
-			a.abort(Result{Err: a.describeTimeout("prewrite", index)})
-		}
+		a.handlePrewriteTimeout(index)
 	case kv.StatusBlocked:
 		a.retry(index)
-	case kv.StatusConflict, kv.StatusRolledBack:
+	case kv.StatusConflict, kv.StatusRolledBack, kv.StatusCommitted:
 		a.retry(a.firstKey)
 	default:
 		a.handleFailedCondition(index, reply)
 	}
 }
 
+func (a *attempt) handlePrewriteTimeout(index int) {
+	switch {
+	case index == a.firstKey:
+		a.abort(Result{Err: errContended})
+	case a.worker.now < a.getDeadline():
+		// No one else can settle a fast attempt while one of its shards is silent.
+		pathSilentSecondary.Record()
+		a.retry(noKey)
+	default:
+		a.abort(Result{Err: a.describeTimeout("prewrite", index)})
+	}
+}
+
 func (a *attempt) handleLock(index int, reply kv.Reply) {
 	a.keys[index], a.hasWaited = keyLocked, a.hasWaited || reply.HasWaited
+	a.commitTS, a.hasClassicLock = max(a.commitTS, reply.CommitTS), a.hasClassicLock || reply.CommitTS == 0
 	a.missingLocks--
 	switch {
 	case a.missingLocks == 0:
-		a.state = stateAwaitingCommitTS
-		a.worker.waiting.commits = append(a.worker.waiting.commits, a)
+		a.chooseCommitPath()
 	case a.state == stateLockingFirst:
 		a.prewriteUnlockedKeys()
 	}

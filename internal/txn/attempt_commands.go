@@ -22,7 +22,11 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 	if a.abandonment.step != stepNone && a.dropsCommand(op, index) {
 		return 0
 	}
-	return a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
+	id := a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
+	if op == kv.OpPrewriteFast && index > 0 {
+		a.worker.router.ExpireOnSilence(id)
+	}
+	return id
 }
 
 // FillCommand implements router.Handler.
@@ -37,8 +41,10 @@ func (a *attempt) FillCommand(tag int, command *kv.Command) {
 		return
 	}
 	command.Mutation, command.Priority, command.RetryCount, command.Primary = a.Mutations[index], a.priority, a.retryCount, nil
-	if index > 0 {
+	if command.BatchID = 0; index > 0 {
 		command.Primary = a.Mutations[0].Key
+	} else if command.Op == kv.OpPrewriteFast {
+		command.BatchID = a.batch.id
 	}
 }
 
@@ -53,14 +59,14 @@ func (a *attempt) Prefetch(tag int) {
 func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 	switch op := kv.Op(tag); {
 	case a.state == stateEnded || a.abandonment.hasBegun:
-	case op == kv.OpCheck && a.state < stateLocking:
-		a.handleCheck(tag>>opBits, reply)
+	case op == kv.OpCheck:
+		if a.state < stateLocking {
+			a.handleCheck(tag>>opBits, reply)
+		}
 	case op.IsPrewrite():
 		a.handlePrewrite(tag>>opBits, reply)
-	case op == kv.OpCommitPrimary:
-		a.handlePrimaryCommit(reply)
-	case op == kv.OpFence:
-		a.finish(newResult(reply))
+	case !op.IsSecondary():
+		a.handleDecision(reply)
 	}
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -18,49 +19,80 @@ func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
 	if reply.Status == kv.StatusOutOfBounds {
 		a.worker.exhausted.add(&a.Mutations[index])
 	}
-	isDecided := index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced)
-	if !isDecided && reply.Status != kv.StatusInvalid {
-		a.fence = a.Handler.BuildFence(index, reply.Status)
+	if index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced) {
+		a.handleDecision(reply)
+		return
 	}
-	if a.fence == nil {
+	if reply.Status == kv.StatusInvalid {
 		a.abort(newResult(reply))
 		return
 	}
-	// The fence itself removes the attempt's lock from the primary.
-	a.releaseKey(0)
-	a.rollBack()
-	a.state = stateDeciding
-	a.send(kv.OpFence, 0, a.getDeadline())
+	switch a.fence = a.Handler.BuildFence(index, reply.Status); {
+	case a.fence != nil:
+		// The fence itself removes the attempt's lock from the primary.
+		a.releaseKey(0)
+		if !a.isFast() {
+			a.rollBack()
+		}
+		a.askPrimary(kv.OpFence, a.getDeadline())
+	case a.isFast():
+		a.retry(noKey) // A recovery may yet commit it, so the failure is no answer.
+	default:
+		a.abort(newResult(reply))
+	}
 }
 
 func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
-	a.state, a.commitTS = stateDeciding, commitTS
-	a.send(kv.OpCommitPrimary, 0, a.getDeadline())
+	a.commitTS = commitTS
+	a.askPrimary(kv.OpCommitPrimary, a.getDeadline())
 }
 
-func (a *attempt) handlePrimaryCommit(reply kv.Reply) {
+// askPrimary stops the open prewrites, and leaves the outcome to the primary.
+func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
+	a.state = stateDeciding
+	for i := 0; i < len(a.keys) && a.missingLocks > 0; i++ {
+		if a.releaseKey(i) {
+			a.keys[i] = keyLocked
+		}
+	}
+	a.send(op, 0, deadline)
+}
+
+// handleDecision settles the other keys as the primary says (S2, S22).
+func (a *attempt) handleDecision(reply kv.Reply) {
 	a.state = stateEnded
 	switch reply.Status {
 	case kv.StatusCommitted:
+		a.commitTS = reply.CommitTS
 		for i := 1; i < len(a.keys); i++ {
 			a.send(kv.OpCommitSecondary, i, a.worker.getDeadline())
 		}
 		a.finish(newResult(reply))
 	case kv.StatusRolledBack:
-		pathCommitRefused.Record()
-		a.keys[0] = 0
+		if a.missingLocks == 0 {
+			pathCommitRefused.Record()
+		}
+		a.batch, a.keys[0] = nil, 0
 		a.retry(a.firstKey)
+	case kv.StatusExists, kv.StatusFenced:
+		a.batch = nil
+		a.releaseKey(0)
+		a.abort(newResult(reply))
 	default:
-		// The commit may still succeed, so the locks are left to the primary (S3).
-		a.finish(Result{Err: a.describeTimeout("commit", 0)})
+		// The attempt may still commit, so its locks are left to the primary (S3).
+		a.finish(Result{Err: a.describeTimeout("decision", 0)})
 	}
 }
 
-// retry rolls the attempt back and starts another.
+// retry rolls the attempt back and starts another. A fast attempt returns here once
+// its primary has confirmed the rollback.
 func (a *attempt) retry(firstKey int) {
 	switch {
-	case a.StartTS != 0:
-		a.abort(Result{Err: ErrConflict})
+	case a.isFast():
+		a.firstKey = firstKey
+		a.askPrimary(kv.OpAbort, a.getDeadline())
+	case a.isFinished:
+		a.rollBack()
 	case a.worker.now >= a.getDeadline():
 		a.abort(Result{Err: fmt.Errorf("%w: no attempt finished within %v", ErrUnavailable, a.worker.config.Timeout)})
 	default:
@@ -74,12 +106,18 @@ func (a *attempt) retry(firstKey int) {
 	}
 }
 
-// abort ends the transaction. The primary's commit was not sent, or was refused (S3).
+// abort ends the transaction. The primary's commit was not sent, or was refused (S3). For
+// a fast attempt, result must not deny a commit that a recovery may make.
 func (a *attempt) abort(result Result) {
-	a.rollBack()
+	if a.isFast() {
+		a.askPrimary(kv.OpAbort, a.worker.getDeadline())
+	} else {
+		a.rollBack()
+	}
 	a.finish(result)
 }
 
+// rollBack removes the locks of an attempt that no one can commit.
 func (a *attempt) rollBack() {
 	a.state = stateEnded
 	for i := range a.keys {

@@ -38,7 +38,7 @@ func (c *Coordinator) Fence(key, fence []byte, done func(Result)) {
 }
 
 // Inspect returns a primary key's latest record or its fence, or StatusNotFound.
-// It waits for no lock, because a primary's lock has not committed.
+// It waits only for a fast lock, because a classic one has not committed (S23).
 func (c *Coordinator) Inspect(key []byte, done func(Result)) {
 	c.send(&call{op: kv.OpInspect, key: key, done: done})
 }

@@ -41,12 +41,14 @@ type cluster struct {
 	routes      []keyspace.Route
 	version     keyspace.ClusterVersion
 	timestamp   keyspace.Timestamp
+	batches     map[keyspace.Timestamp]keyspace.Timestamp
 	oracleDelay time.Duration
 	coordinator *txn.Coordinator
 }
 
 func newCluster(t *testing.T, config simenv.Config) *cluster {
 	c := &cluster{Simulator: simenv.New(1, config), t: t, version: keyspace.LatestClusterVersion, timestamp: 1}
+	c.batches = map[keyspace.Timestamp]keyspace.Timestamp{}
 	for _, table := range tables {
 		process := c.AddHost(keyspace.Address(fmt.Sprint("server-", table))).Start()
 		descriptor := keyspace.Descriptor{
@@ -57,7 +59,7 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 		require.NoError(t, err)
 		_, view, err := store.Load()
 		require.NoError(t, err)
-		service := shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: c.newCoordinator(process, 0)})
+		service := shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: c.newCoordinator(process, 0), Oracle: c})
 		group := &delayGroup{t: t, loop: process.NewLoop("shard"), descriptor: descriptor}
 		group.machine, err = service.OpenMachine(group, nil, view)
 		require.NoError(t, err)
@@ -70,6 +72,7 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *txn.Coordinator {
 	return txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: c, Oracle: c, LoopCount: 2, AbandonRate: abandonRate,
+		FastLayout: txn.FastLayout{PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys},
 	})
 }
 
@@ -83,6 +86,14 @@ func (c *cluster) GetTimestamps(count int, done func(keyspace.Timestamp, error))
 	first := c.timestamp
 	c.timestamp += keyspace.Timestamp(count)
 	c.After(c.oracleDelay+c.DrawDuration(0, time.Millisecond), func() { done(first, nil) })
+}
+
+func (c *cluster) GetBatchTimestamp(batchID keyspace.Timestamp, _ bool, done func(keyspace.Timestamp, error)) {
+	if c.batches[batchID] == 0 {
+		c.batches[batchID] = c.timestamp
+		c.timestamp++
+	}
+	c.After(c.oracleDelay+c.DrawDuration(0, time.Millisecond), func() { done(c.batches[batchID], nil) })
 }
 
 // delayGroup commits each proposal after a millisecond.
@@ -134,6 +145,27 @@ func submitTransaction(coordinator *txn.Coordinator, name string, secondaries ..
 		Mutations: append([]kv.Mutation{primary}, secondaries...), Class: txn.ClassFaultInjected, Handler: submitted,
 	}})
 	return submitted
+}
+
+// submitFast is submitTransaction for a fast attempt, whose record lists its other keys.
+func submitFast(coordinator *txn.Coordinator, name string, secondaries ...kv.Mutation) *outcome {
+	submitted := &outcome{}
+	primary := kv.Mutation{Kind: kv.Insert, Key: makeKey(primaryTable, name)}
+	for _, secondary := range secondaries {
+		primary.Value = wire.AppendBytes(primary.Value, secondary.Key)
+	}
+	coordinator.Submit([]txn.Transaction{{
+		Mutations: append([]kv.Mutation{primary}, secondaries...), MayCommitFast: true, Class: txn.ClassFaultInjected, Handler: submitted,
+	}})
+	return submitted
+}
+
+func listSecondaryKeys(_, record []byte) (keys [][]byte, err error) {
+	reader := wire.NewReader(record)
+	for reader.Len() > 0 {
+		keys = append(keys, reader.Bytes())
+	}
+	return keys, reader.Err()
 }
 
 func (c *cluster) waitUntil(condition func() bool) {

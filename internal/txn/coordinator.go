@@ -36,6 +36,12 @@ type Config struct {
 	Network   transport.Network
 	Directory Directory
 	Oracle    Oracle
+	// FastLayout is needed on servers.
+	FastLayout FastLayout
+	// IsFastCommitDisabled makes every attempt classic. An order then takes six round trips
+	// instead of two, but its outcome depends on its primary's shard alone. Set it only if
+	// ResolveOrder must work while another shard has no majority (journal/fast-commit.md).
+	IsFastCommitDisabled bool
 	// LoopCount is the number of workers; the default is 1.
 	LoopCount int
 	// AbandonRate is the share of ClassFaultInjected attempts that stop at a

@@ -14,5 +14,7 @@
 //   - S2: secondaries commit only after the primary has.
 //   - S3: once the primary's commit may have been sent, only the primary's
 //     answer can cause a rollback.
-//   - S7: a result is either the primary's answer or an error.
+//   - S21, S22: a fast attempt is answered from its locks only if all are fast. In
+//     any other case, and for its secondaries, the primary's reply decides.
+//   - S7: any other result is either the primary's answer or an error.
 package txn

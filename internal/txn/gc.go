@@ -31,19 +31,19 @@ func (c *Coordinator) CollectGarbage(tables []keyspace.Table, safePoint keyspace
 
 // sendToRange advances by the ranges in the shards' replies, and not by the
 // directory, so a split cannot hide keys.
-func (w *worker) sendToRange(op kv.Op, safePoint keyspace.Timestamp, keys keyspace.Range, done func(error)) {
+func (w *worker) sendToRange(op kv.Op, timestamp keyspace.Timestamp, keys keyspace.Range, done func(error)) {
 	if keys.Start >= keys.End {
 		done(nil)
 		return
 	}
-	w.send(&call{op: op, key: keys.Start.Key(), timestamp: safePoint, done: func(result Result) {
+	w.send(&call{op: op, key: keys.Start.Key(), timestamp: timestamp, done: func(result Result) {
 		switch {
 		case result.Err != nil:
-			done(fmt.Errorf("garbage collection of %v: %w", keys, result.Err))
+			done(fmt.Errorf("range %v: %w", keys, result.Err))
 		case len(result.Value) != keyspace.PrefixSize:
-			done(fmt.Errorf("garbage collection of %v: %w", keys, wire.ErrMalformed))
+			done(fmt.Errorf("range %v: %w", keys, wire.ErrMalformed))
 		default:
-			w.sendToRange(op, safePoint, keyspace.Range{Start: keyspace.GetPosition(result.Value), End: keys.End}, done)
+			w.sendToRange(op, timestamp, keyspace.Range{Start: keyspace.GetPosition(result.Value), End: keys.End}, done)
 		}
 	}})
 }

@@ -13,6 +13,7 @@ import (
 type snapshotRead struct {
 	keys   [][]byte
 	scan   *ScanRequest
+	pushTS keyspace.Timestamp
 	result ReadResult
 	// missingRows counts the keys that have no answer yet.
 	missingRows int
@@ -20,7 +21,7 @@ type snapshotRead struct {
 }
 
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
-// zero. A fresh snapshot's timestamp is unique, so it can be a StartTS.
+// zero.
 func (c *Coordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
 	read := &snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}}
 	c.dispatch(func(w *worker) { w.admitRead(read, len(keys), done) })
@@ -33,13 +34,15 @@ func (c *Coordinator) Scan(request ScanRequest, done func(ReadResult)) {
 }
 
 // startReads starts reads that own the timestamps after first, one each. Nothing
-// commits at those, so all fresh ones can read at first and share their keys.
-func (w *worker) startReads(reads []*snapshotRead, first keyspace.Timestamp) {
+// commits at those, so all fresh ones can read at first and share their keys. pushTS
+// is above them all (S18).
+func (w *worker) startReads(reads []*snapshotRead, first, pushTS keyspace.Timestamp) {
 	var shared map[string]*keyRead
 	if len(reads) > 1 {
 		shared = map[string]*keyRead{}
 	}
 	for i, read := range reads {
+		read.pushTS = pushTS
 		switch snapshotTS := read.result.SnapshotTS; {
 		case snapshotTS > first:
 			read.done(ReadResult{Err: fmt.Errorf("%w: snapshot_ts %d is above the oracle's timestamp %d", ErrSnapshotOutOfRange, snapshotTS, first)})
@@ -65,6 +68,7 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 		started := shared[string(key)]
 		if started == nil {
 			started = &keyRead{key: key, snapshotTS: snapshotTS}
+			kv.AppendPushTS(started.value[:0], read.pushTS)
 			w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline())
 			if shared != nil {
 				shared[string(key)] = started
@@ -78,6 +82,7 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 type keyRead struct {
 	key        []byte
 	snapshotTS keyspace.Timestamp
+	value      [8]byte
 	receivers  []rowReceiver
 }
 
@@ -87,7 +92,7 @@ type rowReceiver struct {
 }
 
 func (k *keyRead) FillCommand(_ int, command *kv.Command) {
-	command.Op, command.Key, command.StartTS, command.Value = kv.OpRead, k.key, k.snapshotTS, nil
+	command.Op, command.Key, command.StartTS, command.Value = kv.OpRead, k.key, k.snapshotTS, k.value[:]
 }
 
 func (k *keyRead) Prefetch(int) {}
@@ -117,7 +122,7 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 		return
 	}
 	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences}
-	w.send(&call{op: kv.OpScan, key: request.Start, timestamp: snapshotTS, value: bounds.Encode(), done: func(result Result) {
+	w.send(&call{op: kv.OpScan, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)

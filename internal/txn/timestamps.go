@@ -11,20 +11,22 @@ import (
 const (
 	// maxPrefetchAge limits how stale a first attempt's start_ts may be. It is
 	// only an identity, but a stale one makes more readers wait for its locks.
-	maxPrefetchAge   = 100 * time.Millisecond
-	minPrefetchCount = 64
-	maxPrefetchCount = 16_384
+	maxPrefetchAge = 200 * time.Millisecond
+	// A prefetch covers several times the recent use, and a burst from idle.
+	minPrefetchCount = 2048
+	maxPrefetchCount = 1 << 16
 	// One oracle call is in flight at a time, unless it takes longer than this.
-	oraclePipelineDelay = 2 * time.Millisecond
-	maxOracleCalls      = 4
+	oraclePipelineDelay = time.Millisecond
+	maxOracleCalls      = 64
 )
 
 // timestamps batches a worker's calls of the oracle.
 type timestamps struct {
-	waiting     timestampBatch
-	callCount   int
-	lastCallAt  time.Duration
-	prefetchEnd keyspace.Timestamp
+	waiting        timestampBatch
+	callCount      int
+	lastCallAt     time.Duration
+	isCallTimerSet bool
+	prefetchEnd    keyspace.Timestamp
 	// prefetched is the next unused start_ts, from a call made at prefetchedAt.
 	prefetched   keyspace.Timestamp
 	prefetchedAt time.Duration
@@ -62,22 +64,29 @@ func (w *worker) getPrefetchCount() int {
 }
 
 func (w *worker) requestTimestamps() {
-	batch := w.waiting
-	if len(batch.commits)+len(batch.starts)+len(batch.reads) == 0 ||
-		w.callCount >= maxOracleCalls || w.callCount > 0 && w.now-w.lastCallAt < oraclePipelineDelay {
+	batch, prefetchCount := w.waiting, w.getPrefetchCount()
+	if len(batch.commits)+len(batch.starts)+len(batch.reads)+prefetchCount == 0 || w.callCount >= maxOracleCalls {
+		return
+	}
+	if remaining := w.lastCallAt + oraclePipelineDelay - w.now; w.callCount > 0 && remaining > 0 {
+		if !w.isCallTimerSet {
+			w.isCallTimerSet = true
+			w.loop.After(remaining, func() { w.run(func() { w.isCallTimerSet = false }) })
+		}
 		return
 	}
 	w.waiting = timestampBatch{commits: make([]*attempt, 0, len(batch.commits))}
 	w.callCount++
 	w.lastCallAt = w.now
-	calledAt, prefetchCount := w.now, w.getPrefetchCount()
+	calledAt := w.now
 	w.isPrefetching = w.isPrefetching || prefetchCount > 0
-	count := 1 + len(batch.reads) + len(batch.starts) + prefetchCount
+	count := 2 + len(batch.reads) + len(batch.starts) + prefetchCount
 	w.config.Oracle.GetTimestamps(count, func(first keyspace.Timestamp, err error) {
 		w.post(func() {
 			w.callCount--
 			w.isPrefetching = w.isPrefetching && prefetchCount == 0
 			if err != nil {
+				w.prefetchUses = 0 // Otherwise an idle worker would keep asking.
 				w.failTimestamps(batch, fmt.Errorf("%w: timestamp oracle: %w", ErrUnavailable, err))
 				return
 			}
@@ -91,7 +100,7 @@ func (w *worker) requestTimestamps() {
 }
 
 // assignTimestamps gives the batch's commits the first timestamp, and each read
-// and attempt one of its own.
+// and attempt one of its own. The reads' push_ts lies between those.
 func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp) {
 	for i, committing := range batch.commits {
 		prefetch.Element(batch.commits, i+prefetch.GroupSize)
@@ -100,10 +109,10 @@ func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp
 		}
 		committing.commitPrimary(first)
 	}
-	w.startReads(batch.reads, first)
-	next := first + 1 + keyspace.Timestamp(len(batch.reads))
+	pushTS := first + 1 + keyspace.Timestamp(len(batch.reads))
+	w.startReads(batch.reads, first, pushTS)
 	for i, starting := range batch.starts {
-		starting.handleStartTS(next + keyspace.Timestamp(i))
+		starting.handleStartTS(pushTS + 1 + keyspace.Timestamp(i))
 	}
 }
 

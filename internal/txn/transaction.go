@@ -14,9 +14,6 @@ var (
 	// ErrUnavailable means that the request did not finish; a write may or may
 	// not take effect.
 	ErrUnavailable = errors.New("outcome unknown")
-	// ErrConflict means that a transaction with a given StartTS did not commit.
-	// The caller repeats its reads at a new snapshot.
-	ErrConflict = errors.New("write conflict")
 	// ErrSnapshotOutOfRange means that the oracle has not reached the snapshot,
 	// or that garbage collection has passed it.
 	ErrSnapshotOutOfRange = errors.New("snapshot out of range")
@@ -27,12 +24,11 @@ var (
 type Transaction struct {
 	// Mutations[0] is the primary.
 	Mutations []kv.Mutation
-	// StartTS is the snapshot that a read-then-write transaction read at. Such a
-	// transaction gets one attempt. Zero lets the coordinator start attempts
-	// until its deadline.
-	StartTS keyspace.Timestamp
-	Class   Class
-	Handler Handler
+	// MayCommitFast lets the first attempt be answered once its locks are durable. The
+	// transaction must fit Config.FastLayout, and make no failed condition true again (S16).
+	MayCommitFast bool
+	Class         Class
+	Handler       Handler
 }
 
 // Class selects a transaction's admission queue.
@@ -100,4 +96,15 @@ type Oracle interface {
 	// timestamp issued before the call. It retries through failovers, and calls
 	// done once, on any loop, with an error only after several seconds.
 	GetTimestamps(count int, done func(first keyspace.Timestamp, err error))
+	// GetBatchTimestamp returns, in the same way, the one batch_ts of batchID (S17). It is
+	// zero if the record has expired or, unless isRecovery, if the oracle refuses to keep one.
+	GetBatchTimestamp(batchID keyspace.Timestamp, isRecovery bool, done func(batchTS keyspace.Timestamp, err error))
+}
+
+// FastLayout tells a server how to recover the transactions with MayCommitFast.
+type FastLayout struct {
+	// PrimaryTable holds all their primaries.
+	PrimaryTable keyspace.Table
+	// ListSecondaryKeys returns the other keys of the transaction that writes value to primary.
+	ListSecondaryKeys func(primary, value []byte) ([][]byte, error)
 }

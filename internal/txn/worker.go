@@ -26,6 +26,8 @@ type worker struct {
 	admission
 	timestamps
 	slowAttempts
+	// openBatch is nil until a fast attempt joins it.
+	openBatch *batch
 	exhausted exhaustedKeys
 
 	flushedAt        time.Duration
@@ -85,6 +87,7 @@ func (w *worker) flushOnSchedule() {
 
 func (w *worker) flush() {
 	w.flushedAt = w.now
+	w.closeBatch()
 	w.router.Flush()
 }
 

@@ -46,7 +46,8 @@ func startCluster(t *testing.T, directory string, metaConfig meta.Config) *clust
 	process := c.server.Start()
 	var err error
 	c.node, err = node.Open(node.Config{
-		Runtime: process, Network: process, FS: vfs.Default, Directory: directory, Meta: metaConfig,
+		FastLayout: order.FastLayout,
+		Runtime:    process, Network: process, FS: vfs.Default, Directory: directory, Meta: metaConfig,
 		Engine:  storage.NewEngine(storage.Config{FS: vfs.Default, IsSynchronous: true}),
 		Seeds:   []keyspace.Address{serverAddress},
 		OnFatal: func(err error) { t.Error(err) },
@@ -65,7 +66,7 @@ func (c *cluster) restartGateway() {
 	process := c.gateway.Start()
 	c.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: []keyspace.Address{serverAddress}})
 	oracle := tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: c.metaClient.Locator()})
-	c.coordinator = txn.NewCoordinator(txn.Config{Runtime: process, Network: process, Directory: c.metaClient, Oracle: oracle})
+	c.coordinator = txn.NewCoordinator(txn.Config{IsFastCommitDisabled: true, Runtime: process, Network: process, Directory: c.metaClient, Oracle: oracle})
 	c.service = order.NewService(order.Config{Runtime: process, Coordinator: c.coordinator, Metadata: c.metaClient})
 }
 

@@ -5,7 +5,7 @@ var mutations = []mutation{
 	{"S1 commit_ts requested with the prewrites", []edit{
 		{"txn/attempt.go", "type attempt struct {", "type attempt struct { earlyTS keyspace.Timestamp"},
 		{"txn/attempt.go", "prewriteUnlockedKeys() {", "prewriteUnlockedKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
-		{"txn/attempt_outcome.go", "a.commitTS = stateDeciding, commitTS", "a.commitTS = stateDeciding, commitTS; if a.earlyTS != 0 { a.commitTS = a.earlyTS }"},
+		{"txn/attempt_outcome.go", "a.commitTS = commitTS", "a.commitTS = commitTS; if a.earlyTS != 0 && !a.isFast() { a.commitTS = a.earlyTS }"},
 	}},
 	{"S2 only the latest version counts as committed", []edit{
 		{"mvcc/history.go", "found = h.earlier[i]", "if h.earlier[i].commitTS == 0 { found = h.earlier[i] }"},
@@ -14,7 +14,7 @@ var mutations = []mutation{
 		{"mvcc/commit.go", "return e.rollbackPrimary(row, startTS)", "return kv.Reply{Status: kv.StatusCommitted, CommitTS: commitTS}"},
 	}},
 	{"S3 rollback after an unanswered commit", []edit{
-		{"txn/attempt_outcome.go", `a.finish(Result{Err: a.describeTimeout("commit", 0)})`, `a.abort(Result{Err: a.describeTimeout("commit", 0)})`},
+		{"txn/attempt_outcome.go", `a.finish(Result{Err: a.describeTimeout("decision", 0)})`, `a.rollBack(); a.finish(Result{Err: a.describeTimeout("decision", 0)})`},
 	}},
 	{"S4 no record without a lock", []edit{
 		{"mvcc/rollback.go", "pathRollbackBeforePrewrite.Record()", "return reply"},
@@ -36,11 +36,11 @@ var mutations = []mutation{
 		{"mvcc/fence.go", "lock != nil {", "lock != nil && lock.StartTS == ownStartTS {"},
 	}},
 	{"S7 rejection without a fence", []edit{
-		{"txn/attempt_outcome.go", "a.send(kv.OpFence, 0, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
+		{"txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S7 rejection before its fence is durable", []edit{
-		{"txn/attempt_outcome.go", "a.send(kv.OpFence, 0, a.getDeadline())",
-			"a.send(kv.OpFence, 0, a.getDeadline()); a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
+		{"txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())",
+			"a.askPrimary(kv.OpFence, a.getDeadline()); a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S8 fingerprint without the lines", []edit{
 		{"order/outcome.go", "fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))", "_ = line"},

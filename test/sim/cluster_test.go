@@ -69,7 +69,7 @@ func startCluster(s *simulation) *cluster {
 	c := &cluster{
 		simulation:     s,
 		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal), shards: make(map[keyspace.ShardID]*shardHistory)},
-		oracleMonitor:  &oracleMonitor{simulation: s, issued: make(map[keyspace.Timestamp]bool)},
+		oracleMonitor:  &oracleMonitor{simulation: s},
 	}
 	s.logState = c.logReplicas
 	for range s.scenario.serverCount {
@@ -155,6 +155,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	process := s.Start()
 	prepare()
 	opened, err := node.Open(node.Config{
+		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate,
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
 		Directory:    dataDirectory,
@@ -209,6 +210,7 @@ func (c *cluster) startGateway(g *gateway) {
 	g.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: g.metaClient, Oracle: oracle,
 		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate, Timeout: c.scenario.coordinatorTimeout,
+		IsFastCommitDisabled: c.DrawBool(c.scenario.classicGatewayRate),
 	})
 	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient})
 	g.requestLoop = process.NewLoop("requests")

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
@@ -10,8 +13,11 @@ import (
 type oracleMonitor struct {
 	*simulation
 	highest keyspace.Timestamp
-	issued  map[keyspace.Timestamp]bool
+	// issued is sorted.
+	issued []timestampRange
 }
+
+type timestampRange struct{ first, last keyspace.Timestamp }
 
 type monitoredOracle struct {
 	txn.Oracle
@@ -32,11 +38,10 @@ func (m *oracleMonitor) checkTimestamps(first keyspace.Timestamp, count int, flo
 	if first <= floor {
 		m.failf("oracle: issued %d for a request made after %d was issued", first, floor)
 	}
-	for timestamp := first; timestamp < first+keyspace.Timestamp(count); timestamp++ {
-		if m.issued[timestamp] {
-			m.failf("oracle: issued %d twice", timestamp)
-		}
-		m.issued[timestamp] = true
-		m.highest = max(m.highest, timestamp)
+	added := timestampRange{first, first + keyspace.Timestamp(count) - 1}
+	index, _ := slices.BinarySearchFunc(m.issued, first, func(r timestampRange, first keyspace.Timestamp) int { return cmp.Compare(r.last, first) })
+	if index < len(m.issued) && m.issued[index].first <= added.last {
+		m.failf("oracle: issued %v, which overlaps %v", added, m.issued[index])
 	}
+	m.issued, m.highest = slices.Insert(m.issued, index, added), max(m.highest, added.last)
 }

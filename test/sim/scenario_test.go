@@ -20,7 +20,9 @@ type scenario struct {
 	coordinatorLoopCount      int
 	coordinatorTimeout        time.Duration
 	abandonRate               float64
-	meta                      meta.Config
+	// classicGatewayRate is the share of gateway processes that make no fast attempts.
+	classicGatewayRate float64
+	meta               meta.Config
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool
@@ -102,18 +104,21 @@ func drawScenario(seed uint64) scenario {
 		initializesUnderFaults: random.IntN(3) == 0,
 		readsEveryReplica:      random.IntN(3) == 0,
 		restartsAtEnd:          random.IntN(3) == 0,
+		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
 	}
 }
 
 func drawMetaConfig(random *rand.Rand) meta.Config {
 	return meta.Config{
-		HeartbeatInterval: drawElement(random, 0, 250*time.Millisecond),
-		StableNodeDelay:   drawElement(random, 0, 500*time.Millisecond),
-		BalanceInterval:   drawElement(random, 0, 200*time.Millisecond),
-		DeadNodeDelay:     drawElement(random, 2*time.Second, 10*time.Second),
-		SplitSizeBytes:    drawElement[int64](random, 0, 0, 6<<10),
-		GCInterval:        drawElement(random, 0, 500*time.Millisecond),
-		Retention:         drawElement(random, 0, 300*time.Millisecond, 3*time.Second),
+		HeartbeatInterval:   drawElement(random, 0, 250*time.Millisecond),
+		StableNodeDelay:     drawElement(random, 0, 500*time.Millisecond),
+		BalanceInterval:     drawElement(random, 0, 200*time.Millisecond),
+		DeadNodeDelay:       drawElement(random, 2*time.Second, 10*time.Second),
+		SplitSizeBytes:      drawElement[int64](random, 0, 0, 6<<10),
+		GCInterval:          drawElement(random, 0, 500*time.Millisecond),
+		BatchRetention:      drawElement(random, 0, 20*time.Millisecond, 500*time.Millisecond),
+		MaxBatchRecordBytes: drawElement(random, 0, 0, 0, 200),
+		Retention:           drawElement(random, 0, 300*time.Millisecond, 3*time.Second),
 	}
 }
 
