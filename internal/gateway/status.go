@@ -143,7 +143,7 @@ func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jor
 	}
 }
 
-// listRepairWarnings reports the shards that cannot recover by themselves, corrupt replicas and demoted voters.
+// listRepairWarnings reports the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
 func listRepairWarnings(cluster meta.Status) (warnings []string) {
 	demotedCounts := map[keyspace.Address]int{}
 	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
@@ -157,6 +157,9 @@ func listRepairWarnings(cluster meta.Status) (warnings []string) {
 		}
 	}
 	for _, node := range cluster.Nodes {
+		if node.HasDiskFault {
+			warnings = append(warnings, fmt.Sprintf("node %s has a disk that is full, failing or slow; read its log, and free space or replace the disk", node.Address))
+		}
 		if len(node.CorruptShards) > 0 {
 			warnings = append(warnings, fmt.Sprintf("node %s has damaged replicas of the shards %v; read its log and check its disk", node.Address, node.CorruptShards))
 		}

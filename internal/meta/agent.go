@@ -183,6 +183,7 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 func (a *agent) buildReport() nodeReport {
 	host := a.server.host
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
+	report.HasDiskFault = host.HasDiskFault()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
 		if status.Obstacle != nil {

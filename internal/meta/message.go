@@ -126,7 +126,8 @@ type nodeReport struct {
 	Replicas []replicaReport
 	Awaited  []keyspace.Address `json:",omitzero"`
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
-	Retired []keyspace.ShardID `json:",omitzero"`
+	Retired      []keyspace.ShardID `json:",omitzero"`
+	HasDiskFault bool               `json:",omitzero"`
 }
 
 type replicaReport struct {

@@ -37,6 +37,8 @@ type NodeStatus struct {
 	Awaited []keyspace.Address
 	// CorruptShards lists the shards whose replica on this node has unusable data.
 	CorruptShards []keyspace.ShardID `json:",omitzero"`
+	// HasDiskFault reports a disk that is slow, stalled, full or failing.
+	HasDiskFault bool `json:",omitzero"`
 }
 
 // ShardStatus describes one data shard. Its Leader is empty while that is not live.
@@ -94,7 +96,7 @@ func (l *leader) getStatus() Status {
 			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
 		}
 		if node.IsLive {
-			node.Awaited = s.report.Awaited
+			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
 			for _, hosted := range s.report.Replicas {
 				if hosted.IsCorrupt {
 					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)

@@ -17,11 +17,15 @@ func (h *Host) getCondition() nodeCondition {
 	return nodeCondition{h.hasDiskFault.Load(), h.isDraining.Load(), h.hasApplyBacklog.Load()}
 }
 
+// HasDiskFault reports that the disk is slow, stalled, full or failing.
+func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() }
+
 // checkDisk makes the leaders hand over while the disk is slow, stalled, full or failing.
 func (h *Host) checkDisk() {
 	h.log.Probe(5 * h.config.DiskStallTimeout)
 	health := h.log.GetHealth()
 	h.isLogBacklogged.Store(health.PendingBytes > 2*int64(h.config.MaxUncommittedBytes))
+	h.isLogStalled.Store(health.PendingAge > h.config.DiskStallTimeout)
 	// A disk that a leader has found slow stays so while most samples agree.
 	slowTicks := h.slowDiskTicks.Load()
 	if slowTicks > 0 && health.PendingAge <= h.config.getRetryInterval() {

@@ -99,6 +99,8 @@ func (r *replica) receiveMessage(e envelope) {
 		handleBody(e, readRaftMessage, func(m *raftMessage) {
 			m.from, m.to = uint64(e.from), uint64(e.to)
 			r.receiveRaftMessage(sender, &m.Message)
+			// Raft's response points into m until the log is durable, and must not keep a repeated append's data alive.
+			m.Entries, m.Context = nil, nil
 		})
 	case kindRejoinRequest:
 		handleBody(e, readRejoinRequest, func(request rejoinRequest) { r.receiveRejoinRequest(sender, request) })

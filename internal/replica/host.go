@@ -36,6 +36,8 @@ type Host struct {
 	hasDiskFault    atomic.Bool
 	hasApplyBacklog atomic.Bool
 	isLogBacklogged atomic.Bool
+	// isLogStalled stops the messages whose responses would pile up behind a write.
+	isLogStalled    atomic.Bool
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor

@@ -83,7 +83,9 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.receiveFromLeader(message)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.receiveVoteRequest(message)
+		if message.GetType() == raftpb.MsgVote || !r.host.isLogStalled.Load() {
+			r.receiveVoteRequest(message)
+		}
 	case raftpb.MsgTimeoutNow:
 		if r.canCampaign() && r.host.getCondition().canLead() && !r.isReplaying() {
 			r.campaign(func() { r.node.step(message) })
@@ -107,7 +109,7 @@ func (r *replica) receiveFromLeader(message *raftpb.Message) {
 		message.Commit = nil
 	}
 	isFull := r.host.isLogBacklogged.Load() || r.isApplyPaused && r.log.Size() > r.config.Log.SizeBudget/4
-	if isFull && len(message.Entries) > 0 {
+	if isFull && len(message.Entries) > 0 || message.GetType() == raftpb.MsgApp && r.host.isLogStalled.Load() {
 		pathAppendRefused.Record()
 		return
 	}
@@ -219,6 +221,9 @@ func (r *replica) getHardState() *raftpb.HardState {
 // appendToLog delivers responses once write and all earlier writes are durable.
 func (r *replica) appendToLog(write raftlog.Write, responses []*raftpb.Message) {
 	node := r.node
+	if len(responses) == 0 {
+		node = nil // Each restart on a full disk would keep another RawNode alive.
+	}
 	r.pendingWriteCount++
 	deliver := func() {
 		r.pendingWriteCount--
