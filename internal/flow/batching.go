@@ -7,7 +7,7 @@ const (
 	minBatchedRequestCount = 16
 	clientGatherTime       = 500 * time.Microsecond
 
-	gatherTimePerTransaction = 10 * time.Microsecond
+	gatherTimePerTransaction = 15 * time.Microsecond
 	maxLoadGatherTime        = 2 * time.Millisecond
 	// MinGatherTime is the shortest delay that is worth a timer.
 	MinGatherTime = 300 * time.Microsecond

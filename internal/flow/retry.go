@@ -5,10 +5,23 @@ import "time"
 // ResendInterval recovers from a lost message, and keeps a waiter in its queue.
 const ResendInterval = time.Second
 
+// AbortTimeout is how long a fast attempt keeps its locks while a shard is silent.
+const AbortTimeout = 200 * time.Millisecond
+
 // IsResendDue counts ResendInterval from when the backlog should have let the
 // command through. An earlier resend would lengthen the backlog that delays it.
 func (w *Window) IsResendDue(now, sentAt time.Duration) bool {
-	return now-sentAt >= ResendInterval+max(w.backlogEnd-now, 0)/backlogMemory
+	return now-sentAt >= ResendInterval+w.getBacklog(now)
+}
+
+// IsAbortDue reports whether a fast attempt gives up on a silent shard. An abort and
+// a retry cost more commands than the attempt, so a backlog must not cause them.
+func (w *Window) IsAbortDue(now, sentAt time.Duration) bool {
+	return w.isSuspect && now-sentAt >= AbortTimeout+backlogMemory*w.getBacklog(now)
+}
+
+func (w *Window) getBacklog(now time.Duration) time.Duration {
+	return max(w.backlogEnd-now, 0) / backlogMemory
 }
 
 // GetRetryDelay returns a client's longest delay after a request's failureCount-th

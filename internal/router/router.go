@@ -89,17 +89,15 @@ func (r *Router) send(position keyspace.Position, handler Handler, tag int, dead
 }
 
 // ExpireOnSilence brings a queued request's StatusTimeout forward to when its shard has
-// been without a leader that answers for twice silenceTimeout.
+// been silent for longer than a backlog explains.
 func (r *Router) ExpireOnSilence(id kv.RequestID) {
 	queued := r.requests.find(id)
 	queued.expiresOnSilence, queued.sentAt = true, r.now
 }
 
 func (r *Router) hasExpired(open *request) bool {
-	if open.expiresOnSilence && r.now-open.sentAt >= 2*silenceTimeout {
-		if target := r.findShard(open.position); target == nil || target.window.IsSuspect() {
-			return true
-		}
+	if open.expiresOnSilence && r.GetShardWindow(open.position).IsAbortDue(r.now, open.sentAt) {
+		return true
 	}
 	return r.now >= open.deadline
 }
