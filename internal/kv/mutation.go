@@ -42,3 +42,6 @@ type Mutation struct {
 	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
 	Bound int64
 }
+
+// IsIncrement reports a restock or a refund, which a counter's waiters need.
+func (m *Mutation) IsIncrement() bool { return m.Kind == Add && m.Delta > 0 }

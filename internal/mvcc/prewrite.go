@@ -15,6 +15,7 @@ const MustWait kv.Status = 0
 
 var (
 	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
+	pathIncrementDeferred     = coverage.NewPath("increment_deferred")
 	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
 )
 
@@ -100,6 +101,9 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return kv.StatusConflict
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
+	case isGrantable && row.DefersIncrements && request.IsIncrement():
+		pathIncrementDeferred.Record()
+		return MustWait
 	case isGrantable:
 		return kv.StatusOK
 	case isFeasible:

@@ -17,8 +17,9 @@ type Row struct {
 	next     *Row
 	pinCount int32
 	isLoaded bool
-	// WaiterCount belongs to the caller, which keeps the row's wait queue.
-	WaiterCount int32
+	// These two belong to the caller, which keeps the row's wait queue.
+	DefersIncrements bool
+	WaiterCount      int32
 
 	locks lockList
 	// One lock is found without hashing; sharedCount others are in Evaluator.sharedLocks.

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -221,6 +222,10 @@ func newPrewrite(startTS keyspace.Timestamp, mutation kv.Mutation) kv.Command {
 
 func newDecrement(startTS keyspace.Timestamp, quantity int64) kv.Command {
 	return newPrewrite(startTS, kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: -quantity})
+}
+
+func newIncrement(startTS keyspace.Timestamp) kv.Command {
+	return newPrewrite(startTS, kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: 1, Bound: math.MaxInt64})
 }
 
 func newInsert(startTS keyspace.Timestamp) kv.Command {

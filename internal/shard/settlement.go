@@ -71,6 +71,7 @@ func (l *leader) settleBlockers() {
 		for lock != nil && settleIfStale(lock) {
 			lock = lock.NextInRow()
 		}
+		l.updateDeferral(queue)
 	}
 	for i := range l.blockedReads {
 		for lock := range l.getBlockers(&l.blockedReads[i]) {

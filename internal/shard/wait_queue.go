@@ -51,6 +51,9 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
+	if added.isDecrement() {
+		l.updateDeferral(queue)
+	}
 }
 
 func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
@@ -58,9 +61,25 @@ func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 	q.row.WaiterCount = int32(len(q.waiters))
 }
 
+func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind == kv.Add && r.Delta < 0 }
+
+// updateDeferral makes new increments wait while decrements do. A waiter cannot be rejected while an
+// increment is locked, so overlapping restocks would keep it forever (journal/storms.md). Behind a
+// stale lock it cannot be rejected either, and needs the increments.
+func (l *leader) updateDeferral(queue *waitQueue) {
+	row, oldest := queue.row, queue.row.OldestLock()
+	wasDeferring := row.DefersIncrements
+	row.DefersIncrements = (oldest == nil || !oldest.IsSettling) && slices.ContainsFunc(queue.waiters, (*request).isDecrement)
+	if wasDeferring && !row.DefersIncrements && len(queue.waiters) > 0 {
+		l.scheduleEvaluation(queue)
+	}
+}
+
 // removePrewrites drops the queued prewrites of an attempt that was rolled back.
 func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
-	l.queueByRow[row].removeWaiters(func(w *request) bool {
+	queue := l.queueByRow[row]
+	defer l.updateDeferral(queue)
+	queue.removeWaiters(func(w *request) bool {
 		if !w.Op.IsPrewrite() || w.StartTS != startTS {
 			return false
 		}
@@ -75,14 +94,21 @@ func (l *leader) markSettled(row *mvcc.Row) {
 	queue := l.queueByRow[row]
 	if row.OldestLock() == nil {
 		l.evaluateWaiters(queue)
-	} else if !queue.isSettled {
+	} else {
+		l.scheduleEvaluation(queue)
+	}
+}
+
+func (l *leader) scheduleEvaluation(queue *waitQueue) {
+	if !queue.isSettled {
 		queue.isSettled = true
 		l.settledQueues = append(l.settledQueues, queue)
 	}
 }
 
 func (l *leader) wakeWaiters() {
-	for _, queue := range l.settledQueues {
+	for index := 0; index < len(l.settledQueues); index++ { // An evaluation may schedule another.
+		queue := l.settledQueues[index]
 		queue.isSettled = false
 		l.evaluateWaiters(queue)
 	}
@@ -99,6 +125,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 		}
 		return reply.Status != mvcc.MustWait
 	})
+	l.updateDeferral(queue)
 }
 
 // pruneQueues drops expired waiters and reads, and empty queues.
@@ -109,6 +136,7 @@ func (l *leader) pruneQueues() {
 		if len(queue.waiters) > 0 {
 			return false
 		}
+		queue.row.DefersIncrements = false
 		delete(l.queueByRow, queue.row)
 		l.evaluator.Unpin(queue.row)
 		return true

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/flow"
-	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 var (
@@ -94,7 +93,7 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 	w := t.worker
 	t.keyWindow = nil
 	for i, position := range t.positions {
-		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !isIncrement(&t.Mutations[i]) {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() {
 			if t.keyWindow = window; window.GetState(w.now, priority) != flow.StateOpen {
 				return window
 			}
@@ -108,9 +107,6 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 	}
 	return nil
 }
-
-// isIncrement reports a restock or a refund, which a key's waiters need and must not keep out.
-func isIncrement(mutation *kv.Mutation) bool { return mutation.Kind == kv.Add && mutation.Delta > 0 }
 
 // Start implements flow.Transaction.
 func (t *transaction) Start() {

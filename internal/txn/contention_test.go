@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -63,6 +64,27 @@ func TestExhaustedKeyIsCheckedWithoutAnyLock(t *testing.T) {
 	counts := c.countCommands()
 	require.Equal(t, map[kv.Status]int{kv.StatusFenced: 10}, c.countStatuses(submitMany(c.coordinator, 10, takeUnit, redeem)...))
 	require.Equal(t, map[kv.Op]int{kv.OpCheck: 10, kv.OpFence: 10}, counts)
+}
+
+func TestOverlappingRestocksDoNotStarveContenders(t *testing.T) {
+	const roundCount, contenderCount = 300, 5
+	c := newStockedCluster(t, simenv.Config{}, 0)
+	restock := kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: 1, Bound: math.MaxInt64}
+	var restocks, contenders []*outcome
+	for round := range roundCount {
+		restocks = append(restocks, submitTransaction(c.coordinator, fmt.Sprint("restock-", round), restock))
+		for index := range contenderCount {
+			contenders = append(contenders, submitTransaction(c.coordinator, fmt.Sprint(round, "-", index), takeUnit))
+		}
+		c.RunFor(time.Millisecond)
+	}
+	for _, contender := range contenders[:len(contenders)/2] {
+		require.Equal(t, 1, contender.finishCount)
+	}
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: roundCount}, c.countStatuses(restocks...))
+	statuses := c.countStatuses(contenders...)
+	require.Equal(t, len(contenders), statuses[kv.StatusCommitted]+statuses[kv.StatusFenced])
+	require.InDelta(t, roundCount, statuses[kv.StatusCommitted], roundCount/4)
 }
 
 func TestVersion1ClusterGetsNoNewCommand(t *testing.T) {

@@ -31,7 +31,7 @@ const coverageSeedCount = 100
 
 var requiredPaths = []string{
 	"roll_forward", "rollback_before_prewrite", "prewrite_after_rollback", "commit_after_rollback", "fence_race",
-	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "check_failed", "exhausted_key_checked", "lock_swept",
+	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "check_failed", "exhausted_key_checked", "increment_deferred", "lock_swept",
 	"rejoin_old_disk", "recovery_membership_forced", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
 	"raftlog_disk_read", "raftlog_replay_cache_read",
