@@ -49,8 +49,7 @@ const (
 
 	// The operations below need keyspace.ClusterVersion2.
 
-	// OpCheck answers as OpPrewrite would if the condition fails however the key's
-	// locks settle, and with StatusOK otherwise. It neither locks nor waits.
+	// OpCheck answers as OpPrewrite would, with StatusBlocked in place of any wait. It takes no lock.
 	OpCheck
 	// OpPrewriteFast is OpPrewrite for a fast attempt. The reply's CommitTS is the
 	// lock's MinCommitTS, which is zero if the leader has made it classic (S19).

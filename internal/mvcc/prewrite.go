@@ -46,7 +46,7 @@ func (e *Evaluator) checkCondition(row *Row, request kv.Lock) kv.Reply {
 	if reply := e.checkLock(row, &request); reply.Status != MustWait {
 		return reply
 	}
-	return kv.Reply{Status: kv.StatusOK}
+	return kv.Reply{Status: kv.StatusBlocked}
 }
 
 func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {

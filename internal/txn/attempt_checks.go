@@ -46,8 +46,13 @@ func (a *attempt) sendCheck(index int) {
 func (a *attempt) handleCheck(index int, reply kv.Reply) {
 	a.missingChecks--
 	switch reply.Status {
-	case kv.StatusOK:
-		a.worker.exhausted.remove(&a.Mutations[index])
+	case kv.StatusOK, kv.StatusBlocked:
+		if reply.Status == kv.StatusOK {
+			a.worker.exhausted.remove(&a.Mutations[index])
+		} else if a.firstKey == noKey { // Prewriting every key would only find the same lock.
+			a.firstKey = index
+			a.checkOtherKeys()
+		}
 		if a.state == stateChecking && a.missingChecks == 0 {
 			a.takeStartTS()
 		}
