@@ -23,6 +23,7 @@ type serverFlags struct {
 	joinAddresses                                []string
 	deadNodeDelay                                time.Duration
 	splitSize                                    process.ByteSize
+	abandonRate                                  float64
 	process                                      process.Options
 	security                                     security.Options
 }
@@ -62,6 +63,7 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 	set.DurationVar(&flags.deadNodeDelay, "dead-node-delay", meta.DefaultDeadNodeDelay, "silence after which a node's replicas are rebuilt elsewhere")
 	set.Var(&flags.splitSize, "split-size", "size above which a shard splits")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; profiles then need an admin token")
+	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of recoveries of order attempts that stop midway, and are repeated")
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
 	requireFlags(command, "data-dir", "join")
@@ -84,9 +86,11 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 		return config, newUsageError("--dead-node-delay is %v, and must be at least %v", f.deadNodeDelay, minDeadNodeDelay)
 	case f.splitSize < process.MiB:
 		return config, newUsageError("--split-size is %v, and must be at least %v", f.splitSize, process.MiB)
+	case !(0 <= f.abandonRate && f.abandonRate < 1):
+		return config, newUsageError("--fault-abandon-rate is %v; it must be at least 0 and below 1", f.abandonRate)
 	}
 	config = server.Config{
-		DataDirectory: f.dataDirectory, Advertise: keyspace.Address(advertised), Zone: f.zone, MemoryBudget: f.process.Memory,
+		DataDirectory: f.dataDirectory, Advertise: keyspace.Address(advertised), Zone: f.zone, MemoryBudget: f.process.Memory, AbandonRate: f.abandonRate,
 		Meta: meta.Config{DeadNodeDelay: f.deadNodeDelay, SplitSizeBytes: int64(f.splitSize)},
 	}
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {

@@ -45,6 +45,8 @@ type Config struct {
 	MemoryBudget process.ByteSize
 	Meta         meta.Config
 	Credentials  security.Credentials
+	// AbandonRate is node.Config.AbandonRate. It is zero except in fault tests.
+	AbandonRate float64
 	// Authenticator guards the profile endpoints. It may be nil.
 	Authenticator *security.Authenticator
 	Logger        *slog.Logger
@@ -79,8 +81,8 @@ func Run(ctx context.Context, config Config) error {
 
 	runtime := loop.NewSystem()
 	running, err := node.Open(node.Config{
-		FastLayout: order.FastLayout,
-		Runtime:    runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
+		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
+		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },

@@ -22,6 +22,8 @@ const (
 var (
 	errAbandoned          = fmt.Errorf("%w: the attempt was abandoned by fault injection", ErrUnavailable)
 	pathAbandoned         = coverage.NewPath("attempt_abandoned")
+	pathAnswerAbandoned   = coverage.NewPath("attempt_abandoned_after_answer")
+	pathBatchAbandoned    = coverage.NewPath("attempt_abandoned_before_batch_request")
 	pathRecoveryAbandoned = coverage.NewPath("fast_attempt_recovery_abandoned")
 )
 
@@ -61,13 +63,28 @@ func (t *transaction) drawAbandonment() {
 func (a *attempt) dropsCommand(op kv.Op, index int) bool {
 	current := getStep(op)
 	if !a.abandonment.hasBegun && current == a.abandonment.step {
-		pathAbandoned.Record()
-		a.abandonment.hasBegun = true
-		a.finish(Result{Err: errAbandoned})
+		a.beginAbandonment(op)
 	}
 	// One prewrite is certain, or the fault would leave nothing behind.
 	isCertain := current == stepPrewrite && index == int(uint64(a.startTS)%uint64(len(a.keys)))
 	return a.abandonment.hasBegun && (current != a.abandonment.step || !isCertain && a.worker.random.IntN(2) == 0)
+}
+
+// beginAbandonment stops the attempt at op. A fast attempt also requests its batch_ts with
+// its prewrites, and answers with its primary's commit; each of those happens by chance.
+func (a *attempt) beginAbandonment(op kv.Op) {
+	pathAbandoned.Record()
+	a.abandonment.hasBegun = true
+	switch {
+	case op == kv.OpCommitAnswered && a.worker.random.IntN(2) == 0:
+		pathAnswerAbandoned.Record()
+		return
+	case op == kv.OpPrewriteFast && a.worker.random.IntN(2) == 0:
+		// No one requests this ID, unless it remains the highest of the open batch.
+		pathBatchAbandoned.Record()
+		a.batch = &batch{id: a.startTS}
+	}
+	a.finish(Result{Err: errAbandoned})
 }
 
 // abandonRecovery returns the keys that a recovery checks. If the fault strikes, that
