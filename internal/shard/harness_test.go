@@ -39,6 +39,8 @@ type harness struct {
 	*simenv.Simulator
 	t               *testing.T
 	loop            loop.Loop
+	service         *shard.Service
+	keys            keyspace.Range
 	machine         replica.StateMachine
 	store           storage.Store
 	checkpointIndex uint64
@@ -48,6 +50,10 @@ type harness struct {
 	// While isQuorumLost, rounds collect in pendingRounds.
 	isQuorumLost  bool
 	pendingRounds []func()
+
+	// While isOracleSilent, calls of the oracle collect in oracleCalls.
+	isOracleSilent bool
+	oracleCalls    []func(keyspace.Timestamp, error)
 
 	lastID      kv.RequestID
 	replies     map[kv.RequestID]kv.Reply
@@ -65,7 +71,7 @@ type resolution struct {
 func newHarness(t *testing.T, stock int64) *harness {
 	const maxDelay = 10 * time.Microsecond
 	config := simenv.Config{MaxTaskDelay: maxDelay, MaxBackgroundDelay: maxDelay, Network: simenv.NetworkConditions{MaxDelay: maxDelay}}
-	h := &harness{Simulator: simenv.New(1, config), t: t, replies: map[kv.RequestID]kv.Reply{}}
+	h := &harness{Simulator: simenv.New(1, config), t: t, keys: table.Range(), replies: map[kv.RequestID]kv.Reply{}}
 	process := h.AddHost("server").Start()
 	h.loop = process.NewLoop("shard")
 	h.Intercept(h.recordReplies)
@@ -74,7 +80,8 @@ func newHarness(t *testing.T, stock int64) *harness {
 	h.store = store
 	_, view, err := store.Load()
 	require.NoError(t, err)
-	h.machine, err = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h, Oracle: h}).OpenMachine(h, nil, view)
+	h.service = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h, Oracle: h})
+	h.machine, err = h.service.OpenMachine(h, nil, view)
 	require.NoError(t, err)
 	h.machine.StartLeading()
 	h.requireStatus(kv.StatusOK, h.send(newPrewrite(1, kv.Mutation{Kind: kv.CreateCounter, Key: stockKey, Delta: stock})))
@@ -87,7 +94,7 @@ func (h *harness) Leader() (keyspace.Address, uint64) { return "leader", 1 }
 func (h *harness) Fail(err error)                     { h.t.Error(err) }
 
 func (h *harness) Descriptor() keyspace.Descriptor {
-	return keyspace.Descriptor{ID: shardID, Range: table.Range()}
+	return keyspace.Descriptor{ID: shardID, Range: h.keys}
 }
 
 func (h *harness) Propose(data []byte) {
@@ -146,7 +153,13 @@ func (h *harness) RecoverAttempt(primary kv.Lock, done func(keyspace.Timestamp, 
 	h.resolutions = append(h.resolutions, resolution{primary.StartTS, done})
 }
 
-func (h *harness) GetTimestamps(_ int, done func(keyspace.Timestamp, error)) { done(1, nil) }
+func (h *harness) GetTimestamps(_ int, done func(keyspace.Timestamp, error)) {
+	if h.isOracleSilent {
+		h.oracleCalls = append(h.oracleCalls, done)
+	} else {
+		done(1, nil)
+	}
+}
 
 // waitForResolution returns the oldest call of ResolveLock, which must be for startTS.
 func (h *harness) waitForResolution(startTS keyspace.Timestamp) resolution {

@@ -86,6 +86,22 @@ func TestExactlyTheBatchesUpToTheExpiryHaveExpired(t *testing.T) {
 	require.Equal(t, 2, f.records.Count())
 }
 
+// An operator has accepted the loss. "Expired" would roll back an order that was answered.
+func TestLostRecordGetsANewTimestamp(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	lostID, keptID := f.getTimestamp(), f.getTimestamp()
+	kept := f.getBatchTimestamp(keptID, false)
+	checkpoint := f.records.Append(nil)
+	lost := f.getBatchTimestamp(lostID, false)
+
+	var err error
+	f.records, err = DecodeBatchRecords(checkpoint)
+	require.NoError(t, err)
+	f.startTerm()
+	require.Greater(t, f.getBatchTimestamp(lostID, true), lost)
+	require.Equal(t, kept, f.getBatchTimestamp(keptID, true))
+}
+
 func TestLimitRefusesOnlyNewBatchesOfCoordinators(t *testing.T) {
 	f := newFixture(t, 1, simenv.NetworkConditions{})
 	first := f.getBatchTimestamp(1, false)

@@ -89,7 +89,7 @@ func (c *cluster) GetTimestamps(count int, done func(keyspace.Timestamp, error))
 }
 
 func (c *cluster) GetBatchTimestamp(batchID keyspace.Timestamp, _ bool, done func(keyspace.Timestamp, error)) {
-	if c.batches[batchID] == 0 {
+	if _, isRecorded := c.batches[batchID]; !isRecorded { // An expired batch has the timestamp zero.
 		c.batches[batchID] = c.timestamp
 		c.timestamp++
 	}

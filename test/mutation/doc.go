@@ -3,4 +3,7 @@
 // requires a seed to fail.
 //
 //	go test ./test/mutation -v -timeout 0 -seeds 10000
+//
+// With -fast-commit or -flow it weakens the rules of fast commit or of flow control in the
+// same way, and requires a named deterministic test to fail under each.
 package mutation

@@ -2,11 +2,7 @@ package mutation
 
 import (
 	"flag"
-	"os/exec"
-	"path"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 var flowFlag = flag.Bool("flow", false, "disable each rule of flow control, and require its test to fail")
@@ -64,16 +60,6 @@ var flowRules = []struct {
 
 func TestEachFlowRuleHasATestThatNeedsIt(t *testing.T) {
 	for _, rule := range flowRules {
-		t.Run(rule.name, func(t *testing.T) {
-			overlay := writeOverlay(t, []edit{rule.edit})
-			if !*flowFlag {
-				return // writeOverlay has checked that the edit matches the source.
-			}
-			t.Parallel()
-			directory, name := path.Split(rule.test)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+directory, "-run=^"+name+"$").CombinedOutput()
-			require.Contains(t, string(output), "--- FAIL: "+name)
-			t.Logf("%s", output)
-		})
+		checkWeakenedRule(t, weakenedRule{rule.name, rule.test, []edit{rule.edit}}, *flowFlag)
 	}
 }

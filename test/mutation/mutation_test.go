@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -56,22 +57,43 @@ func TestSimulationDetectsMutation(t *testing.T) {
 	}
 }
 
+// weakenedRule has the package and name of a test that fails after the edits.
+type weakenedRule struct {
+	name, test string
+	edits      []edit
+}
+
+// checkWeakenedRule only matches the edits against the source, unless runsTest.
+func checkWeakenedRule(t *testing.T, rule weakenedRule, runsTest bool) {
+	t.Run(rule.name, func(t *testing.T) {
+		overlay := writeOverlay(t, rule.edits)
+		if !runsTest {
+			return
+		}
+		t.Parallel()
+		directory, name := path.Split(rule.test)
+		output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+directory, "-run=^"+name+"$").CombinedOutput()
+		require.Contains(t, string(output), "--- FAIL: "+name)
+		t.Logf("%s", output)
+	})
+}
+
 // writeOverlay returns the path of a file for the go command's -overlay flag.
 func writeOverlay(t *testing.T, edits []edit) string {
 	directory := t.TempDir()
 	replacements := map[string]string{}
 	for index, e := range edits {
-		path, err := filepath.Abs(filepath.Join("../../internal", e.file))
+		file, err := filepath.Abs(filepath.Join("../../internal", e.file))
 		require.NoError(t, err)
-		source, err := os.ReadFile(cmp.Or(replacements[path], path))
+		source, err := os.ReadFile(cmp.Or(replacements[file], file))
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(source), e.original), "occurrences of %q in %s", e.original, e.file)
-		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
+		replacements[file] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+		require.NoError(t, os.WriteFile(replacements[file], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
 	}
 	encoded, err := json.Marshal(struct{ Replace map[string]string }{replacements})
 	require.NoError(t, err)
-	path := filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(path, encoded, 0o600))
-	return path
+	file := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(file, encoded, 0o600))
+	return file
 }
