@@ -72,6 +72,11 @@ a restart before that voter's demotion needs every server to answer (seed 610102
 The model also showed that the parent's wait ended at the child's forced entry, which is on one disk. It now needs a leader's commit
 (`TestForcedEntryDoesNotConfirmAChild`).
 
+A later seed closed another cycle. One voter of the parent had an old disk, so the parent could not commit before that voter's snapshot. The snapshot
+waited for the child, and the child for its third voter, which the parent had demoted. A learner gets no entry before that commit (S26), so the leader
+never found that it needed a snapshot and announced nothing. Announcing before the snapshot's own S26 check, my first guess, changed nothing for that reason.
+A leader whose snapshot waits for a child now announces it to such learners (`TestChildReachesAVoterThatItsParentHasDemoted`). The model always allowed that.
+
 ### The metadata group
 
 A recovery must survey every server in the directory if a member is damaged or the lost voter's server has rejoined. For the metadata group the directory is

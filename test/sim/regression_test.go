@@ -210,3 +210,26 @@ func (f *injector) splitAt(position keyspace.Position) {
 		f.failf("no shard split at position %010x", position)
 	}
 }
+
+// TestChildReachesAVoterThatItsParentHasDemoted covers a cycle of waits: the parent's commit needed
+// a snapshot, that needed the child's commit, and that needed a learner which gets no entry before the first.
+func TestChildReachesAVoterThatItsParentHasDemoted(t *testing.T) {
+	settings := quietScenario
+	settings.idleCheckpointDelay = 2 * time.Second
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		f.workload.stopTraffic()
+		demoted, restored := f.servers[0], f.servers[2]
+		oldDisk := restored.Disk().Clone()
+		f.commitOnlyPrimary()
+		f.RunFor(8 * time.Second) // The log is truncated beyond oldDisk.
+		demoted.Kill()
+		f.RunFor(2800 * time.Millisecond)
+		f.splitAt(order.GetStockPosition(reservedID))
+		f.RunFor(500 * time.Millisecond)
+		f.servers[1].LosePower()
+		restored.Kill()
+		restored.replaceDisk(oldDisk)
+		f.startAll()
+	})
+	require.NoError(t, err)
+}
