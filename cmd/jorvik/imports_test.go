@@ -28,14 +28,14 @@ var layers = [][]string{
 	{"node"},
 	{"meta"},
 	{"meta/placement", "tso"},
-	{"txn"},
+	{"txn", "monitor"},
 	{"router"},
 	{"shard"},
 	{"mvcc"},
 	{"replica"},
 	{"recovery"},
 	{"raftlog", "storage", "transport"},
-	{"kv", "flow"},
+	{"kv", "flow", "health"},
 	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport"},
 }
 

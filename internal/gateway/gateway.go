@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/monitor"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -61,6 +62,7 @@ type Config struct {
 type Gateway struct {
 	config      Config
 	network     *transport.TCP
+	monitor     *monitor.Monitor
 	metadata    *meta.Client
 	oracle      *tso.Client
 	coordinator *txn.Coordinator
@@ -99,10 +101,12 @@ func Start(config Config) *Gateway {
 	}
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
-	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.network, Seeds: config.Seeds, Logger: config.Logger})
-	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.network, Locator: g.metadata.Locator()})
+	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
+	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.monitor, Seeds: config.Seeds, Logger: config.Logger})
+	g.monitor.Start(g.metadata, monitor.Server{})
+	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.monitor, Locator: g.metadata.Locator()})
 	g.coordinator = txn.NewCoordinator(txn.Config{
-		Runtime: system, Network: g.network, Directory: g.metadata, Oracle: g.oracle,
+		Runtime: system, Network: g.monitor, Directory: g.metadata, Oracle: g.oracle, IsSlow: g.monitor.IsSuspect,
 		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, AbandonRate: config.AbandonRate,
 		IsFastCommitDisabled: config.IsFastCommitDisabled,
 	})
@@ -170,6 +174,7 @@ func (g *Gateway) Close() error {
 	g.coordinator.Close()
 	g.oracle.Close()
 	g.metadata.Close()
+	g.monitor.Close()
 	return g.network.Close()
 }
 

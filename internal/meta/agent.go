@@ -37,7 +37,7 @@ type agent struct {
 	incarnation, challenge             uint64
 	report                             nodeReport
 	reportVersion, acknowledgedVersion uint64
-	isSending, hasChange               bool
+	isSending, hasChange, isUnanswered bool
 	answeredAt, nextHeartbeatAt        time.Duration
 	activeUntil                        time.Duration
 	timer                              loop.Timer
@@ -116,7 +116,7 @@ func (a *agent) poll() {
 	}
 	beat := &heartbeat{
 		NodeID: s.config.NodeID, Zone: s.config.Zone, Incarnation: a.incarnation, Challenge: a.challenge,
-		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), RecordedVersions: s.recordedVersions,
+		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), RecordedVersions: s.recordedVersions, IsUnanswered: a.isUnanswered,
 	}
 	if a.reportVersion != a.acknowledgedVersion {
 		report := a.report
@@ -154,6 +154,9 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	if err == nil {
 		a.answeredAt = now
 	}
+	if a.isUnanswered = err != nil; beat.IsUnanswered && err == nil {
+		a.nextHeartbeatAt = now
+	}
 	a.isLeaderUnreachable.Store(now-a.answeredAt > leaderWaitHeartbeats*s.config.HeartbeatInterval)
 	if errors.Is(err, ErrRefused) {
 		s.config.OnFatal(err)
@@ -184,6 +187,7 @@ func (a *agent) buildReport() nodeReport {
 	host := a.server.host
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
+	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
 		if status.Obstacle != nil {

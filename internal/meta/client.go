@@ -91,6 +91,9 @@ func NewClient(config ClientConfig) *Client {
 // Locator returns the client's knowledge of the leader, for tso.NewClient.
 func (c *Client) Locator() *Locator { return c.locator }
 
+// ListMetaMembers returns the last known members of the metadata group. The slice is immutable.
+func (c *Client) ListMetaMembers() []keyspace.Address { return c.locator.getHint().Members }
+
 // Close stops the client. Open calls never complete.
 func (c *Client) Close() { c.loop.Close() }
 

@@ -117,6 +117,8 @@ type heartbeat struct {
 	Report        *nodeReport `json:",omitzero"`
 	// IsStarting asks for heartbeatReply.Recovering.
 	IsStarting bool `json:",omitzero"`
+	// IsUnanswered reports that the last heartbeat got no reply, so the node may accept no connections.
+	IsUnanswered bool `json:",omitzero"`
 	// RecordedVersions are durable in the node's directory.
 	RecordedVersions Versions `json:",omitzero"`
 }
@@ -124,10 +126,19 @@ type heartbeat struct {
 type nodeReport struct {
 	IsReady  bool
 	Replicas []replicaReport
+	Health   healthReport       `json:",omitzero"`
 	Awaited  []keyspace.Address `json:",omitzero"`
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`
+}
+
+// healthReport is a node's part of its health.View.
+type healthReport struct {
+	IsDegraded    bool `json:",omitzero"`
+	IsOnProbation bool `json:",omitzero"`
+	// Suspects are the servers whose direct paths from the node are late or silent.
+	Suspects []keyspace.Address `json:",omitzero"`
 }
 
 type replicaReport struct {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/monitor"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/transport"
 	"github.com/jorvik-market/jorvik/internal/tso"
@@ -39,6 +40,8 @@ type ServerConfig struct {
 	SaveIdentity func(Membership, Versions) error
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
+	// Monitor is the process's, and is also Network.
+	Monitor *monitor.Monitor
 	// OnFatal reports a condition with which the node must not continue.
 	OnFatal func(error)
 }

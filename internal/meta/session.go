@@ -46,7 +46,9 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 		}
 		*s = session{challenge: l.runtime.Uint64() | 1, incarnation: beat.Incarnation, proposedNode: s.proposedNode}
 	}
-	s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
+	if !beat.IsUnanswered {
+		s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
+	}
 	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: version}); node != s.proposedNode {
 		l.logger.Info("registering node", "address", from, "zone", node.Zone, "version", normalizeVersion(version), "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
 		s.proposedNode = node
@@ -147,7 +149,7 @@ func (l *leader) getHealth(node nodeRecord) placement.Health {
 	s, now := l.getSession(node.Address), l.runtime.Now()
 	switch {
 	case l.isLive(s) && s.proposedNode.ID == node.ID:
-		if s.report.IsReady && now-s.readySince >= l.config.StableNodeDelay {
+		if s.report.IsReady && !s.report.Health.IsOnProbation && now-s.readySince >= l.config.StableNodeDelay {
 			return placement.Stable
 		}
 		return placement.Live

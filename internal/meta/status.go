@@ -35,6 +35,10 @@ type NodeStatus struct {
 	ReplicaCount, LeaderCount int
 	// Awaited lists the nodes that this node's replicas wait for (S15).
 	Awaited []keyspace.Address
+	// IsDegraded reports a node that answers later than the others. IsOnProbation lasts until it gets leaderships back.
+	IsDegraded, IsOnProbation bool `json:",omitzero"`
+	// Suspects are the servers that answer this node late or not at all.
+	Suspects []keyspace.Address `json:",omitzero"`
 	// CorruptShards lists the shards whose replica on this node has unusable data.
 	CorruptShards []keyspace.ShardID `json:",omitzero"`
 	// HasDiskFault reports a disk that is slow, stalled, full or failing.
@@ -96,6 +100,7 @@ func (l *leader) getStatus() Status {
 			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
 		}
 		if node.IsLive {
+			node.IsDegraded, node.IsOnProbation, node.Suspects = l.isDegraded(record.Address), s.report.Health.IsOnProbation, s.report.Health.Suspects
 			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
 			for _, hosted := range s.report.Replicas {
 				if hosted.IsCorrupt {

@@ -10,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/monitor"
 	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/shard"
 	"github.com/jorvik-market/jorvik/internal/storage"
@@ -30,8 +32,10 @@ type Config struct {
 	Network transport.Network
 	FS      vfs.FS
 	// Engine must use FS. The caller closes it after the node.
-	Engine    storage.Engine
-	Directory string
+	Engine storage.Engine
+	// GetStoreDelay, if not nil, is monitor.TimedFS.GetDelay of Engine's file system.
+	GetStoreDelay func() time.Duration
+	Directory     string
 	// Seeds are any servers of the cluster, and may include this one.
 	Seeds  []keyspace.Address
 	Zone   string
@@ -56,6 +60,7 @@ type Node struct {
 	id          keyspace.NodeID
 	lock        io.Closer
 	loop        loop.Loop
+	monitor     *monitor.Monitor
 	metaClient  *meta.Client
 	oracle      *tso.Client
 	coordinator *txn.Coordinator
@@ -72,6 +77,9 @@ func Open(config Config) (*Node, error) {
 	config.Meta.MaxBatchRecordBytes = cmp.Or(config.Meta.MaxBatchRecordBytes, PlanMemory(config.MemoryBudget).BatchRecordBytes)
 	if config.OnFatal == nil {
 		config.OnFatal = func(err error) { config.Logger.Error("the node cannot continue", "error", err) }
+	}
+	if config.GetStoreDelay == nil {
+		config.GetStoreDelay = func() time.Duration { return 0 }
 	}
 	lock, err := lockDirectory(config.FS, config.Directory)
 	if err != nil {
@@ -92,21 +100,23 @@ func (n *Node) start(config *Config) error {
 	}
 	n.id = loaded.NodeID
 	n.loop = config.Runtime.NewLoop("node")
+	// Raft alone uses config.Network directly.
+	n.monitor = monitor.New(monitor.Config{Runtime: config.Runtime, Network: config.Network, Logger: config.Logger})
 	n.metaClient = meta.NewClient(meta.ClientConfig{
-		Runtime: config.Runtime, Network: config.Network, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true, Version: config.Version,
+		Runtime: config.Runtime, Network: n.monitor, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true, Version: config.Version,
 	})
-	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: config.Network, Locator: n.metaClient.Locator()})
+	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: n.monitor, Locator: n.metaClient.Locator()})
 	n.coordinator = txn.NewCoordinator(txn.Config{
-		Runtime: config.Runtime, Network: config.Network, Directory: n.metaClient, Oracle: n.oracle,
-		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate,
+		Runtime: config.Runtime, Network: n.monitor, Directory: n.metaClient, Oracle: n.oracle,
+		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, IsSlow: n.monitor.IsSuspect,
 	})
 	if config.Meta.CloseFastAttempts == nil {
 		config.Meta.CloseFastAttempts = n.coordinator.CloseFastAttempts
 	}
 	n.metaServer = meta.NewServer(meta.ServerConfig{
-		Config: config.Meta, Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, Client: n.metaClient,
+		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
 		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, Versions: loaded.Versions,
-		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal,
+		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
 		SaveIdentity: func(membership meta.Membership, versions meta.Versions) error {
 			loaded.Address, loaded.Membership, loaded.Versions = config.Network.LocalAddress(), membership, versions
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
@@ -119,6 +129,13 @@ func (n *Node) start(config *Config) error {
 		n.closeClients()
 		return err
 	}
+	n.monitor.Start(n.metaClient, monitor.Server{
+		GetDiskDelay: func() time.Duration { return max(n.host.GetLogDelay(), config.GetStoreDelay()) },
+		OnViewChange: func(view health.View) {
+			n.host.SetHealthView(view)
+			n.metaServer.NotifyChange()
+		},
+	})
 	n.metaServer.Start(n.host)
 	return nil
 }
@@ -126,13 +143,13 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: config.Network, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
+		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
 	})
 	hostConfig := replica.Config{
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
-		Log: memory.Log,
+		Log: memory.Log, WatchPeers: n.monitor.Watch,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {
@@ -197,5 +214,6 @@ func (n *Node) closeClients() {
 	n.coordinator.Close()
 	n.oracle.Close()
 	n.metaClient.Close()
+	n.monitor.Close()
 	n.loop.Close()
 }

@@ -112,7 +112,7 @@ func (r *replica) executeChange(c *pendingChange) error {
 		r.finishChange(nil)
 		return nil
 	case f == nil:
-		return r.transferForChange(c, r.findFollower(r.chooseSuccessor()))
+		return r.transferForChange(c, r.chooseSuccessor())
 	case c.Kind == TransferLeadership:
 		return r.transferForChange(c, f)
 	default:
@@ -121,7 +121,7 @@ func (r *replica) executeChange(c *pendingChange) error {
 }
 
 func (r *replica) transferForChange(c *pendingChange, target *follower) error {
-	if target == nil || !r.canSucceed(target) {
+	if target == nil || !r.canSucceed(target) || c.Kind == TransferLeadership && r.isPoorLeader(target.Address) {
 		return fmt.Errorf("%w: no suitable voter can take over shard %d", ErrNotCaughtUp, r.shard)
 	}
 	c.stage = stageTransferring

@@ -31,6 +31,8 @@ type Config struct {
 	NodeID keyspace.NodeID
 	// OpenMachine opens the state machine of every group, the metadata group too.
 	OpenMachine MachineFactory
+	// WatchPeers, if not nil, is told the servers whose health matters now; see Host.SetHealthView.
+	WatchPeers func([]keyspace.Address)
 
 	// WriteBufferBytes is the budget for all machines' BufferedBytes. Default 1 GiB.
 	WriteBufferBytes int

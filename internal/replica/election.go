@@ -84,7 +84,7 @@ func (r *replica) handleElectionTimeout() {
 		r.scheduleFlush()
 		return
 	}
-	isEligible := r.host.getCondition().canLead() || r.election.attemptCount >= lastResortAttempt
+	isEligible := r.host.getCondition().canLead() && !r.host.isDegraded() || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
 	if r.canCampaign() && isEligible {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
@@ -41,6 +42,7 @@ type Host struct {
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor
+	healthView      atomic.Pointer[health.View]
 
 	// mutex guards the fields below. No message is sent while it is held.
 	mutex    sync.RWMutex
@@ -70,6 +72,7 @@ func Open(config Config) (*Host, error) {
 		tombstones: map[keyspace.ShardID]tombstone{},
 		peers:      map[keyspace.Address]*peer{},
 	}
+	h.healthView.Store(&health.View{})
 	stored, err := h.recoverRegistry()
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -202,6 +205,7 @@ func (h *Host) runCallback(callback func()) {
 func (h *Host) tick() {
 	h.tickCount.Add(1)
 	h.checkDisk()
+	h.superviseHealth()
 	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()

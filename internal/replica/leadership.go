@@ -190,7 +190,8 @@ func (r *replica) sendTransferRequest() {
 // advanceTransfer abandons a transfer that is late, and starts one if this node should not lead.
 func (r *replica) advanceTransfer() {
 	l := r.leadership
-	if l.transferTarget == 0 && r.host.getCondition().canLead() {
+	canLead := r.host.getCondition().canLead()
+	if l.transferTarget == 0 && canLead && !r.isPoorLeader(r.config.Network.LocalAddress()) {
 		return
 	}
 	switch now := r.config.Runtime.Now(); {
@@ -199,22 +200,24 @@ func (r *replica) advanceTransfer() {
 		l.transferTarget, l.nextTransferTime = 0, now+r.config.FailureTimeout
 		r.sendTransferRequest()
 	case l.transferTarget == 0 && now >= l.nextTransferTime:
-		if successor := r.chooseSuccessor(); successor != 0 {
-			r.beginTransfer(successor)
+		if successor := r.chooseSuccessor(); successor != nil && (!canLead || !r.isPoorLeader(successor.Address)) {
+			r.beginTransfer(successor.ID)
 		}
 	}
 }
 
-// chooseSuccessor returns a caught-up voter that can lead, or zero. The choice
-// rotates with the shard, which spreads one node's leaderships.
-func (r *replica) chooseSuccessor() keyspace.ReplicaID {
+// chooseSuccessor returns a caught-up voter that can lead, a poor leader last, or nil.
+// The choice rotates with the shard, which spreads one node's leaderships.
+func (r *replica) chooseSuccessor() (successor *follower) {
 	followers := r.leadership.followers
 	for i := range followers {
 		if f := followers[(uint64(i)+uint64(r.shard))%uint64(len(followers))]; r.canSucceed(f) {
-			return f.ID
+			if successor = f; !r.isPoorLeader(f.Address) {
+				break
+			}
 		}
 	}
-	return 0
+	return successor
 }
 
 func (r *replica) canSucceed(f *follower) bool {

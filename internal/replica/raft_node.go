@@ -47,6 +47,10 @@ func (n *raftNode) stepTimer(messageType raftpb.MessageType) {
 // campaign starts a pre-vote.
 func (n *raftNode) campaign() { n.stepTimer(raftpb.MsgHup) }
 
+// campaignWithoutPreVote makes a follower start the next term. A pre-vote would end with
+// the next message from its leader.
+func (n *raftNode) campaignWithoutPreVote() { n.stepTimer(raftpb.MsgTimeoutNow) }
+
 // sendHeartbeats makes a leader send a heartbeat to each member.
 func (n *raftNode) sendHeartbeats() { n.stepTimer(raftpb.MsgBeat) }
 

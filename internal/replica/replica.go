@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -96,6 +97,8 @@ type replica struct {
 	// stop is nil unless a recovery has stopped the replica.
 	stop     *recoveryStop
 	election election
+	// nextEvictionTime is the earliest time of another campaign against a degraded leader.
+	nextEvictionTime time.Duration
 	// leadership is nil unless this replica is the Raft leader.
 	leadership *leadership
 	change     *pendingChange

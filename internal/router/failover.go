@@ -148,6 +148,12 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 		if silence >= flow.ResendInterval {
 			r.config.Directory.Refresh(target.route.Range.Start)
 		}
+	case sinceProbe >= maxProbeInterval && r.config.IsSlow != nil && r.config.IsSlow(target.leader):
+		// Its late replies keep it from being silent, and the news of its successor queues behind them.
+		target.probedAt = r.now
+		for _, member := range target.route.Replicas {
+			r.sendProbe(target.route.ID, member.Address)
+		}
 	case !target.window.IsSuspect() && target.sentCount > 0 && min(silence, sinceProbe) >= silenceTimeout:
 		target.probedAt = r.now
 		r.sendProbe(target.route.ID, target.leader)

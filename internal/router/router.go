@@ -38,6 +38,8 @@ type Config struct {
 	// RunTask runs a timer's task the way that the owner runs its own, which
 	// includes a later call of Flush.
 	RunTask func(task func())
+	// IsSlow, if not nil, reports a server that answers much later than the others.
+	IsSlow func(keyspace.Address) bool
 }
 
 // Router sends commands for one loop.

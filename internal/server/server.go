@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/metrics"
+	"github.com/jorvik-market/jorvik/internal/monitor"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
@@ -77,12 +78,13 @@ func Run(ctx context.Context, config Config) error {
 		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, Dial: config.Dial, OnAddressInUse: fail,
 	})
 	defer network.Close()
-	engine := storage.NewEngine(storage.Config{FS: vfs.Default, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
-
 	runtime := loop.NewSystem()
+	storeFS := monitor.NewTimedFS(vfs.Default, runtime.Now)
+	engine := storage.NewEngine(storage.Config{FS: storeFS, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
+
 	running, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
-		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, Directory: config.DataDirectory,
+		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },

@@ -27,6 +27,7 @@ type Host struct {
 	clockOffset time.Duration
 	links       []*link // Outgoing, by the index of the destination.
 
+	degraded       degradedInterface
 	getServiceTime func(Message) time.Duration
 
 	isDiskFull         bool

@@ -153,7 +153,7 @@ func (s *Simulator) transmit(sender, receiver *Host, message Message) {
 		return
 	}
 	outgoing.isConnected = true
-	delay := s.drawNetworkDelay()
+	delay := s.drawNetworkDelay() + s.drawDegradationDelay(sender, receiver, len(message.Data))
 	if s.DrawBool(s.conditions.DuplicateRate) {
 		s.scheduleDelivery(receiver, delay+s.DrawDuration(0, s.conditions.MaxDuplicateDelay), message)
 	}

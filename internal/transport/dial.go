@@ -65,6 +65,7 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 		return t.forwardSeedFrames(r.peer, acceptor.address, queue)
 	}
 	t.recordOwner(acceptor)
+	queue.dialed.Store(c)
 	if err := c.writeFrames([]frame{t.incarnation.newFrame(), newVersionFrame()}); err != nil {
 		c.close(err)
 		return err

@@ -17,6 +17,7 @@ const (
 	ChannelOracleReply                   // tso
 	ChannelMetaRequest                   // meta
 	ChannelMetaReply                     // meta
+	ChannelMonitor                       // monitor: probes and relayed messages, from cluster version 2 on
 	ChannelCount
 )
 

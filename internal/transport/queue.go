@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // queuedFrameOverhead approximates the memory of a queued frame without its message.
 const queuedFrameOverhead = 64
@@ -9,6 +12,8 @@ const queuedFrameOverhead = 64
 type sendQueue struct {
 	// wake has a value whenever frames has become non-empty.
 	wake chan struct{}
+	// dialed is the last connection that was opened for the queue.
+	dialed atomic.Pointer[connection]
 
 	mutex    sync.Mutex
 	frames   []frame

@@ -36,6 +36,8 @@ type Config struct {
 	Network   transport.Network
 	Directory Directory
 	Oracle    Oracle
+	// IsSlow is that of router.Config.
+	IsSlow func(keyspace.Address) bool
 	// FastLayout is needed on servers.
 	FastLayout FastLayout
 	// IsFastCommitDisabled makes every attempt classic. An order then takes six round trips

@@ -39,7 +39,7 @@ func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *work
 	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
-		Session: session, RunTask: w.run,
+		Session: session, RunTask: w.run, IsSlow: config.IsSlow,
 	})
 	return w
 }

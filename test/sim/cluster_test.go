@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/monitor"
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/replica"
@@ -56,6 +57,7 @@ type server struct {
 type gateway struct {
 	*simenv.Host
 	// These belong to the latest process.
+	monitor     *monitor.Monitor
 	metaClient  *meta.Client
 	coordinator *txn.Coordinator
 	service     *order.Service
@@ -202,13 +204,15 @@ func (c *cluster) startGateway(g *gateway) {
 	}
 	c.logger.Info("start", "host", g.Address())
 	process := g.Start()
-	g.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: c.getSeeds(), Logger: process.Logger()})
+	g.monitor = monitor.New(monitor.Config{Runtime: process, Network: process, Logger: process.Logger(), IsGateway: true})
+	g.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger()})
+	g.monitor.Start(g.metaClient, monitor.Server{})
 	oracle := monitoredOracle{
-		Oracle:  tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: g.metaClient.Locator()}),
+		Oracle:  tso.NewClient(tso.ClientConfig{Runtime: process, Network: g.monitor, Locator: g.metaClient.Locator()}),
 		monitor: c.oracleMonitor,
 	}
 	g.coordinator = txn.NewCoordinator(txn.Config{
-		Runtime: process, Network: process, Directory: g.metaClient, Oracle: oracle,
+		Runtime: process, Network: g.monitor, Directory: g.metaClient, Oracle: oracle, IsSlow: g.monitor.IsSuspect,
 		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate, Timeout: c.scenario.coordinatorTimeout,
 		IsFastCommitDisabled: c.DrawBool(c.scenario.classicGatewayRate),
 	})

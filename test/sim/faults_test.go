@@ -51,6 +51,8 @@ func (f *injector) injectRandomFaults() {
 		{1, f.reportFalseDisconnect},
 		{3, f.holdMessages},
 		{2, f.replayMessages},
+		{1, f.degradeServer},
+		{1, f.breakLink},
 
 		{1, f.stallDisk},
 		{1, f.slowDisk},
@@ -108,6 +110,7 @@ func (f *injector) heal() {
 	for _, each := range f.servers {
 		each.SetDiskFull(false)
 		each.StallDisk(0)
+		each.Degrade(simenv.Degradation{})
 		each.earliestStartTime = 0
 		if each.Process() != nil {
 			each.CrashAtDiskOperation(0, simenv.CrashMode{}, nil)

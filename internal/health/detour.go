@@ -1,0 +1,65 @@
+package health
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// A relay is used after detourTicks consecutive timely ticks, and replaced after as many late ones.
+const detourTicks = 3
+
+// detour is the path to a suspect through another server. It is timely only if the
+// fault is in the link, so probing it tells a bad link from a bad server.
+type detour struct {
+	path
+	relay                  keyspace.Address
+	timelyTicks, lateTicks int
+	isInUse                bool
+}
+
+func (d *detour) getRelayInUse() keyspace.Address {
+	if !d.isInUse {
+		return ""
+	}
+	return d.relay
+}
+
+func (o *Observer) updateDetour(now time.Duration, l *link, baseline time.Duration, actions *Actions) {
+	d := &l.detour
+	switch {
+	case !l.isSuspect():
+		*d = detour{}
+		return
+	case d.relay == "":
+	// The detour has two hops, each of which may take twice the baseline.
+	case d.isAnswering(now) && d.getDelay(now) <= 4*baseline+lateMargin:
+		d.timelyTicks, d.lateTicks = d.timelyTicks+1, 0
+	default:
+		d.timelyTicks, d.lateTicks = 0, d.lateTicks+1
+	}
+	if !d.isInUse && d.timelyTicks >= detourTicks && l.timelyTicks == 0 {
+		d.isInUse = true
+		if l.direct.isSilent(now) {
+			actions.Reroutes = append(actions.Reroutes, l.address)
+		}
+	}
+	if d.relay == "" || d.lateTicks >= detourTicks {
+		*d = detour{relay: o.chooseRelay(now)}
+	}
+	if d.relay != "" {
+		d.recordProbe(now)
+		actions.Probes = append(actions.Probes, Probe{To: l.address, Relay: d.relay})
+	}
+}
+
+// chooseRelay returns the next timely server in rotation, or an empty address.
+func (o *Observer) chooseRelay(now time.Duration) keyspace.Address {
+	for range o.links {
+		o.relayCount++
+		if l := o.links[o.relayCount%uint64(len(o.links))]; l.isTimely(now) {
+			return l.address
+		}
+	}
+	return ""
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/health"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+// A leader that package health finds poor hands over to a follower that is not. A degraded
+// one may never learn of it, or its transfer may be stuck behind its other messages, so its
+// followers then replace it. Raft allows an election at any time, and no reply rests on a lease (S5).
+
+const (
+	// handoverTimeout is how long a degraded leader has to hand over by itself.
+	handoverTimeout = 300 * time.Millisecond
+	// minEvictionInterval leaves a group time to serve if the same leader wins again.
+	minEvictionInterval = 3 * time.Second
+)
+
+var pathLeaderEvicted = coverage.NewPath("replica_degraded_leader_evicted")
+
+// SetHealthView replaces the host's knowledge of degraded servers and links.
+func (h *Host) SetHealthView(view health.View) {
+	h.healthView.Store(&view)
+	h.notifyReplicas((*replica).checkLeaderHealth)
+}
+
+// GetLogDelay returns the age of the oldest write to the Raft log that is not durable.
+func (h *Host) GetLogDelay() time.Duration { return h.log.GetHealth().PendingAge }
+
+// superviseHealth has the peers watched while a group commits or something is wrong.
+// It must precede checkApplyBacklog.
+func (h *Host) superviseHealth() {
+	if h.config.WatchPeers == nil {
+		return
+	}
+	hasFaults := h.healthView.Load().HasFaults()
+	if hasFaults {
+		h.notifyReplicas((*replica).checkLeaderHealth)
+	}
+	var addresses []keyspace.Address
+	for _, r := range h.listReplicas() {
+		state := r.getPublishedState()
+		isSilent := func(member keyspace.Replica) bool { return member.ID != r.id && h.getPeerStatus(member).isSilent }
+		// The metadata group commits every few seconds in an idle cluster too.
+		isBusy := state.commitIndex > r.commitAtTick+1 || state.commitIndex > r.commitAtTick && r.shard != keyspace.MetaShardID
+		if hasFaults || isBusy || slices.ContainsFunc(state.membership.Replicas, isSilent) {
+			addresses = append(addresses, keyspace.ListAddresses(state.membership.Replicas)...)
+		}
+	}
+	if len(addresses) > 0 {
+		h.config.WatchPeers(addresses)
+	}
+}
+
+func (h *Host) isDegraded() bool {
+	return h.healthView.Load().IsDegraded(h.config.Network.LocalAddress())
+}
+
+func (r *replica) isPoorLeader(address keyspace.Address) bool {
+	view := r.host.healthView.Load()
+	return view.HasFaults() && view.IsPoorLeader(address, r.appliedMembership.Replicas)
+}
+
+// checkLeaderHealth makes a leader look for a successor, and a follower evict a degraded leader.
+func (r *replica) checkLeaderHealth() {
+	if r.leadership != nil {
+		r.scheduleFlush()
+		return
+	}
+	leader, _ := r.findContact(r.leaderID)
+	verdict, isDegraded := r.host.healthView.Load().FindVerdict(leader.Address)
+	now := r.config.Runtime.Now()
+	if !isDegraded || r.node == nil || now < r.nextEvictionTime || !r.canCampaign() || r.isReplaying() {
+		return
+	}
+	voters := r.appliedMembership.ListVoters()
+	majority := len(voters)/2 + 1
+	candidates := slices.DeleteFunc(voters, func(voter keyspace.Replica) bool {
+		if voter.ID == r.id {
+			return r.host.isDegraded() || !r.host.getCondition().canLead()
+		}
+		return r.host.healthView.Load().IsDegraded(voter.Address) || !r.host.getPeerStatus(voter).canLead()
+	})
+	// A commit without a majority of healthy voters is slow under any leader.
+	index := slices.IndexFunc(candidates, func(voter keyspace.Replica) bool { return voter.ID == r.id })
+	if index < 0 || len(candidates) < majority {
+		return
+	}
+	// The candidates take turns, as in startElectionTimer.
+	rank := (uint64(index) + uint64(r.shard)) % uint64(len(candidates))
+	if now-verdict.Since >= handoverTimeout+time.Duration(rank)*2*r.config.HeartbeatInterval {
+		pathLeaderEvicted.Record()
+		r.logger.Warn("replacing a degraded leader", "leader", leader.Address, "term", r.term)
+		r.nextEvictionTime = now + minEvictionInterval
+		r.campaign(r.node.campaignWithoutPreVote)
+	}
+}
