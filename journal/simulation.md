@@ -84,16 +84,26 @@ Three weaknesses remain. A damaged replica deletes its log when it hears of a fo
 disk only (516499, 533082). A store that a recovery has recorded as damaged stays unusable after its files are repaired (510637).
 And a log that stays unwritable in an existing directory is retried forever, as for a full disk.
 
-## Open failures
+## Seeds that left a shard unavailable
 
-Six of seeds 540,001 to 550,000 fail on commit 4b911b4. Each is a shard that stays unavailable.
+None gave a wrong answer. The first six are from 540,001 to 550,000 on commit 4b911b4, and the others from 800,001 to 810,000 on 93cd1ad.
 
-| Seed | State |
-|---|---|
-| 543704, 546708 | A split's child has two lost voters after one disk fault: the other server never created its replica. The shard asks for `declare-lost`, which the simulated operator allows only under R6. |
-| 546271 | Two metadata stores are damaged, and the third server returns on an old disk without that replica. The group waits and reports no obstacle, although it should say what it needs. |
-| 542752, 548330 | `declare-lost` ends with "the replicas are not ready". The shard still names the dead server, but the simulated operator does not repeat the command. |
-| 544275 | Fixed since. `declare-lost` refused two dead servers because only the directory, which waited for that command, knew one of them. |
+| Seed | Cause | Fix |
+|---|---|---|
+| 543704, 546708 | A split's child had two lost voters after one disk fault: the other server never created its replica. | Absent children were redesigned ([recovery.md](recovery.md)). |
+| 546271, 542752, 548330 | A group waited after an abandoned recovery, or for a voter that was never created. | 4c0f1eb |
+| 544275 | `declare-lost` refused two dead servers because only the directory, which waited for that command, knew one of them. | The command no longer needs it. |
+| 808070 | A server had a corrupt store and a gap in its log. The destroyed entries appeared as truncated, so an uncommitted one was reported as a commit that no one could copy. | Such a log is not readable, and its replica is lost. A checkpoint now logs the commit index, so that damage which it covers is not mistaken for that. |
+| 801117, 808413 | One store was corrupt, and the survivor's disk failed before its forced entry had a second copy. The protocol lists that wait, and its remedy is `--accept-loss`, which the simulated operator never used. | It now does in that case alone, and the checker still requires every commit. |
+
+For the last row, the forced membership could also name the entry before it, so that a voter with that entry recovers by itself. That is a further
+special case in the plan, the model and the stored membership, for two faults within milliseconds. It was not built.
+
+The operator's first version surveyed every unavailable shard, which changed the schedule: all three seeds passed without reaching the new code.
+A seed proves a fix only together with its coverage path, and a script keeps it.
+
+A fault test found that the metadata group never checkpointed in an idle cluster, because the oracle logs a bound every second or so. Its whole log
+was live, so one bad bit on each of two servers could stop the cluster. Batch records made that likely: 1 run in 30 failed. It now checkpoints every 10 s.
 
 ## What it missed
 

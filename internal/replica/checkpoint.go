@@ -55,6 +55,11 @@ func (r *replica) writeCheckpoint(done func()) {
 		done()
 		return
 	}
+	if state := r.log.HardState(); state.GetCommit() < r.applied.Index {
+		// Damage to entries that the checkpoint covers must not fail checkWithoutStore.
+		state.Commit = new(r.applied.Index)
+		r.log.Append(raftlog.Write{HardState: state}, nil)
+	}
 	startTime, formerBytes := r.config.Runtime.Now(), r.machine.BufferedBytes()
 	checkpoint := r.machine.BeginCheckpoint(r.applied.Index)
 	record := stateRecord{applied: r.applied, membership: r.appliedMembership, machineState: checkpoint.State}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
@@ -26,7 +27,7 @@ type checkpointSchedule struct {
 	threshold int
 	// logOffset is the size of all log writes where the entries for the next checkpoint begin.
 	logOffset int64
-	// appliedIndex has been unchanged since idleTick.
+	// appliedIndex was reached at idleTick. The metadata group keeps it until a checkpoint covers it.
 	appliedIndex uint64
 	idleTick     int64
 }
@@ -58,7 +59,7 @@ func (h *Host) scheduleCheckpoints() {
 		if r.schedule.isRunning {
 			runningCount++
 		} else if state.isRunning && state.appliedIndex > state.checkpointIndex {
-			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, h.computeUrgency(&r.schedule, state, pinnedIndex)})
+			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, h.computeUrgency(r, state, pinnedIndex)})
 			waitingBytes += state.bufferedBytes
 		} else {
 			// Entries that the replica has yet to apply, as after a restart, count toward its next checkpoint.
@@ -84,8 +85,11 @@ func (h *Host) scheduleCheckpoints() {
 }
 
 // computeUrgency returns the progress toward the nearest trigger of a checkpoint, as a multiple of that trigger.
-func (h *Host) computeUrgency(schedule *checkpointSchedule, state publishedState, pinnedIndex uint64) float64 {
-	if schedule.appliedIndex != state.appliedIndex {
+func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint64) float64 {
+	schedule := &r.schedule
+	// The metadata group logs the oracle's bound even when idle. Without checkpoints, a bad bit
+	// anywhere in two logs could stop the cluster.
+	if schedule.appliedIndex != state.appliedIndex && (r.shard != keyspace.MetaShardID || schedule.appliedIndex <= state.checkpointIndex) {
 		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.tickCount.Load()
 	}
 	if schedule.threshold == 0 {

@@ -40,7 +40,8 @@ type Config struct {
 	CheckpointBytes int
 	// CheckpointConcurrency bounds the checkpoints in progress. Default 2.
 	CheckpointConcurrency int
-	// IdleCheckpointDelay is how long a replica is idle before it checkpoints. Default 10 s.
+	// IdleCheckpointDelay is how long a replica is idle before it checkpoints, and the
+	// interval of the metadata group's checkpoints. Default 10 s.
 	IdleCheckpointDelay time.Duration
 	// Log sets the Raft log's limits; Open fills in its other fields. Above
 	// SizeBudget (default 3*WriteBufferBytes) replicas checkpoint and truncate,

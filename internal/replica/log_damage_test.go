@@ -114,3 +114,29 @@ func TestRepeatedRestartsKeepTheReplayBounded(t *testing.T) {
 		n.StallDisk(300 * time.Millisecond)
 	}
 }
+
+// The destroyed entry reached no other disk, so reporting it as a commit would block the group.
+func TestCorruptStoreBesideADestroyedUncommittedEntryIsLost(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.lastValue = 0x1122334455667700
+	c.writeMany(5)
+	c.waitForConvergence()
+	leader := c.nodes[0]
+	c.partition(leader)
+	leader.machines[firstShard].write(0, 0, func() {})
+	c.RunFor(50 * time.Millisecond)
+	leader.flipBitInLastEntry()
+	directory := leader.host.getStoreDirectory(firstShard, leader.host.replicas[firstShard].id)
+	for _, name := range leader.Disk().ListFiles(directory) {
+		leader.Disk().Overwrite(name, make([]byte, 16), 0)
+	}
+	for _, n := range c.nodes[1:] {
+		n.Kill()
+	}
+	c.Heal()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.write(0)
+	c.requireVoters(c.nodes[1:]...)
+}

@@ -79,6 +79,12 @@ func (s *raftStorage) callWithDiskReads(call func()) (err error) {
 
 // The log's index methods never fail.
 
+// checkWithoutStore returns nil if a recovery may use the log without its checkpoint. Destroyed
+// entries appear as truncated, so any above the commit index would be reported as commits.
+func (s *raftStorage) checkWithoutStore() error {
+	return s.CheckRecoverable(min(s.getTruncatedIndex(), s.HardState().GetCommit()))
+}
+
 func (s *raftStorage) getTruncatedIndex() uint64 {
 	firstIndex, _ := s.FirstIndex()
 	return firstIndex - 1

@@ -43,7 +43,7 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 			report.CommittedRange = m.Range
 		}
 	}
-	if err != nil || log.CheckIntegrity() != nil {
+	if err != nil || log.checkWithoutStore() != nil {
 		report.Condition = recovery.ConditionLost
 	}
 	h.mutex.Lock()

@@ -23,10 +23,12 @@ const (
 var (
 	pathDeclaration           = coverage.NewPath("sim_declare_lost")
 	pathConcurrentDeclaration = coverage.NewPath("sim_declare_lost_twice_at_once")
+	pathForcedEntryLost       = coverage.NewPath("sim_forced_entry_lost")
 )
 
 // operator acts only in the cases that docs/recovery.md lists, which it tells from the
-// injected faults. Every other recovery must be automatic. It never accepts a loss.
+// injected faults. Every other recovery must be automatic. The only loss that it accepts is that
+// of a forced entry, so the checker still requires every commit.
 type operator struct {
 	*injector
 	commandCount, runningCount int
@@ -56,15 +58,32 @@ func (o *operator) superviseShards() {
 			continue
 		}
 		o.recordPendingDepartures(shard)
+		if o.isReportedAsIncomplete(shard.newest.ID) {
+			o.recordForcedTerm(shard)
+		}
 		for _, s := range o.listServersToDeclare(shard) {
 			if !slices.Contains(lost, s) {
 				lost = append(lost, s)
 			}
 		}
 	}
-	if len(lost) > 0 && o.runningCount == 0 {
+	switch {
+	case o.runningCount > 0:
+	case !o.isActive && o.scenario.damagesManyStores && o.lacksOnlyForcedEntries():
+		pathForcedEntryLost.Record()
+		o.runCommands(lost, true, func() {})
+	case len(lost) > 0:
 		o.declareLost(lost, func() {})
 	}
+}
+
+// lacksOnlyForcedEntries reports whether some shards ask for --accept-loss, and each of them
+// because its survivor's disk has failed before the forced entry had a second copy.
+func (o *operator) lacksOnlyForcedEntries() bool {
+	incomplete := slices.DeleteFunc(o.replicaMonitor.listShards(), func(shard *shardHistory) bool { return !o.isReportedAsIncomplete(shard.newest.ID) })
+	return len(incomplete) > 0 && !slices.ContainsFunc(incomplete, func(shard *shardHistory) bool {
+		return o.Now()-shard.confirmTime <= 2*restorationDelay || shard.forcedTerm <= shard.leaderTerm
+	})
 }
 
 // listServersToDeclare returns the servers that an unavailable shard may wait for, and says that it does.
@@ -93,6 +112,17 @@ func (o *operator) recordPendingDepartures(shard *shardHistory) {
 		s.surveyReplica(shard.newest.ID, func(report recovery.ReplicaReport) {
 			for _, pending := range report.Pending {
 				recordDeparture(pending)
+			}
+		})
+	}
+}
+
+// recordForcedTerm notes a membership from a term in which no leader has served.
+func (o *operator) recordForcedTerm(shard *shardHistory) {
+	for _, s := range o.servers {
+		s.surveyReplica(shard.newest.ID, func(report recovery.ReplicaReport) {
+			if term := report.Membership.Entry.Term; report.Membership.Epoch > 1 && term > shard.leaderTerm {
+				shard.forcedTerm = max(shard.forcedTerm, term)
 			}
 		})
 	}
@@ -161,9 +191,11 @@ func (o *operator) isReportedAsAwaited(shard keyspace.ShardID, awaited *server) 
 	return false
 }
 
-// declareLost sometimes runs two commands at once. It calls done after the last has ended.
-func (o *operator) declareLost(servers []*server, done func()) {
-	declaration := meta.Declaration{Timeout: declarationTimeout}
+func (o *operator) declareLost(servers []*server, done func()) { o.runCommands(servers, false, done) }
+
+// runCommands sometimes runs two commands at once. It calls done after the last has ended.
+func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func()) {
+	declaration := meta.Declaration{Timeout: declarationTimeout, AcceptsLoss: acceptsLoss}
 	for _, s := range servers {
 		declaration.Addresses = append(declaration.Addresses, s.Address())
 	}

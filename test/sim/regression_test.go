@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/order"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -232,4 +233,44 @@ func TestChildReachesAVoterThatItsParentHasDemoted(t *testing.T) {
 		f.startAll()
 	})
 	require.NoError(t, err)
+}
+
+// TestSurvivorsDiskFailsBeforeItsForcedEntryIsCopied covers the one wait in which the operator
+// accepts a loss. The third voter has heard of the forced entry, and lacks nothing else.
+func TestSurvivorsDiskFailsBeforeItsForcedEntryIsCopied(t *testing.T) {
+	settings := quietScenario
+	settings.damagesManyStores, settings.usesMemoryEngine = true, false
+	settings.operationCount, settings.maxBurstSize, settings.maxLineCount, settings.maxStock, settings.maxBalance = 100, 10, 1, 100, 5000
+	var operatorOfRun *operator
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		operatorOfRun = f.operator
+		f.RunFor(time.Second)
+		shard, damaged := f.replicaMonitor.refreshShards()[1], f.servers[0]
+		for _, s := range f.servers {
+			s.Kill()
+		}
+		for _, store := range listStores(damaged.Disk()) {
+			if store.shard == shard.newest.ID {
+				damaged.Disk().Overwrite(store.getPath()+"/MANIFEST", make([]byte, 64), 0)
+			}
+		}
+		f.startAll()
+		var survivor *server
+		for deadline := f.Now() + 10*time.Second; survivor == nil && f.Now() < deadline; f.RunFor(10 * time.Microsecond) {
+			for _, s := range f.servers[1:] {
+				s.surveyReplica(shard.newest.ID, func(report recovery.ReplicaReport) {
+					if report.Condition == recovery.ConditionIntact && !report.Log.Contains(report.Membership.Entry) {
+						survivor = f.servers[3-slices.Index(f.servers, s)]
+					}
+				})
+			}
+		}
+		require.NotNil(t, survivor, "no voter has heard of an entry that it lacks")
+		survivor.Kill()
+		survivor.replaceDisk(simenv.NewDisk())
+		survivor.replacedDisks = nil
+		f.startAll()
+	})
+	require.NoError(t, err)
+	require.Positive(t, operatorOfRun.commandCount, "declare-lost commands")
 }

@@ -18,6 +18,8 @@ type shardHistory struct {
 	// leader is the machine that serves in leaderTerm, the newest in which one has, or nil.
 	leader     *monitoredMachine
 	leaderTerm uint64
+	// forcedTerm is that of the newest forced entry that the operator has seen.
+	forcedTerm uint64
 	// hadCorruptStore reports damage that R1 does not count, to a store of the shard.
 	hadCorruptStore bool
 	// confirmTime is when confirmLeader last succeeded, or when the shard was created.
