@@ -5,9 +5,15 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
+)
+
+var (
+	pathScanBlocked     = coverage.NewPath("scan_blocked_by_fast_lock")
+	pathScanSkippedLock = coverage.NewPath("scan_skipped_fast_lock")
 )
 
 // read is an OpRead, an OpScan, or the lock scan of an OpSetSafePoint or an
@@ -45,10 +51,23 @@ func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 		for ; lock != nil && lock.Sequence <= r.lockSequence; lock = next(lock) {
 			isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
 			isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
+			if r.Op == kv.OpScan && isInScan {
+				recordScannedLock(lock, r.StartTS)
+			}
 			if lock.StartTS <= r.StartTS && !isAboveSnapshot && isInScan && !yield(lock) {
 				return
 			}
 		}
+	}
+}
+
+func recordScannedLock(lock *mvcc.Lock, snapshotTS keyspace.Timestamp) {
+	switch {
+	case lock.MinCommitTS == 0 || lock.StartTS > snapshotTS:
+	case lock.MinCommitTS > snapshotTS:
+		pathScanSkippedLock.Record()
+	default:
+		pathScanBlocked.Record()
 	}
 }
 

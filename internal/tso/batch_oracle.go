@@ -3,11 +3,15 @@ package tso
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/metrics"
 )
 
 var (
+	pathRecordForRecovery = coverage.NewPath("batch_recorded_for_recovery")
+	pathBatchExpired      = coverage.NewPath("batch_expired_before_request")
+
 	batchRecordCount = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_oracle_batch_records", Help: "Batch timestamps that are kept for the recovery of orders. Zero except on the metadata leader.",
 	})
@@ -36,6 +40,9 @@ func (o *Oracle) assignBatchTimestamps(round []queuedRequest) (newIDs, answers [
 				refusedBatches.Inc()
 			default:
 				log.proposed[query.id], newIDs = 0, append(newIDs, query.id)
+				if query.isRecovery {
+					pathRecordForRecovery.Record()
+				}
 			}
 		}
 	}
@@ -56,6 +63,7 @@ func (o *Oracle) assignBatchTimestamps(round []queuedRequest) (newIDs, answers [
 
 func (o *Oracle) findBatchTimestamp(id keyspace.Timestamp) keyspace.Timestamp {
 	if id <= o.batches.proposedExpiredID {
+		pathBatchExpired.Record()
 		return 0
 	}
 	if batchTS, isProposed := o.batches.proposed[id]; isProposed {

@@ -81,6 +81,9 @@ func (f *injector) injectRandomFaults() {
 	isActive := func() bool { return f.isActive }
 	f.SetNetworkConditions(f.scenario.network)
 	f.Intercept(f.filterMessage)
+	if f.scenario.startsAtVersion1 {
+		f.scheduleUpgrade()
+	}
 	f.repeatWhile(isActive, f.scenario.faultDuration/6, func() { f.copyDiskOf(f.drawServer()) })
 	// A burst precedes each fault, so that the fault finds transactions at every step.
 	lastStartTime := f.Now() + f.scenario.faultDuration
@@ -124,6 +127,7 @@ func (f *injector) heal() {
 			each.Kill()
 		}
 	}
+	f.stopOldProcesses()
 	f.addMissingServers()
 	f.startAll()
 }
@@ -229,8 +233,9 @@ func (f *injector) armCrash(s *server) {
 	})
 }
 
-func (f *injector) restartServerGracefully() {
-	s := f.drawServer()
+func (f *injector) restartServerGracefully() { f.drainAndRestart(f.drawServer()) }
+
+func (f *injector) drainAndRestart(s *server) {
 	process := s.Process()
 	if process == nil || process == s.drainingProcess {
 		return

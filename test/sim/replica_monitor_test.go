@@ -13,9 +13,11 @@ import (
 )
 
 var (
-	pathSplitWithLocks = coverage.NewPath("sim_split_with_locks")
-	pathOpenWithLocks  = coverage.NewPath("sim_checkpoint_opened_with_locks")
-	pathGarbageCell    = coverage.NewPath("sim_garbage_cell_filtered")
+	pathSplitWithLocks         = coverage.NewPath("sim_split_with_locks")
+	pathSplitWithFastPrimary   = coverage.NewPath("sim_split_with_fast_primary")
+	pathSplitWithFastSecondary = coverage.NewPath("sim_split_with_fast_secondary")
+	pathOpenWithLocks          = coverage.NewPath("sim_checkpoint_opened_with_locks")
+	pathGarbageCell            = coverage.NewPath("sim_garbage_cell_filtered")
 )
 
 // replicaMonitor fails a run as soon as two replicas of a shard apply different
@@ -83,10 +85,17 @@ func recordLocks(descriptor keyspace.Descriptor, writerID keyspace.ShardID, reco
 	view.Retain()
 	state := requireValue(mvcc.OpenState(descriptor.Range, record, view))
 	defer state.Close()
-	switch {
-	case mvcc.NewEvaluator(state, 1, 0).LockCount() == 0:
+	switch lock := mvcc.NewEvaluator(state, 1, 0).OldestLock(); {
+	case lock == nil:
 	case writerID != descriptor.ID:
 		pathSplitWithLocks.Record()
+		for ; lock != nil; lock = lock.NextInShard() {
+			if lock.IsFastPrimary() {
+				pathSplitWithFastPrimary.Record()
+			} else if lock.MinCommitTS != 0 {
+				pathSplitWithFastSecondary.Record()
+			}
+		}
 	default:
 		pathOpenWithLocks.Record()
 	}

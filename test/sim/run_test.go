@@ -81,6 +81,7 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	c.waitForNoLocks()
 	w.resolveEverything()
 	c.waitForConvergence()
+	c.waitForLatestVersion()
 	if s.scenario.readsEveryReplica {
 		w.listOnEveryReplica()
 	}

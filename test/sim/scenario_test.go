@@ -22,7 +22,9 @@ type scenario struct {
 	abandonRate               float64
 	// classicGatewayRate is the share of gateway processes that make no fast attempts.
 	classicGatewayRate float64
-	meta               meta.Config
+	// startsAtVersion1 upgrades the cluster during the faults.
+	startsAtVersion1 bool
+	meta             meta.Config
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool
@@ -105,6 +107,7 @@ func drawScenario(seed uint64) scenario {
 		readsEveryReplica:      random.IntN(3) == 0,
 		restartsAtEnd:          random.IntN(3) == 0,
 		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
+		startsAtVersion1:       random.IntN(4) == 0,
 	}
 }
 
