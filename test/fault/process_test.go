@@ -109,9 +109,14 @@ func TestKillEverything(t *testing.T) {
 }
 
 func TestAbandonedAttempts(t *testing.T) {
-	runScenario(t, localcluster.Config{GatewayFlags: []string{"--fault-abandon-rate=0.2"}}, 10, func(s *scenario) {
+	flags := []string{"--fault-abandon-rate=0.2"}
+	runScenario(t, localcluster.Config{GatewayFlags: flags, ServerFlags: flags}, 10, func(s *scenario) {
 		s.waitUntilAvailable()
-		s.runTraffic()
+		s.waitForPath("attempt_abandoned_before_batch_request", 1, s.Gateways()...)
+		s.waitForPath("attempt_abandoned_after_answer", 1, s.Gateways()...)
+		for _, path := range []string{"fast_attempt_recovery_abandoned", "fast_attempt_recovered_as_committed", "fast_attempt_recovered_as_rolled_back"} {
+			s.waitForPath(path, 1, s.Servers()...)
+		}
 	})
 }
 

@@ -1,12 +1,7 @@
 package fault
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"testing"
 	"time"
 
@@ -16,25 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/localcluster"
 	"github.com/jorvik-market/jorvik/internal/workload"
 )
-
-// sumGatewayPath returns how often all gateways have taken a path of package coverage.
-func (c *testCluster) sumGatewayPath(path string) (total int64) {
-	pattern := regexp.MustCompile(`(?m)^jorvik_rare_path_total\{path="` + path + `"\} (.+)$`)
-	for _, gateway := range c.Gateways() {
-		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+gateway.HTTPAddress+"/metrics", nil)
-		require.NoError(c.t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(c.t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(c.t, errors.Join(err, response.Body.Close()))
-		match := pattern.FindSubmatch(body)
-		require.NotNil(c.t, match, "%s does not export path %s", gateway.Name, path)
-		count, err := strconv.ParseFloat(string(match[1]), 64)
-		require.NoError(c.t, err)
-		total += int64(count)
-	}
-	return total
-}
 
 // countContinuedRetries counts the retries that no check has ended. They may queue for a key.
 func (c *testCluster) countContinuedRetries() int64 {

@@ -19,6 +19,9 @@ import (
 // releasedCommit is the version from which a rolling upgrade must work.
 const releasedCommit = "71cff9ed5d12a65e5a1fc3945eb77b14a46318ff"
 
+// fastCommitCount orders show that a gateway has changed over to fast commit.
+const fastCommitCount = 50
+
 func buildReleasedBinary(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("starts real processes")
@@ -42,9 +45,11 @@ func TestRollingUpgrade(t *testing.T) {
 		s.upgradeProcess("server-2")
 		s.injectMixedVersionFaults("server-3", "server-1")
 		s.waitForUpgradeStatus(1, 1, "upgrade")
-		s.upgradeProcess("server-3")
+		require.Zero(t, s.sumPath("fast_commit", s.Gateways()[0]))
+		s.upgradeLastServer("server-3")
 		s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
 		s.upgradeProcess("gateway-2")
+		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[1])
 
 		s.terminate("server-1")
 		require.NoError(t, s.SetBinary("server-1", released))
@@ -68,6 +73,7 @@ func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
 			s.upgradeProcess(name)
 		}
 		s.upgradeProcess("gateway-1")
+		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
 		status := s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
 		for _, node := range status.Nodes {
 			require.EqualValues(t, 2, node.Version, node.Address)
@@ -80,6 +86,25 @@ func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
 		s.upgradeProcess("gateway-2")
 		require.Empty(t, s.waitForUpgradeStatus(2, 2, "").UpgradeBlockers)
 		s.requireRefusal("gateway-2", released, func() {})
+	})
+}
+
+// The new servers first open directories with the live locks of abandoned attempts. Then the released
+// gateway's reads, fences and captures meet the fast locks that the upgraded gateway abandons.
+func TestReleasedGatewayMeetsFastLocks(t *testing.T) {
+	released := buildReleasedBinary(t)
+	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.2"}}, 1, func(s *scenario) {
+		s.waitForStatus("a lock is live", "", func(status *jorvikv1.GetStatusResponse) bool { return status.LockCount > 0 })
+		upgraded := append(s.listServers(), "gateway-1")
+		s.kill(upgraded...)
+		for _, name := range upgraded {
+			require.NoError(t, s.SetBinary(name, *binaryPath))
+		}
+		s.restartAndWait(upgraded...)
+		s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
+		s.waitForPath("attempt_abandoned_after_answer", 5, s.Gateways()[0])
+		s.waitForPath("fast_attempt_recovered_as_committed", 5, s.Servers()...)
+		s.waitForPath("attempt_abandoned", 5, s.Gateways()[1])
 	})
 }
 
@@ -150,6 +175,15 @@ func (s *scenario) upgradeProcess(name string) {
 	s.logf("upgrade %s", name)
 	require.NoError(s.t, s.SetBinary(name, *binaryPath))
 	s.restartGracefully(name)
+}
+
+// upgradeLastServer fails no order, even without retries, until gateway-1 commits fast.
+func (s *scenario) upgradeLastServer(name string) {
+	config := s.getConnection()
+	config.DisableRetries = true
+	defer s.requireCommits(config)()
+	s.upgradeProcess(name)
+	s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
 }
 
 // restartGracefully fails no order. Gateways hide the restart of a server, and the client's retries

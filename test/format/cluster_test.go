@@ -38,6 +38,8 @@ type cluster struct {
 	metaClient  *meta.Client
 	coordinator *txn.Coordinator
 	service     *order.Service
+	// isGatewayClassic applies from the next restartGateway.
+	isGatewayClassic bool
 }
 
 func startCluster(t *testing.T, directory string, metaConfig meta.Config) *cluster {
@@ -66,7 +68,7 @@ func (c *cluster) restartGateway() {
 	process := c.gateway.Start()
 	c.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: []keyspace.Address{serverAddress}})
 	oracle := tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: c.metaClient.Locator()})
-	c.coordinator = txn.NewCoordinator(txn.Config{IsFastCommitDisabled: true, Runtime: process, Network: process, Directory: c.metaClient, Oracle: oracle})
+	c.coordinator = txn.NewCoordinator(txn.Config{IsFastCommitDisabled: c.isGatewayClassic, Runtime: process, Network: process, Directory: c.metaClient, Oracle: oracle})
 	c.service = order.NewService(order.Config{Runtime: process, Coordinator: c.coordinator, Metadata: c.metaClient})
 }
 

@@ -15,30 +15,40 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/audit"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
 )
 
-var writeFlag = flag.String("write", "", "keep what TestNewDirectory writes in `directory`, which must not exist")
+var writeFlag = flag.String("write", "", "keep the new fixtures in `directory` and directory-fast, which must not exist")
 
 func TestVersion1Directory(t *testing.T) { checkFixture(t, "testdata/version1") }
 
 func TestNewDirectory(t *testing.T) {
-	directory := cmp.Or(*writeFlag, filepath.Join(t.TempDir(), "fixture"))
-	require.NoError(t, os.Mkdir(directory, 0o755))
+	directory := createFixtureDirectory(t, "")
 	writeFixture(t, directory)
 	checkFixture(t, directory)
 }
 
-// checkFixture opens a copy of what writeFixture wrote.
-func checkFixture(t *testing.T, directory string) {
+func createFixtureDirectory(t *testing.T, suffix string) string {
+	directory := cmp.Or(*writeFlag, filepath.Join(t.TempDir(), "fixture")) + suffix
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	return directory
+}
+
+// openFixture starts a server on a copy of the fixture.
+func openFixture(t *testing.T, directory string) (*cluster, outcomesByID) {
 	encoded, err := os.ReadFile(filepath.Join(directory, outcomesFile))
 	require.NoError(t, err)
 	var outcomes outcomesByID
 	require.NoError(t, json.Unmarshal(encoded, &outcomes))
 	copied := filepath.Join(t.TempDir(), dataDirectory)
 	require.NoError(t, os.CopyFS(copied, os.DirFS(filepath.Join(directory, dataDirectory))))
+	return startCluster(t, copied, meta.Config{}), outcomes
+}
 
-	c := startCluster(t, copied, meta.Config{})
+// checkFixture checks what writeFixture wrote.
+func checkFixture(t *testing.T, directory string) {
+	c, outcomes := openFixture(t, directory)
 	require.Equal(t, expectedLockCount, c.countLocks())
 
 	// The audit's reads settle the locks. Each sale has four committed orders.
@@ -53,6 +63,7 @@ func checkFixture(t *testing.T, directory string) {
 		require.Greater(t, report.SnapshotTS, outcome.CommitTs, "the oracle went back")
 	}
 	require.Zero(t, c.countLocks())
+	require.True(t, c.RunUntil(func() bool { return c.metaClient.GetClusterVersion() == keyspace.LatestClusterVersion }, waitTimeout))
 }
 
 // checkSale repeats every request, which must find its stored result.

@@ -32,11 +32,13 @@ const (
 // outcomesByID holds the answers that the writer of a directory received.
 type outcomesByID map[string]*jorvikv1.Outcome
 
-// writeFixture writes dataDirectory and outcomesFile in directory.
+// writeFixture writes dataDirectory, with classic locks, and outcomesFile in directory.
 func writeFixture(t *testing.T, directory string) {
 	c := startCluster(t, filepath.Join(directory, dataDirectory), meta.Config{
 		SplitSizeBytes: splitSizeBytes, GCInterval: 4 * time.Second, Retention: 4 * time.Second,
 	})
+	c.isGatewayClassic = true
+	c.restartGateway()
 	c.loadCatalog()
 	c.RunFor(10 * time.Second)
 	require.Greater(t, len(c.waitForRoutes()), len(order.Tables), "no shard has split")
@@ -47,7 +49,10 @@ func writeFixture(t *testing.T, directory string) {
 	c.runSale(loggedSale, outcomes)
 	require.Equal(t, expectedLockCount, c.countLocks())
 	c.server.Kill()
+	writeOutcomes(t, directory, outcomes)
+}
 
+func writeOutcomes(t *testing.T, directory string, outcomes outcomesByID) {
 	encoded, err := json.MarshalIndent(outcomes, "", "  ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, outcomesFile), append(encoded, '\n'), 0o644))
@@ -83,7 +88,7 @@ func (c *cluster) runSale(s sale, outcomes outcomesByID) {
 	c.RunFor(backgroundWorkTime)
 
 	c.abandonBeforeCommit(s.newOrder(roleUndecided))
-	outcomes[s.getOrderID(roleHalfCommitted)] = c.abandonAfterCommit(s.newOrder(roleHalfCommitted))
+	outcomes[s.getOrderID(roleHalfCommitted)] = c.abandonAfterAnswer(s.newOrder(roleHalfCommitted))
 }
 
 // abandonBeforeCommit leaves every key of request locked, by dropping the replies to its prewrites.
@@ -97,8 +102,8 @@ func (c *cluster) abandonBeforeCommit(request *jorvikv1.PlaceOrderRequest) {
 	c.restartGateway()
 }
 
-// abandonAfterCommit kills the gateway between its answer and its commit of the secondaries.
-func (c *cluster) abandonAfterCommit(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcome {
+// abandonAfterAnswer kills the gateway before it commits the secondaries, and a fast attempt's primary.
+func (c *cluster) abandonAfterAnswer(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcome {
 	defer c.restartGateway()
 	return callOK(c, func(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
 		c.service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
