@@ -31,9 +31,6 @@ func (t *TCP) serveConnection(socket net.Conn) {
 	if err == nil && hasListener(dialer.address) {
 		err = t.verifyDialer(c, dialer)
 	}
-	if err == nil {
-		err = c.writeFrames([]frame{newVersionFrame()})
-	}
 	if err != nil {
 		// The dialer has no right to its address, so this is not a disconnect of that peer.
 		c.close(err)

@@ -46,7 +46,7 @@ type connection struct {
 	wasActive     atomic.Bool
 	isClosingIdle atomic.Bool
 	// The handshake sets these. minVersion is the network's, for this kind of peer.
-	peerVersion atomicVersion
+	peerVersion keyspace.ClusterVersion
 	minVersion  *atomicVersion
 }
 
@@ -102,9 +102,6 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterID uint64) error {
 	if f.channel == channelIdleClose {
 		return errIdle
-	}
-	if f.channel == channelVersion {
-		return c.handleVersionFrame(f.message)
 	}
 	if f.channel != channelAddressInUse {
 		return nil

@@ -66,7 +66,7 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	}
 	t.recordOwner(acceptor)
 	queue.dialed.Store(c)
-	if err := c.writeFrames([]frame{t.incarnation.newFrame(), newVersionFrame()}); err != nil {
+	if err := c.writeFrames([]frame{t.incarnation.newFrame()}); err != nil {
 		c.close(err)
 		return err
 	}

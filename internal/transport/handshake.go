@@ -31,7 +31,7 @@ type endpoint struct {
 // greetAcceptor runs the dialer's handshake up to its incarnation. Until the caller
 // sends that, closing the connection has no effect on the acceptor.
 func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
-	own.MinVersion = c.requireVersion(true)
+	own.MinVersion, c.peerVersion = c.requireVersion(true), keyspace.ClusterVersion1
 	var hello Hello
 	if err = c.prepareStream(true); err == nil {
 		_, err = c.stream.Write(own.encode())
@@ -41,7 +41,7 @@ func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
 	}
 	acceptor.address = hello.Address
 	if err == nil && hello.announcesIncarnation() {
-		acceptor.incarnation, err = readIncarnation(c.reader)
+		acceptor.incarnation, c.peerVersion, err = readIncarnation(c.reader)
 	}
 	return acceptor, c.finishHandshake(err)
 }
@@ -56,7 +56,7 @@ func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
 	// A dialer whose hello is invalid gets the greeting too, so that it can log the mismatch.
 	_, writeErr := c.stream.Write(encodeAcceptorGreeting(c.network.address, c.requireVersion(hasListener(hello.Address)), c.network.incarnation))
 	if err = cmp.Or(err, writeErr); err == nil {
-		dialer.incarnation, err = readIncarnation(c.reader)
+		dialer.incarnation, c.peerVersion, err = readIncarnation(c.reader)
 	}
 	return dialer, hello.IsBulk, c.finishHandshake(err)
 }

@@ -21,9 +21,9 @@ import (
 // The checksum covers the rest of the frame. Every frame has the cluster ID
 // because a process may learn it while its connections are open.
 //
-// The first frame of each end is its incarnation. The dialer sends that only once the
+// The first frame of each end is its incarnation and version. The dialer sends that only once the
 // acceptor's hello has named the expected address. A legacy peer (commit 71cff9e) sends
-// none, and ignores frames on channels that it does not know. Each end then sends its version.
+// none, and ignores frames on channels that it does not know.
 const (
 	helloMagic      = "JORVIK"
 	helloHeaderSize = len(helloMagic) + 5
@@ -35,12 +35,10 @@ const (
 
 	// channelIdleClose is the last frame of a connection that closes because it is idle.
 	channelIdleClose Channel = 0xff
-	// channelIncarnation carries the sender's incarnation (8).
+	// channelIncarnation carries the sender's incarnation (8), and the highest version that it supports (2).
 	channelIncarnation Channel = 0xfe
 	// channelAddressInUse tells a dialer that the address in its hello leads to another process.
 	channelAddressInUse Channel = 0xfd
-	// channelVersion carries the highest version that the sender supports (2).
-	channelVersion Channel = 0xfc
 )
 
 // incarnation is a random number that identifies one process.
@@ -119,23 +117,24 @@ type frame struct {
 }
 
 func (i incarnation) newFrame() frame {
-	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint64(nil, uint64(i))}
+	message := binary.LittleEndian.AppendUint64(nil, uint64(i))
+	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint16(message, uint16(keyspace.LatestClusterVersion))}
 }
 
 // readIncarnation waits for the first frame, and leaves it unread if it is not an incarnation.
-func readIncarnation(reader *bufio.Reader) (incarnation, error) {
+func readIncarnation(reader *bufio.Reader) (incarnation, keyspace.ClusterVersion, error) {
 	header, err := reader.Peek(frameHeaderSize)
 	if err != nil || Channel(header[16]) != channelIncarnation {
-		return legacyIncarnation, err
+		return legacyIncarnation, keyspace.ClusterVersion1, err
 	}
 	f, _, err := readFrame(reader)
 	if err != nil {
-		return legacyIncarnation, err
+		return legacyIncarnation, 0, err
 	}
-	if len(f.message) != 8 {
-		return legacyIncarnation, fmt.Errorf("%w: its incarnation has %d bytes, expected 8", errProtocol, len(f.message))
+	if len(f.message) != 10 {
+		return legacyIncarnation, 0, fmt.Errorf("%w: its incarnation frame has %d bytes, expected 10", errProtocol, len(f.message))
 	}
-	return incarnation(binary.LittleEndian.Uint64(f.message)), nil
+	return incarnation(binary.LittleEndian.Uint64(f.message)), keyspace.ClusterVersion(binary.LittleEndian.Uint16(f.message[8:])), nil
 }
 
 // writeFrame leaves any error in writer, whose Flush reports it.

@@ -60,7 +60,7 @@ func FuzzReadIncarnation(f *testing.F) {
 	f.Add(encodeFrame(f, 7, frame{channel: ChannelRaft, message: []byte("message")}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := bufio.NewReader(bytes.NewReader(input))
-		decoded, err := readIncarnation(reader)
+		decoded, _, err := readIncarnation(reader)
 		if err != nil {
 			return
 		}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 
@@ -33,34 +32,19 @@ func (t *TCP) SetMinVersions(server, client keyspace.ClusterVersion) {
 	t.minClientVersion.store(client)
 }
 
-// requireVersion returns the version for the hello to the peer. A peer that continues
-// after that hello supports it.
+// requireVersion returns the version for the hello to the peer.
 func (c *connection) requireVersion(isServer bool) keyspace.ClusterVersion {
 	c.minVersion = &c.network.minClientVersion
 	if isServer {
 		c.minVersion = &c.network.minServerVersion
 	}
-	required := c.minVersion.load()
-	c.peerVersion.store(required)
-	return required
+	return c.minVersion.load()
 }
 
-// checkVersion fails if the required version has passed the peer's since the handshake.
+// checkVersion fails if the peer's version is below the required one, which may rise at any time.
 func (c *connection) checkVersion() error {
-	if version, required := c.peerVersion.load(), c.minVersion.load(); version < required {
-		return fmt.Errorf("%w: it supports version %d, but the cluster requires version %d; upgrade its binary", errProtocol, version, required)
+	if required := c.minVersion.load(); c.peerVersion < required {
+		return fmt.Errorf("%w: it supports version %d, but the cluster requires version %d; upgrade its binary", errProtocol, c.peerVersion, required)
 	}
-	return nil
-}
-
-func newVersionFrame() frame {
-	return frame{channel: channelVersion, message: binary.LittleEndian.AppendUint16(nil, uint16(keyspace.LatestClusterVersion))}
-}
-
-func (c *connection) handleVersionFrame(message []byte) error {
-	if len(message) != 2 {
-		return fmt.Errorf("%w: its version has %d bytes, expected 2", errProtocol, len(message))
-	}
-	c.peerVersion.store(keyspace.ClusterVersion(binary.LittleEndian.Uint16(message)))
 	return nil
 }

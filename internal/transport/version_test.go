@@ -2,9 +2,13 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"io"
+	"net"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -45,4 +49,27 @@ func TestMinVersionEndsOnlyTheOpenConnectionsOfOlderPeers(t *testing.T) {
 	requireDelivery(t, startPeer(t, Config{Dial: server.config.Dial}), server, ChannelRaft)
 	require.Empty(t, legacy.messages)
 	require.Empty(t, current.disconnects)
+}
+
+// A new cluster's version rises while its servers are still connecting.
+func TestMinVersionSparesAPeerThatIsStillVerifyingTheDialer(t *testing.T) {
+	var resolver transporttest.Resolver
+	isVerifying, mayVerify := make(chan struct{}), make(chan struct{})
+	dial := overrideDial(&resolver, "db1:1", func(ctx context.Context, network, address string) (net.Conn, error) {
+		close(isVerifying)
+		<-mayVerify
+		return resolver.Dial(ctx, network, address)
+	})
+	dialer := startNamedServer(t, &resolver, "db1:1")
+	acceptor := startPeer(t, Config{Listener: publishListener(t, &resolver, "db2:1"), Advertise: "db2:1", Dial: dial})
+	dialer.Send("db2:1", ChannelRaft, []byte("before"))
+	<-isVerifying
+
+	dialer.SetMinVersions(keyspace.ClusterVersion2, keyspace.ClusterVersion2)
+	dialer.Send("db2:1", ChannelRaft, []byte("after"))
+	assert.Never(t, func() bool { return len(dialer.disconnects) > 0 }, 50*time.Millisecond, time.Millisecond)
+	close(mayVerify)
+	for _, expected := range []string{"before", "after"} {
+		require.Equal(t, expected, string(receiveValue(t, acceptor.messages).data))
+	}
 }
