@@ -70,6 +70,7 @@ func (f *injector) injectRandomFaults() {
 		{1, f.newDiskFault(f.declareCutOffServer)},
 
 		{2, f.splitShard},
+		{2, f.splitAtFastPrewrite},
 		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},

@@ -202,11 +202,7 @@ func (f *injector) commitOnlyPrimary() (orderID string) {
 
 func (f *injector) splitAt(position keyspace.Position) {
 	isSplit := false
-	for _, leader := range f.findLeaders() {
-		if leader.Descriptor.Range.Contains(position) {
-			f.requestSplit(leader, position, func(keyspace.Descriptor) { isSplit = true })
-		}
-	}
+	f.requestSplitAt(position, func(keyspace.Descriptor) { isSplit = true })
 	if !f.RunUntil(func() bool { return isSplit }, recoveryTimeout) {
 		f.failf("no shard split at position %010x", position)
 	}
