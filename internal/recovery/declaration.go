@@ -84,6 +84,9 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		server := survey.findServer(address)
 		if server != nil {
 			identities = slices.DeleteFunc(identities, func(id keyspace.NodeID) bool { return id == server.NodeID })
+		} else if len(identities) > 0 || survey.isUnknownSeed(address) {
+			// A later survey covers fewer groups, and may lack the one that knows the identity.
+			d.run.Authority.NamedSeeds = append(d.run.Authority.NamedSeeds, address)
 		}
 		switch {
 		case len(identities) > 0:
@@ -92,9 +95,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
 		case server != nil:
 			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
-		case survey.isUnknownSeed(address):
-			d.run.Authority.NamedSeeds = append(d.run.Authority.NamedSeeds, address)
-		default:
+		case !survey.isUnknownSeed(address):
 			unknown = address
 		}
 		for _, id := range identities {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,24 @@ func TestUnknownAddressDoesNotBlockRecoveryOfTheDirectory(t *testing.T) {
 	require.ErrorIs(t, onlyUnknown.resolveAddresses(survey), ErrInvalidDeclaration)
 	survey.Directory = &Directory{}
 	require.ErrorIs(t, both.resolveAddresses(survey), ErrInvalidDeclaration)
+}
+
+// The second survey covers only the groups without a leader, so it lacks the membership that gave the declared server's identity.
+func TestDeclaredSeedIsNotAwaitedByAGroupThatDoesNotListIt(t *testing.T) {
+	declared := keyspace.Replica{ID: 4, NodeID: 4, Address: "declared"}
+	state, erased := newState(keyspace.MetaShardID, replicaA, replicaB, replicaC), newErasedReport(replicaC)
+	erased.HasJoined, erased.Seeds = false, []keyspace.Address{declared.Address}
+	second := &Survey{
+		Servers:  []ServerReport{newServerReport(replicaA, ConditionIntact, state), newServerReport(replicaB, ConditionIntact, state), erased},
+		Failures: map[keyspace.Address]error{declared.Address: ErrSilentServers},
+	}
+	_, err := NewPlan(keyspace.MetaShardID, second, Authority{IsOperator: true})
+	require.ErrorIs(t, err, ErrSilentServers)
+
+	other := keyspace.Replica{ID: 5, NodeID: 5, Address: "other"}
+	first := &Survey{Servers: append(slices.Clone(second.Servers), newServerReport(other, ConditionIntact, newState(dataShardID, other, declared))), Failures: second.Failures}
+	declaration := Declaration{Addresses: []keyspace.Address{declared.Address}}
+	require.NoError(t, declaration.resolveAddresses(first))
+	_, err = NewPlan(keyspace.MetaShardID, second, declaration.run.Authority)
+	require.NoError(t, err)
 }

@@ -11,7 +11,7 @@ type Authority struct {
 	IsOperator bool
 	// Named holds the identities that the operator has declared lost (R3).
 	Named []keyspace.NodeID
-	// NamedSeeds holds the declared addresses at which no server knows an identity.
+	// NamedSeeds holds the declared addresses that do not answer, for a survey in which no server knows an identity there.
 	NamedSeeds []keyspace.Address
 	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4).
 	AcceptsLoss bool
