@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -102,7 +103,7 @@ func (c *cluster) waitForLatestVersion() {
 				metaClient.Decommission(address, func(error) {})
 			}
 		}
-		return fmt.Errorf("status %+v, error %v", status.Upgrade, err)
+		return errors.Join(err, fmt.Errorf("the upgrade is at %+v", status.Upgrade))
 	})
 }
 
