@@ -75,7 +75,11 @@ The model also showed that the parent's wait ended at the child's forced entry, 
 A later seed closed another cycle. One voter of the parent had an old disk, so the parent could not commit before that voter's snapshot. The snapshot
 waited for the child, and the child for its third voter, which the parent had demoted. A learner gets no entry before that commit (S26), so the leader
 never found that it needed a snapshot and announced nothing. Announcing before the snapshot's own S26 check, my first guess, changed nothing for that reason.
-A leader whose snapshot waits for a child now announces it to such learners (`TestChildReachesAVoterThatItsParentHasDemoted`). The model always allowed that.
+A leader whose snapshot waited for a child then announced it to such learners (`TestChildReachesAVoterThatItsParentHasDemoted`).
+
+A further seed had the same cycle over three splits: only a great-grandparent's replica held the range, and each leader announces only its own children.
+So that announcement is gone, and a child without a leader asks for its voter itself. Whichever replica holds the range creates it, and runs S15,
+because an ancestor's floor says nothing about a later split (`TestGrandchildReachesAVoterThatSkippedBothSplits`).
 
 ### The metadata group
 
@@ -168,8 +172,9 @@ A replica that had not rejoined gets no such excuse: `excuses_before_rejoining` 
 - Seed 546271 waited without a reason. Two replicas were damaged, and the third disk was a copy from before its first replica. A server learned of such a member only
   from a rejoin request, which damaged replicas do not send. The model had always let them. A survey that finds a member not ready now sends it the membership.
 - Seeds 543704, 546708 and 700200 needed an operator after one disk fault, because another server had skipped a split, and so two voters were lost. A voter of which its own
-  disk has no record no longer counts. The price is outside R1: an erased disk beside a copy from before the replica existed used to wait, and now continues from the
-  third disk, as it always did beside a later copy.
+  disk has no record no longer counts. That was too wide. The independent check erased one disk, restored a copy from before its replicas on a second, and let the
+  third lag: the groups continued by themselves and lost acknowledged orders, where S27 waits. The exemption now covers only a split child's first
+  voters, which the repair of two damaged parents needs. For those, two faulty disks still continue from the third, as they do beside any later copy.
 
 ## Cost to an order
 

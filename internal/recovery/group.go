@@ -104,12 +104,13 @@ func (g *group) isLost(replica keyspace.Replica) bool {
 	}
 }
 
-// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that its own disk
-// has no record of does not count. Either it was never created, or the disk is like any other old copy.
+// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that a split
+// has given the group does not count while its own disk has no record of it, since it may have skipped the split.
 func (g *group) hasManyLostVoters() bool {
 	lost := slices.DeleteFunc(slices.Clone(g.missing), func(voter keyspace.Replica) bool {
 		server, report := g.findReport(voter)
-		return !g.isNamed(voter) && server.NodeID == voter.NodeID && report == nil
+		return !g.isNamed(voter) && server.NodeID == voter.NodeID && report == nil &&
+			slices.ContainsFunc(g.members, func(m Member) bool { return slices.Contains(m.Report.SplitVoters, voter) })
 	})
 	return len(lost) > 1
 }

@@ -178,7 +178,7 @@ func TestAcceptedLossAwaitsTheServersThatMayHoldAChild(t *testing.T) {
 	}
 }
 
-func TestVoterThatItsOwnDiskNeverCreatedIsNoSecondLoss(t *testing.T) {
+func TestAbsentVoterIsASecondLossUnlessASplitAddedIt(t *testing.T) {
 	state := newState(dataShardID, replicaA, replicaB, replicaC)
 	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), newErasedReport(replicaC)}}
 	_, err := NewPlan(dataShardID, survey, Authority{})
@@ -189,6 +189,10 @@ func TestVoterThatItsOwnDiskNeverCreatedIsNoSecondLoss(t *testing.T) {
 	require.ErrorIs(t, err, ErrSilentServers, "a split may still create the voter")
 
 	survey.Servers[2].HeldRanges[0].Replica--
+	_, err = NewPlan(dataShardID, survey, Authority{})
+	require.ErrorIs(t, err, ErrNeedsOperator, "the disk may be a copy from before the replica")
+
+	survey.Servers[0].Replicas[0].SplitVoters = state.Membership.ListVoters()
 	_, err = NewPlan(dataShardID, survey, Authority{})
 	require.NoError(t, err)
 }

@@ -10,6 +10,15 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 	switch e.kind {
 	case kindRaft, kindRejoinRequest:
 		h.send(e.getSender(), newMessage(kindMembershipRequest, e.reverse(), 0))
+	case kindSplitChild:
+		// The holder of the range may be any ancestor, whose floor says nothing about this split.
+		handleBody(e, readMembership, func(child membership) {
+			for _, r := range h.listReplicas() {
+				if r.id == e.to && r.getPublishedState().heldRange.Overlaps(child.Range) {
+					r.loop.Post(func() { r.createChildWithoutStore(child, recovery.Rejoin{}) })
+				}
+			}
+		})
 	case kindMembership:
 		handleBody(e, readMembership, func(m membership) {
 			// A predecessor with a lower ID must remove itself first.

@@ -113,7 +113,11 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindLogChunk:
 		handleBody(e, readLogChunk, r.receiveLogChunk)
 	case kindSplitChild:
-		handleBody(e, readMembership, r.createChildWithoutStore)
+		handleBody(e, readMembership, func(child membership) {
+			if child.ID != r.shard {
+				r.createChildWithoutStore(child, r.startChildRejoin(child.Entry))
+			}
+		})
 	case kindMembershipRequest:
 		r.sendMembership(sender)
 	case kindGone:

@@ -24,7 +24,7 @@ const (
 	kindChunk                                // snapshotChunk
 	kindChunkAck                             // snapshotAck
 	kindRejoinResponse                       // recovery.RejoinResponse
-	kindSplitChild                           // membership: the first of a child whose split the recipient has yet to apply
+	kindSplitChild                           // membership: the first of a child that the recipient has yet to create, from its parent or from itself
 	kindLogRequest                           // logChunk without entries
 	kindLogChunk                             // logChunk
 )

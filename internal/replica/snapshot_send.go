@@ -95,17 +95,8 @@ func (r *replica) offerSnapshot(f *follower) {
 		return
 	}
 	r.announceChildren(f.Replica)
-	if !r.hasUnconfirmedChild() {
-		if r.host.snapshotLimiter.tryAcquire() {
-			r.startSnapshot(f)
-		}
-		return
-	}
-	// The child may need a voter that is a learner here, and so gets no entry until f has this snapshot.
-	for _, other := range r.leadership.followers {
-		if other.IsLearner && r.commitIndex < r.leadership.urgentIndex {
-			r.announceChildren(other.Replica)
-		}
+	if !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
+		r.startSnapshot(f)
 	}
 }
 

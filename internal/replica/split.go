@@ -117,14 +117,14 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 
 // createChildWithoutStore creates the child of a committed split that this replica may never
 // apply. The child gets its rows from its own leader, unless the split applies first.
-func (r *replica) createChildWithoutStore(child membership) {
+func (r *replica) createChildWithoutStore(child membership, rejoin recovery.Rejoin) {
 	member, isMember := child.FindMember(r.id)
 	if r.phase != phaseLoaded || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
 	}
 	r.host.mutex.Lock()
 	defer r.host.mutex.Unlock()
-	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, r.startChildRejoin(child.Entry)) {
+	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, rejoin) {
 		pathChildWithoutStore.Record()
 	}
 }

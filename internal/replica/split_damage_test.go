@@ -88,3 +88,28 @@ func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
 	c.write(childPosition)
 	c.changeMember(Demote, c.nodes[2])
 }
+
+// Node 2 hears nothing of the two ancestors, as when their snapshots wait for the grandchild's first commit.
+func TestGrandchildReachesAVoterThatSkippedBothSplits(t *testing.T) {
+	const child, grandchild, grandchildPosition = keyspace.ShardID(3), keyspace.ShardID(4), keyspace.Position(6)
+	c := newCluster(t, clusterOptions{})
+	isGrandchildCutOff := true
+	c.Intercept(func(message simenv.Message) bool {
+		e, _ := decode(message.Data, readEnvelope)
+		if message.Channel != transport.ChannelRaft || e.shard == 0 {
+			return true
+		}
+		if e.shard == grandchild {
+			return !isGrandchildCutOff
+		}
+		return message.To != c.nodes[2].Address()
+	})
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: child}))
+	c.write(grandchildPosition)
+	c.waitForLeader(grandchildPosition).node.host.ApplyChange(Change{Kind: Split, ShardID: child, Epoch: 2, SplitPosition: grandchildPosition, ChildID: grandchild}, ignoreResult)
+	c.waitUntil("the grandchild on node 1", func() bool { return c.nodes[1].machines[grandchild] != nil })
+	c.nodes[1].failMachine(grandchild, storage.ErrCorrupt)
+	isGrandchildCutOff = false
+	c.write(grandchildPosition)
+	require.Nil(t, c.nodes[2].host.replicas[child])
+}

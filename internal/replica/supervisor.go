@@ -105,6 +105,9 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 	for _, member := range r.membership.Replicas {
 		if member.ID != r.id && slices.Contains(addresses, member.Address) {
 			r.sendMembership(member)
+			if r.registration.parent != 0 {
+				r.host.send(member, appendMembership(r.newMessage(kindSplitChild, member.ID, 0), r.registration.membership))
+			}
 		}
 	}
 }
