@@ -20,7 +20,7 @@ func compareCells(a, b Cell) int {
 	return cmp.Compare(b.Version, a.Version)
 }
 
-// appendCell appends the encoding that blocks and export streams share.
+// appendCell appends the encoding of export streams, and of blocks of format version 1.
 func appendCell(buffer []byte, cell Cell) []byte {
 	return wire.AppendBytes(wire.AppendUint64(wire.AppendBytes(buffer, cell.Key), cell.Version), cell.Value)
 }
@@ -35,38 +35,60 @@ func readCell(reader *wire.Reader, cell *Cell) {
 
 // orderChecker rejects a sequence of cells that is not strictly increasing.
 type orderChecker struct {
+	// previous has no Value.
 	previous Cell
+	position keyspace.Position
+	// sharedSize is the number of bytes after the position that previous.Key shares with the
+	// key before it, if that has the same position. isNewKey is set unless the two are equal.
+	sharedSize int
+	isNewKey   bool
 }
 
-func (c *orderChecker) checkCell(cell Cell) error {
+func (c *orderChecker) checkCell(cell *Cell) error {
 	if len(cell.Key) < keyspace.PrefixSize || !allPositions.Contains(keyspace.GetPosition(cell.Key)) {
 		return fmt.Errorf("cell key %x needs at least %d bytes and a table below 255", cell.Key, keyspace.PrefixSize)
 	}
 	if size := len(cell.Key) + len(cell.Value); size > maxCellSize {
 		return fmt.Errorf("cell %.64x has %d bytes, the limit is %d", cell.Key, size, maxCellSize)
 	}
-	if compareCells(c.previous, cell) >= 0 {
-		return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",
-			cell.Key, cell.Version, c.previous.Key, c.previous.Version)
+	position := keyspace.GetPosition(cell.Key)
+	c.sharedSize, c.isNewKey = 0, true
+	if position <= c.position && c.previous.Key != nil {
+		if compareCells(c.previous, *cell) >= 0 {
+			return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",
+				cell.Key, cell.Version, c.previous.Key, c.previous.Version)
+		}
+		commonSize := countCommonPrefix(c.previous.Key, cell.Key)
+		c.sharedSize, c.isNewKey = commonSize-keyspace.PrefixSize, commonSize < len(cell.Key)
 	}
-	c.previous.Key = append(c.previous.Key[:0], cell.Key...)
-	c.previous.Version = cell.Version
+	c.previous.Key, c.previous.Version, c.position = append(c.previous.Key[:0], cell.Key...), cell.Version, position
 	return nil
 }
 
-// addCells passes each cell to add, and fails if the cells are out of order.
+func countCommonPrefix(a, b []byte) int {
+	if bytes.HasPrefix(b, a) {
+		return len(a)
+	}
+	size := 0
+	for size < min(len(a), len(b)) && a[size] == b[size] {
+		size++
+	}
+	return size
+}
+
+// addCells passes each cell to add.
 func addCells(cells Cells, add func(Cell) error) error {
 	if cells == nil {
 		return nil
 	}
-	var checker orderChecker
 	for cell := range cells {
-		if err := checker.checkCell(cell); err != nil {
-			return err
-		}
 		if err := add(cell); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func cloneCell(cell Cell) Cell {
+	return Cell{bytes.Clone(cell.Key), cell.Version, bytes.Clone(cell.Value)}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,7 +38,7 @@ func newSmallConfig(fileSystem vfs.FS, isSynchronous bool) Config {
 	return Config{
 		FS: fileSystem, CacheBytes: 8 * indexPageSize, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
 		tuning: tuning{
-			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, writeSize: 8000,
+			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, sampleCellCount: 100, writeSize: 8000,
 			mergeFanIn: 3, minTierSize: 1, majorRunSize: 30_000, mergeRates: [mergeClassCount]float64{1e9, 1e9},
 		},
 	}
@@ -93,10 +94,6 @@ func selectCells(cells []Cell, keep func(Cell) bool) (selected []Cell) {
 		}
 	}
 	return selected
-}
-
-func cloneCell(cell Cell) Cell {
-	return Cell{bytes.Clone(cell.Key), cell.Version, bytes.Clone(cell.Value)}
 }
 
 // generateKey returns keys that repeat, share positions and are prefixes of one another.
@@ -214,6 +211,15 @@ func checkView(t *testing.T, random *rand.Rand, view View, expected []Cell) {
 	cells := selectCells(expected, func(cell Cell) bool {
 		return bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0
 	})
+	requireCells(t, cells[:min(limit, len(cells))], scanned)
+
+	afterTime := random.Uint64N(41)
+	scanned = nil
+	require.NoError(t, view.ScanAfter(start, end, CommitTime, afterTime, func(cell Cell) bool {
+		scanned = append(scanned, cloneCell(cell))
+		return len(scanned) < limit
+	}))
+	cells = selectCells(cells, func(cell Cell) bool { return cell.Version > afterTime && cell.Version != math.MaxUint64 })
 	requireCells(t, cells[:min(limit, len(cells))], scanned)
 }
 

@@ -8,23 +8,22 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 // cursor iterates over the cells of one run. A method that returns false has
 // reached the end of the run, or has set err.
 type cursor struct {
-	cell     Cell
-	position keyspace.Position
-	err      error
+	blockDecoder
+	err error
+	// filter skips the partitions and blocks that hold no selected cell.
+	filter timeFilter
 
 	run            *run
 	partitionIndex int
 	page           *indexPage
 	blockIndex     int
-	block          wire.Reader
-	// decoded holds the cells of the current block.
-	decoded []byte
+	// decompressed holds the current block, if its segment is compressed.
+	decompressed []byte
 	// buffer holds the blocks from bufferStart up to bufferEnd. Its length doubles
 	// with each read, so a lookup reads one block and a long scan whole partitions.
 	buffer                 []byte
@@ -39,60 +38,77 @@ type cursor struct {
 // position. partitionIndex is the result of run.findPartition.
 func (c *cursor) seekKey(run *run, partitionIndex int, key []byte, position keyspace.Position) bool {
 	c.run, c.readaheadCount, c.err = run, 1, nil
-	if !c.loadPartition(partitionIndex) {
+	if !c.loadPartition(partitionIndex) || !c.loadSelectedBlock(c.run.findBlock(c.partitionIndex, c.page, position)) {
 		return false
 	}
-	if blockIndex := c.findBlock(key, position); c.err != nil || !c.loadBlock(blockIndex) {
-		return false
-	}
-	for c.advance() {
-		if c.position > position || (c.position == position && bytes.Compare(c.cell.Key, key) >= 0) {
+	for isTieResolved := c.filter.minTime > 0; c.advanceTo(position); {
+		if c.position > position || bytes.Compare(c.cell.Key, key) >= 0 {
 			return true
+		}
+		if c.reader.Len() == 0 && !isTieResolved {
+			if isTieResolved = true; !c.skipTiedBlocks(key, position) {
+				return false
+			}
 		}
 	}
 	return false
 }
 
-// findBlock returns a block at most one before the first cell that is at least key.
-func (c *cursor) findBlock(key []byte, position keyspace.Position) int {
-	first := c.run.findBlock(c.partitionIndex, c.page, position)
-	if last, _ := c.page.getBlock(first); last != position {
-		return first
-	}
-	// The index cannot separate blocks that end at one position, so search their first keys.
+// skipTiedBlocks continues from the end of a block, at most one block before the first cell that
+// is at least key. The index cannot separate blocks that end at one position, so it searches their first keys.
+func (c *cursor) skipTiedBlocks(key []byte, position keyspace.Position) bool {
+	first := c.blockIndex + 1
 	tieCount := c.run.findBlock(c.partitionIndex, c.page, position+1) - first
 	if tieCount <= 1 {
-		return first
+		return true
 	}
-	return first + sort.Search(tieCount, func(offset int) bool {
+	skipCount := sort.Search(tieCount, func(offset int) bool {
 		c.readaheadCount = 1
 		return c.err != nil || !c.loadBlock(first+offset+1) || !c.advance() || bytes.Compare(c.cell.Key, key) >= 0
 	})
+	return c.err == nil && c.loadBlock(first+skipCount)
 }
 
 // advance moves to the next cell.
-func (c *cursor) advance() bool {
-	if c.block.Len() == 0 && !c.loadNextBlock() {
-		return false
+func (c *cursor) advance() bool { return c.advanceTo(0) }
+
+// advanceTo moves to the next cell at minPosition or above.
+func (c *cursor) advanceTo(minPosition keyspace.Position) bool {
+	for !c.decodeCell(minPosition) {
+		if c.reader.Err() != nil {
+			partition := &c.run.partitions[c.partitionIndex]
+			c.err = partition.segment.newCorruptionError("malformed cell in the partition", partition.offset)
+			return false
+		}
+		if !c.loadSelectedBlock(c.blockIndex + 1) {
+			return false
+		}
 	}
-	if readCell(&c.block, &c.cell); c.block.Err() != nil {
-		partition := &c.run.partitions[c.partitionIndex]
-		c.err = partition.segment.newCorruptionError("malformed cell in the partition", partition.offset)
-		return false
-	}
-	c.position = keyspace.GetPosition(c.cell.Key)
 	return c.position < c.run.keys.End
 }
 
-func (c *cursor) loadNextBlock() bool {
-	if c.blockIndex+1 < int(c.run.partitions[c.partitionIndex].blockCount) {
-		return c.loadBlock(c.blockIndex + 1)
+// loadSelectedBlock loads the first block from index on that the filter selects, in this partition or a later one.
+func (c *cursor) loadSelectedBlock(index int) bool {
+	for {
+		partition := &c.run.partitions[c.partitionIndex]
+		for ; index < int(partition.blockCount); index++ {
+			if c.filter.minTime == 0 || partition.getBlockTimeBound(c.page, index, c.filter.field) >= c.filter.minTime {
+				return c.loadBlock(index)
+			}
+			c.readaheadCount = 1
+		}
+		if index = 0; !c.loadPartition(c.partitionIndex + 1) {
+			return false
+		}
 	}
-	return c.loadPartition(c.partitionIndex+1) && c.loadBlock(0)
 }
 
-// loadPartition does not fill the cache, so merges and scans evict nothing.
+// loadPartition moves to the first partition from index on that the filter selects.
+// It does not fill the cache, so merges and scans evict nothing.
 func (c *cursor) loadPartition(index int) bool {
+	for index < len(c.run.slots) && c.run.partitions[index].timeBounds[c.filter.field] < c.filter.minTime {
+		index++
+	}
 	if index >= len(c.run.slots) {
 		return false
 	}
@@ -109,33 +125,38 @@ func (c *cursor) loadPartition(index int) bool {
 
 func (c *cursor) loadBlock(index int) bool {
 	partition := &c.run.partitions[c.partitionIndex]
-	if (index < c.bufferStart || index >= c.bufferEnd) && !c.fillBuffer(partition, index) {
-		return false
+	block, err := c.readBlock(partition, index)
+	if err == nil && partition.segment.isCompressed {
+		if c.decompressed, err = s2.Decode(c.decompressed, block); err != nil {
+			err = partition.segment.newCorruptionError("malformed block in the partition", partition.offset)
+		}
+		block = c.decompressed
+	}
+	basePosition := partition.firstPosition
+	if index > 0 {
+		basePosition, _ = c.page.getBlock(index - 1)
+	}
+	c.startBlock(block, partition.segment.templates, basePosition)
+	c.blockIndex, c.err = index, err
+	return err == nil
+}
+
+// readBlock returns a verified block without its checksum.
+func (c *cursor) readBlock(partition *partition, index int) ([]byte, error) {
+	if index < c.bufferStart || index >= c.bufferEnd {
+		if err := c.fillBuffer(partition, index); err != nil {
+			return nil, err
+		}
 	}
 	base, start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, index), partition.getBlockOffset(c.page, index+1)
-	c.blockIndex, c.err = index, c.decodeBlock(partition.segment, c.buffer[start-base:end-base], partition.offset+int64(start))
-	return c.err == nil
+	return partition.segment.verifyChecksum(c.buffer[start-base:end-base], partition.offset+int64(start))
 }
 
-func (c *cursor) decodeBlock(source *segment, block []byte, offset int64) error {
-	c.block = wire.NewReader(nil)
-	compressed, err := source.verifyChecksum(block, offset)
-	if err != nil {
-		return err
-	}
-	if c.decoded, err = s2.Decode(c.decoded, compressed); err != nil {
-		return source.newCorruptionError("malformed block", offset)
-	}
-	c.block = wire.NewReader(c.decoded)
-	return nil
-}
-
-func (c *cursor) fillBuffer(partition *partition, blockIndex int) bool {
+func (c *cursor) fillBuffer(partition *partition, blockIndex int) error {
 	c.bufferStart, c.bufferEnd = blockIndex, min(blockIndex+c.readaheadCount, int(partition.blockCount))
-	c.readaheadCount = min(2*c.readaheadCount, maxPartitionBlocks)
+	c.readaheadCount = min(2*c.readaheadCount, maxVersion1PartitionBlocks)
 	start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, c.bufferEnd)
 	c.buffer = slices.Grow(c.buffer[:0], end-start)[:end-start]
 	c.readCount++
-	c.err = partition.segment.readBytes(c.buffer, partition.offset+int64(start))
-	return c.err == nil
+	return partition.segment.readBytes(c.buffer, partition.offset+int64(start))
 }

@@ -27,6 +27,9 @@ type Config struct {
 	// GenerateSalt returns a random number for each new segment file. Only a seeded
 	// simulation needs to replace the default.
 	GenerateSalt func() uint64
+	// GetExpiry defines the ExpiryTime of cells. The files record its results, so a later
+	// release must return the same for the cells of an earlier one. If it is nil, no cell expires.
+	GetExpiry ExpiryFunc
 
 	tuning tuning
 }
@@ -34,9 +37,11 @@ type Config struct {
 // tuning holds the sizes that tests shrink. Readers depend on none of them.
 type tuning struct {
 	// A block, a partition or a segment ends with the first cell that takes it to its size.
-	// A block's size is that before compression.
+	// Most blocks and partitions end earlier, with maxBlockCells and maxPartitionBlocks.
 	blockSize, partitionSize int
 	segmentSize              int64
+	// sampleCellCount is the number of cells from which a run's templates are derived.
+	sampleCellCount int
 	// writeSize is the unit in which a writer uses the disk.
 	writeSize int
 	// mergeFanIn is the number of runs in one tier at which a merge is due.
@@ -51,14 +56,15 @@ type tuning struct {
 
 // defaultTuning comes from the measurements in journal/storage.md.
 var defaultTuning = tuning{
-	blockSize:     1 << 10,
-	partitionSize: 256 << 10,
-	segmentSize:   32 << 20,
-	writeSize:     96 << 10,
-	mergeFanIn:    12,
-	minTierSize:   64 << 10,
-	majorRunSize:  128 << 20,
-	mergeRates:    [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},
+	blockSize:       4 << 10,
+	partitionSize:   256 << 10,
+	segmentSize:     32 << 20,
+	sampleCellCount: 2048,
+	writeSize:       96 << 10,
+	mergeFanIn:      12,
+	minTierSize:     64 << 10,
+	majorRunSize:    128 << 20,
+	mergeRates:      [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},
 }
 
 // runEngine keeps each store as a list of immutable sorted runs.

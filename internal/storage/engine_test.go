@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -231,13 +230,7 @@ func TestRunCountAndCacheStayBounded(t *testing.T) {
 
 func TestLookupReadsOnlyTheBlocksItNeeds(t *testing.T) {
 	var readCount atomic.Int64
-	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
-			readCount.Add(1)
-		}
-		return nil
-	}))
-	store := openTestStore(t, NewEngine(Config{FS: disk, IsSynchronous: true}), "/store")
+	store := openTestStore(t, NewEngine(Config{FS: newCountingDisk(&readCount), IsSynchronous: true}), "/store")
 	const keyCount = 2000
 	// Each run has every counter at a log index, beside other keys at timestamps.
 	for index := range uint64(8) {

@@ -41,6 +41,13 @@ func TestReadsFormatVersion1(t *testing.T) {
 		requireCells(t, selectCells(expected.cells, func(cell Cell) bool { return bytes.Equal(cell.Key, row.Key) }), found)
 	}
 
+	var changed []Cell
+	require.NoError(t, view.ScanAfter(nil, []byte{255}, CommitTime, 7, func(cell Cell) bool {
+		changed = append(changed, cloneCell(cell))
+		return true
+	}))
+	requireCells(t, generateRows(10, firstLargeVersion+1), changed)
+
 	stream, err := os.ReadFile("testdata/version1/export")
 	require.NoError(t, err)
 	state, cells, err := decodeMemoryStore(stream)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 // The fuzz tests add correct checksums, so that their input reaches the decoders.
@@ -21,7 +23,7 @@ import (
 func FuzzManifest(f *testing.F) {
 	version1, err := os.ReadFile("testdata/version1/store/" + manifestName)
 	require.NoError(f, err)
-	version2 := encodeManifest(manifest{&testOwner, []byte("state"), []runRecord{{allPositions, []segmentRecord{{1, 5000, 5100, 77, 88}}}}})
+	version2 := encodeManifest(manifest{&testOwner, []byte("state"), []runRecord{{allPositions, []segmentRecord{{1, formatVersion, 5000, 5100, 77, 88}}}}})
 	for _, seed := range [][]byte{version1, version2, version2[:30]} {
 		f.Add(seed[:len(seed)-checksumSize])
 	}
@@ -62,15 +64,31 @@ func FuzzStream(f *testing.F) {
 // FuzzSegment reads a segment of one partition with arbitrary contents.
 func FuzzSegment(f *testing.F) {
 	key := []byte("abcde")
-	block := appendCell(nil, Cell{key, 1, []byte("value")})
-	seed := partition{dataSize: uint32(len(s2.Encode(nil, block)) + checksumSize), blockCount: 1, versionBounds: [2]uint64{1, 0}, lastKey: key}
-	f.Add(block, binary.LittleEndian.AppendUint64(nil, uint64(keyspace.GetPosition(key))<<blockOffsetBits), seed.appendRecord(nil))
-	f.Fuzz(func(t *testing.T, block, blockEntries, footer []byte) {
+	cell, position := Cell{key, 1, []byte("value")}, keyspace.GetPosition(key)
+	blockEntry := binary.LittleEndian.AppendUint64(nil, uint64(position)<<blockOffsetBits)
+	encodeRecord := func(block []byte) []byte {
+		seed := partition{dataSize: uint32(len(block) + checksumSize), blockCount: 1, firstPosition: position, versionBounds: [2]uint64{1, 0}, lastKey: key}
+		return seed.appendRecord(nil)
+	}
+	block := s2.Encode(nil, appendCell(nil, cell))
+	record := encodeRecord(block)
+	f.Add(true, block, blockEntry, record[:len(record)-int(timeFieldCount)])
+	for _, sampleSize := range []int{0, minTemplateRecords} {
+		encoder := blockEncoder{templates: trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))}
+		block := encoder.appendCell(nil, &cell, 0, 0)
+		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, false, encoder.templates), encodeRecord(block)...))
+		block = s2.Encode(nil, block)
+		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, true, encoder.templates), encodeRecord(block)...))
+	}
+	f.Fuzz(func(t *testing.T, isVersion1 bool, block, blockEntries, footer []byte) {
 		page := bytes.Repeat([]byte{255}, indexPageSize-checksumSize)
 		copy(page[filterSize:], blockEntries)
-		record := segmentRecord{number: 1}
+		record := segmentRecord{number: 1, format: formatVersion}
+		if isVersion1 {
+			record.format = 1
+		}
 		var file []byte
-		for _, unit := range [][]byte{s2.Encode(nil, block), page, footer} {
+		for _, unit := range [][]byte{block, page, footer} {
 			record.footerOffset = int64(len(file))
 			file = appendChecksum(append(file, unit...), len(file), record.getChecksumSeed(record.footerOffset))
 		}
@@ -94,8 +112,34 @@ func FuzzSegment(f *testing.F) {
 		if err == nil {
 			_, err = loadContents(store)
 		}
+		if err == nil {
+			err = view.ScanAfter(nil, []byte{255}, CommitTime, 0, func(Cell) bool { return true })
+		}
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	})
+}
+
+// FuzzTemplates trains on records of one size that are cut from data, and encodes each.
+func FuzzTemplates(f *testing.F) {
+	f.Add([]byte("1a=x1b=y1c=z1d=w22e=22f=22g=22h=other"), uint8(4))
+	f.Add(bytes.Repeat([]byte("seventeen bytes.."), 100), uint8(maxTemplateSize))
+	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
+		records := slices.Collect(slices.Chunk(data, max(int(size), 1)))
+		encoding := trainTemplates(slices.Clone(records[:len(records)*3/4]))
+		reader := wire.NewReader(encoding.appendTemplates(nil))
+		decoding := readTemplates(&reader)
+		require.NoError(t, reader.Err())
+		require.Equal(t, encoding, decoding)
+		for _, expected := range records {
+			var input, output paddedRecord
+			copy(input[:], expected)
+			if id := encoding.findTemplate(&input, len(expected)); id != literalID {
+				stored := encoding.appendVariableBytes(make([]byte, 0, len(input)), id, &input)
+				require.Len(t, stored, int(decoding.variableSizes[id]))
+				require.Equal(t, expected, decoding.expandRecord(&output, id, stored))
+			}
 		}
 	})
 }

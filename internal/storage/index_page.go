@@ -14,16 +14,21 @@ const (
 	filterLineSize  = 64
 	filterLineCount = 48
 	filterSize      = filterLineCount * filterLineSize
-	// maxPartitionKeys gives each key 16 filter bits: about 0.1% false positives.
-	maxPartitionKeys = filterSize * 8 / 16
 
-	blockEntrySize     = 8
-	blockOffsetBits    = 24
-	maxPartitionBlocks = (indexPageSize - filterSize - checksumSize) / blockEntrySize
+	blockEntrySize  = 8
+	blockOffsetBits = 24
+	blockAgesSize   = 2 * int(timeFieldCount)
+	blockIndexSize  = indexPageSize - filterSize - checksumSize
+
+	maxPartitionBlocks = blockIndexSize / (blockEntrySize + blockAgesSize)
+	// An index page of format version 1 has no ages.
+	maxVersion1PartitionBlocks = blockIndexSize / blockEntrySize
+	// maxBlockCells gives each key at least 16 filter bits: about 0.1% false positives.
+	maxBlockCells = filterSize * 8 / 16 / maxPartitionBlocks
 )
 
 // indexPage describes one partition: a Bloom filter of its keys, then each
-// block's last position and offset, then a checksum.
+// block's last position and offset, then each block's ages, then a checksum.
 type indexPage [indexPageSize]byte
 
 // A store mixes versions of two magnitudes, log indexes and timestamps. The
@@ -96,4 +101,16 @@ func (p *indexPage) setBlock(index int, lastPosition keyspace.Position, offset i
 func (p *indexPage) getBlock(index int) (lastPosition keyspace.Position, offset int) {
 	entry := binary.LittleEndian.Uint64(p[filterSize+index*blockEntrySize:])
 	return keyspace.Position(entry >> blockOffsetBits), int(entry % (1 << blockOffsetBits))
+}
+
+func (p *indexPage) getAgeBytes(blockIndex int, field TimeField) []byte {
+	return p[filterSize+maxPartitionBlocks*blockEntrySize+blockIndex*blockAgesSize+2*int(field):]
+}
+
+func (p *indexPage) setAge(blockIndex int, field TimeField, age compactAge) {
+	binary.LittleEndian.PutUint16(p.getAgeBytes(blockIndex, field), uint16(age))
+}
+
+func (p *indexPage) getAge(blockIndex int, field TimeField) compactAge {
+	return compactAge(binary.LittleEndian.Uint16(p.getAgeBytes(blockIndex, field)))
 }

@@ -65,7 +65,7 @@ func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool
 	for start := 0; start < len(keys); start += lookupBatchSize {
 		state.setKeys(keys[start:min(start+lookupBatchSize, len(keys))])
 		state.findPartitions(v.runs)
-		if err := state.probeFilters(v.cache); err != nil {
+		if err := state.probeFilters(v.engine.cache); err != nil {
 			return err
 		}
 		state.sortCandidates()
@@ -81,7 +81,7 @@ func (l *lookup) returnToPool() {
 	for _, cursor := range l.cursors {
 		blockReadCount, cursor.readCount = blockReadCount+cursor.readCount, 0
 	}
-	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer)+cap(cursor.decoded) > maxPooledBufferSize })
+	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer)+cap(cursor.decompressed) > maxPooledBufferSize })
 	blockReads.Add(float64(blockReadCount))
 	indexReads.Add(float64(l.indexReadCount))
 	l.indexReadCount = 0
@@ -167,7 +167,7 @@ func prefetchIndexPages(probes []probe) {
 		if next.run.slots[next.partitionIndex].page.Load() == nil {
 			partition := &next.run.partitions[next.partitionIndex]
 			// The read that follows reports any error.
-			_ = partition.segment.file.Prefetch(partition.offset+int64(partition.dataSize), indexPageSize)
+			_ = partition.segment.file.Prefetch(partition.pageOffset, indexPageSize)
 		}
 	}
 }

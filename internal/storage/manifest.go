@@ -14,7 +14,7 @@ import (
 const (
 	manifestName  = "MANIFEST"
 	manifestMagic = "JORVIK STORE"
-	// formatVersion covers the manifest and the segments that it lists.
+	// formatVersion is that of new manifests and segments. A manifest may list older segments.
 	formatVersion = 2
 	maxFooterSize = 1 << 30
 )
@@ -46,7 +46,7 @@ func encodeManifest(m manifest) []byte {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, run.keys.Start), run.keys.End)
 		buffer = wire.AppendUvarint(buffer, len(run.segments))
 		for _, segment := range run.segments {
-			buffer = wire.AppendUvarint(buffer, segment.number)
+			buffer = append(wire.AppendUvarint(buffer, segment.number), segment.format)
 			buffer = wire.AppendUvarint(buffer, uint64(segment.footerOffset))
 			buffer = wire.AppendUvarint(buffer, uint64(segment.size-segment.footerOffset))
 			buffer = wire.AppendUint64(buffer, uint64(segment.footerChecksum)<<32|uint64(segment.salt))
@@ -87,7 +87,13 @@ func decodeManifest(contents []byte) (m manifest, err error) {
 }
 
 func readSegmentRecord(reader *wire.Reader, version byte) segmentRecord {
-	record := segmentRecord{number: reader.Uvarint(), footerOffset: int64(reader.Uvarint())}
+	record := segmentRecord{number: reader.Uvarint(), format: 1}
+	if version > 1 {
+		if record.format = reader.Byte(); record.format == 0 || record.format > version {
+			reader.Fail()
+		}
+	}
+	record.footerOffset = int64(reader.Uvarint())
 	footerSize := reader.Uvarint()
 	if record.size = record.footerOffset + int64(footerSize); record.footerOffset < 0 || footerSize > maxFooterSize || record.size < 0 {
 		reader.Fail()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +21,7 @@ const memoryFileName = "checkpoint"
 // NewMemoryEngine returns a deterministic engine for simulations and tests. It
 // holds every cell in memory, rewrites one checksummed file per store at each
 // Commit, applies the garbage filter at once, and starts no goroutine.
+// None of its cells has an ExpiryTime.
 func NewMemoryEngine(fileSystem vfs.FS) Engine {
 	return &memoryEngine{newDirectoryManager(fileSystem, slog.New(slog.DiscardHandler), true)}
 }
@@ -115,7 +117,8 @@ type memoryStore struct {
 
 func (s *memoryStore) Commit(checkpoint Checkpoint) (View, error) {
 	cells := slices.Clone(s.cells)
-	if err := addCells(checkpoint.Cells, cells.appendCell); err != nil {
+	var checker orderChecker
+	if err := addCells(checkpoint.Cells, func(cell Cell) error { return cmp.Or(checker.checkCell(&cell), cells.appendCell(cell)) }); err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(cells, compareCells)
@@ -161,7 +164,7 @@ func (s *memoryStore) Close() error { return nil }
 type memoryView []Cell
 
 func (v *memoryView) appendCell(cell Cell) error {
-	*v = append(*v, Cell{Key: bytes.Clone(cell.Key), Version: cell.Version, Value: bytes.Clone(cell.Value)})
+	*v = append(*v, cloneCell(cell))
 	return nil
 }
 
@@ -202,6 +205,10 @@ func (v memoryView) Scan(start, end []byte, visit func(Cell) bool) error {
 		}
 	}
 	return nil
+}
+
+func (v memoryView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
+	return v.Scan(start, end, func(cell Cell) bool { return ExpiryFunc(nil).getTime(&cell, field) <= afterTime || visit(cell) })
 }
 
 func (v memoryView) Retain()  {}

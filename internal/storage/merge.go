@@ -94,7 +94,7 @@ func (s *runStore) runMerge(class mergeClass) bool {
 	}
 	s.mayHoldGarbage = s.mayHoldGarbage && !job.isOptional
 	s.mergeInputs[class] = job.inputs
-	inputView := newRunView(job.inputs, s.engine.cache)
+	inputView := newRunView(job.inputs, s.engine)
 	defer inputView.Release()
 
 	s.mutex.Unlock()
@@ -161,7 +161,7 @@ func (s *runStore) mergeRuns(job mergeJob) ([]*run, error) {
 	}
 	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: afterWrite}, func(add func(Cell) error) error {
 		var addErr error
-		scanErr := scanRuns(job.inputs, nil, func(cell Cell) bool {
+		scanErr := scanRuns(job.inputs, nil, timeFilter{}, func(cell Cell) bool {
 			if s.generation.Load() != job.generation {
 				addErr = errMergeAbandoned
 			} else if value, isKept := filter(cell); isKept {

@@ -107,7 +107,7 @@ func findPositionAtOffset(runs []*run, offset float64) keyspace.Position {
 func sampleGarbage(runs []*run, start keyspace.Position, filter Filter) (float64, error) {
 	var cellCount, totalBytes, rejectedBytes int
 	var lastPosition keyspace.Position
-	err := scanRuns(runs, start.Key(), func(cell Cell) bool {
+	err := scanRuns(runs, start.Key(), timeFilter{}, func(cell Cell) bool {
 		position := keyspace.GetPosition(cell.Key)
 		if cellCount >= garbageSampleCells && position != lastPosition {
 			return false

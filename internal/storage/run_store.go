@@ -58,7 +58,7 @@ func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.view = newRunView(nil, engine.cache)
+	store.view = newRunView(nil, engine)
 	store.replaceView(stored.state, runs)
 	store.scheduleMerges()
 	return store, nil
@@ -136,7 +136,7 @@ func (s *runStore) installRuns(state []byte, runs []*run) error {
 	}
 	if s.err != nil {
 		// Either manifest may survive a crash, so no file is deleted.
-		newRunView(runs, s.engine.cache).Release()
+		newRunView(runs, s.engine).Release()
 		return s.err
 	}
 	s.hasOwner = true
@@ -156,7 +156,7 @@ func (s *runStore) installRuns(state []byte, runs []*run) error {
 
 func (s *runStore) replaceView(state []byte, runs []*run) {
 	previous := s.view
-	s.state, s.view = append([]byte(nil), state...), newRunView(runs, s.engine.cache)
+	s.state, s.view = append([]byte(nil), state...), newRunView(runs, s.engine)
 	size, _ := sumRunSizes(runs)
 	s.size.Store(size + int64(len(state)))
 	runCount.Add(float64(len(runs) - len(previous.runs)))

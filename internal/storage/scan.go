@@ -7,9 +7,10 @@ import (
 )
 
 // scanRuns visits the cells of runs from the key start on, in order, until
-// visit returns false. A cell that several runs hold is visited once.
-func scanRuns(runs []*run, start []byte, visit func(Cell) bool) error {
-	heap, err := openCursors(runs, start)
+// visit returns false. A cell that several runs hold is visited once. The
+// blocks in which filter selects no cell may be left out.
+func scanRuns(runs []*run, start []byte, filter timeFilter, visit func(Cell) bool) error {
+	heap, err := openCursors(runs, start, filter)
 	if err != nil {
 		return err
 	}
@@ -32,7 +33,7 @@ func scanRuns(runs []*run, start []byte, visit func(Cell) bool) error {
 // cursorHeap is a binary min-heap of cursors, ordered by their cells.
 type cursorHeap []*cursor
 
-func openCursors(runs []*run, start []byte) (cursorHeap, error) {
+func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, error) {
 	heap := make(cursorHeap, 0, len(runs))
 	for _, run := range runs {
 		// The first key of a range is a whole prefix, and any shorter start is padded to one.
@@ -40,7 +41,7 @@ func openCursors(runs []*run, start []byte) (cursorHeap, error) {
 		if bytes.Compare(start, key) > 0 {
 			key = append(bytes.Clone(start), make([]byte, max(keyspace.PrefixSize-len(start), 0))...)
 		}
-		position, next := keyspace.GetPosition(key), new(cursor)
+		position, next := keyspace.GetPosition(key), &cursor{filter: filter}
 		if next.seekKey(run, run.findPartition(key, position), key, position) {
 			heap = append(heap, next)
 		} else if next.err != nil {

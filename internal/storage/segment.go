@@ -40,7 +40,9 @@ func (d *segmentDirectory) getSegmentPath(number uint64) string {
 
 // segmentRecord is what the manifest holds of a segment file.
 type segmentRecord struct {
-	number             uint64
+	number uint64
+	// format is the format version of the file.
+	format             byte
 	footerOffset, size int64
 	// salt is random, and is stored only in the manifest. No block of another file,
 	// even one with the same name and layout, passes a checksum that starts from it.
@@ -69,30 +71,42 @@ func stripChecksum(data []byte, seed uint32) (payload []byte, isValid bool) {
 	return payload, crc32.Update(seed, crcTable, payload) == binary.LittleEndian.Uint32(data[len(payload):])
 }
 
-// segment is an open, immutable file: partitions, then a footer that lists them.
+// segment is an open, immutable file: blocks, index pages, and a footer that lists the partitions.
 type segment struct {
 	segmentRecord
 	directory *segmentDirectory
 	file      vfs.File
 	slots     []pageSlot
+	// templates is nil in format version 1.
+	templates    *templateSet
+	isCompressed bool
 	// viewCount is the number of views that hold the segment.
 	viewCount atomic.Int64
 }
 
-// partition is a sequence of blocks followed by their index page.
+// partition is a sequence of blocks, and their index page.
 type partition struct {
-	segment       *segment
-	offset        int64
-	dataSize      uint32
-	blockCount    uint32
-	firstPosition keyspace.Position
+	segment            *segment
+	offset, pageOffset int64
+	dataSize           uint32
+	blockCount         uint32
+	firstPosition      keyspace.Position
 	// versionBounds holds, for each class, an upper bound on the versions of the
 	// keys in that class, or zero if there is none.
 	versionBounds [versionClassCount]uint64
+	timeBounds    timeBounds
 	lastKey       []byte
 }
 
 func (p *partition) getSize() int64 { return int64(p.dataSize) + indexPageSize }
+
+func appendFooterHeader(footer []byte, isCompressed bool, templates *templateSet) []byte {
+	var compression byte
+	if isCompressed {
+		compression = 1
+	}
+	return templates.appendTemplates(append(footer, compression))
+}
 
 func (p *partition) appendRecord(footer []byte) []byte {
 	footer = wire.AppendUvarint(wire.AppendUvarint(footer, p.dataSize), p.blockCount)
@@ -100,28 +114,57 @@ func (p *partition) appendRecord(footer []byte) []byte {
 	for _, bound := range p.versionBounds {
 		footer = wire.AppendUvarint(footer, bound)
 	}
-	return wire.AppendBytes(footer, p.lastKey)
+	footer = wire.AppendBytes(footer, p.lastKey)
+	for _, bound := range p.timeBounds {
+		footer = wire.AppendUvarint(footer, bound)
+	}
+	return footer
+}
+
+func (p *partition) readRecord(reader *wire.Reader) {
+	p.dataSize, p.blockCount, p.firstPosition = uint32(reader.Uvarint()), uint32(reader.Uvarint()), keyspace.Position(reader.Uvarint())
+	p.versionBounds, p.lastKey = [versionClassCount]uint64{reader.Uvarint(), reader.Uvarint()}, reader.Bytes()
+	maxBlockCount := maxPartitionBlocks
+	if p.segment.format == 1 {
+		maxBlockCount, p.timeBounds[CommitTime] = maxVersion1PartitionBlocks, max(p.versionBounds[0], p.versionBounds[1])
+	} else {
+		p.timeBounds = timeBounds{reader.Uvarint(), reader.Uvarint()}
+	}
+	if p.blockCount == 0 || int(p.blockCount) > maxBlockCount || len(p.lastKey) < keyspace.PrefixSize || p.firstPosition > keyspace.GetPosition(p.lastKey) {
+		reader.Fail()
+	}
 }
 
 // decodeFooter appends the segment's partitions, which alias footer.
 func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partition, error) {
-	reader, offset := wire.NewReader(footer), int64(0)
-	for reader.Len() > 0 {
-		next := partition{
-			segment: s, offset: offset, dataSize: uint32(reader.Uvarint()), blockCount: uint32(reader.Uvarint()),
-			firstPosition: keyspace.Position(reader.Uvarint()),
-			versionBounds: [versionClassCount]uint64{reader.Uvarint(), reader.Uvarint()}, lastKey: reader.Bytes(),
-		}
-		if next.blockCount == 0 || next.blockCount > maxPartitionBlocks || len(next.lastKey) < keyspace.PrefixSize ||
-			next.firstPosition > keyspace.GetPosition(next.lastKey) {
-			reader.Fail()
-		}
-		partitions, offset = append(partitions, next), offset+next.getSize()
+	reader, firstIndex := wire.NewReader(footer), len(partitions)
+	s.isCompressed = s.format == 1 || reader.Byte() != 0
+	if s.format > 1 {
+		s.templates = readTemplates(&reader)
 	}
-	if reader.Err() != nil || offset == 0 || offset != s.footerOffset {
+	for reader.Len() > 0 {
+		partitions = append(partitions, partition{segment: s})
+		partitions[len(partitions)-1].readRecord(&reader)
+	}
+	if size := s.computeOffsets(partitions[firstIndex:]); reader.Err() != nil || size == 0 || size != s.footerOffset {
 		return nil, s.newCorruptionError("malformed footer", s.footerOffset)
 	}
 	return partitions, nil
+}
+
+// computeOffsets locates the segment's partitions, and returns their total size. The index pages
+// precede the footer, except in format version 1, where each follows its partition's blocks.
+func (s *segment) computeOffsets(partitions []partition) (size int64) {
+	for index := range partitions {
+		next := &partitions[index]
+		if s.format == 1 {
+			next.offset, next.pageOffset = size, size+int64(next.dataSize)
+		} else {
+			next.offset, next.pageOffset = size-int64(index)*indexPageSize, s.footerOffset-int64(len(partitions)-index)*indexPageSize
+		}
+		size += next.getSize()
+	}
+	return size
 }
 
 func (s *segment) openFile() (err error) {
@@ -177,13 +220,12 @@ func (s *segment) readVerified(buffer []byte, offset int64) ([]byte, error) {
 }
 
 func (p *partition) readIndexPage(page *indexPage) error {
-	pageOffset := p.offset + int64(p.dataSize)
-	if _, err := p.segment.readVerified(page[:], pageOffset); err != nil {
+	if _, err := p.segment.readVerified(page[:], p.pageOffset); err != nil {
 		return err
 	}
 	for index := range int(p.blockCount) {
 		if p.getBlockOffset(page, index) >= p.getBlockOffset(page, index+1) {
-			return p.segment.newCorruptionError("malformed index page", pageOffset)
+			return p.segment.newCorruptionError("malformed index page", p.pageOffset)
 		}
 	}
 	return nil
@@ -196,6 +238,14 @@ func (p *partition) getBlockOffset(page *indexPage, blockIndex int) int {
 	}
 	_, offset := page.getBlock(blockIndex)
 	return offset
+}
+
+// getBlockTimeBound returns an upper bound on field in a block.
+func (p *partition) getBlockTimeBound(page *indexPage, blockIndex int, field TimeField) uint64 {
+	if p.segment.format == 1 {
+		return p.timeBounds[field]
+	}
+	return p.timeBounds[field] - page.getAge(blockIndex, field).getLowerBound()
 }
 
 // closeFile frees the segment's memory and, if it has been unlinked, its disk space.

@@ -76,6 +76,9 @@ type View interface {
 	// Scan visits the cells with start <= Key < end in order, until visit
 	// returns false.
 	Scan(start, end []byte, visit func(Cell) bool) error
+	// ScanAfter is Scan for the cells whose field exceeds afterTime. It reads only
+	// blocks that hold such a cell, or one that is almost as recent.
+	ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error
 	// Retain adds a reference and Release drops one; neither blocks. A new view has one.
 	Retain()
 	Release()

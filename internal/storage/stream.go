@@ -163,7 +163,7 @@ func (d *streamDecoder) decodeFrame(expectedChecksum uint32, payload []byte) err
 	for reader.Len() > 0 {
 		var cell Cell
 		readCell(&reader, &cell)
-		if err := errors.Join(reader.Err(), d.checker.checkCell(cell)); err != nil {
+		if err := errors.Join(reader.Err(), d.checker.checkCell(&cell)); err != nil {
 			return fmt.Errorf("%w: export stream: %w", ErrCorrupt, err)
 		}
 		if err := d.addCell(cell); err != nil {

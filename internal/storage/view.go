@@ -3,18 +3,19 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"sync/atomic"
 )
 
 // runView is a list of runs, oldest first. It keeps their segments open.
 type runView struct {
 	runs           []*run
-	cache          *pageCache
+	engine         *runEngine
 	referenceCount atomic.Int64
 }
 
-func newRunView(runs []*run, cache *pageCache) *runView {
-	view := &runView{runs: runs, cache: cache}
+func newRunView(runs []*run, engine *runEngine) *runView {
+	view := &runView{runs: runs, engine: engine}
 	view.referenceCount.Store(1)
 	for segment := range iterateSegments(runs) {
 		segment.viewCount.Add(1)
@@ -44,5 +45,14 @@ func (v *runView) Release() {
 }
 
 func (v *runView) Scan(start, end []byte, visit func(Cell) bool) error {
-	return scanRuns(v.runs, start, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
+	return scanRuns(v.runs, start, timeFilter{}, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
+}
+
+func (v *runView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
+	if afterTime == math.MaxUint64 {
+		return nil
+	}
+	return scanRuns(v.runs, start, timeFilter{field, afterTime + 1}, func(cell Cell) bool {
+		return bytes.Compare(cell.Key, end) < 0 && (v.engine.GetExpiry.getTime(&cell, field) <= afterTime || visit(cell))
+	})
 }

@@ -1,15 +1,12 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // writeOptions distinguishes checkpoints, imports and merges.
@@ -29,17 +26,27 @@ type runWriter struct {
 	// segments ends with the record of file, unless that is nil.
 	segments []segmentRecord
 	file     vfs.File
-	footer   []byte
+	// pages and footer describe the finished partitions of the segment.
+	pages  []*indexPage
+	footer []byte
 	// buffer holds the bytes of the segment that follow its current size.
 	buffer []byte
 
-	// block holds the cells of the open block, before compression.
-	block []byte
-	// partitionStart is the open partition's offset in buffer.
-	partitionStart int
-	partition      partition
-	page           indexPage
-	keyCount       int
+	// sample holds the first cells, until they have determined the encoding.
+	sample       cellSample
+	encoder      blockEncoder
+	isCompressed bool
+	checker      orderChecker
+
+	// blockStart and partitionStart are the offsets in buffer of the open block and partition.
+	blockStart, partitionStart int
+	blockCellCount             int
+	blockBounds                [maxPartitionBlocks]timeBounds
+	partition                  partition
+	// page is nil between partitions.
+	page *indexPage
+	// compressed is scratch space.
+	compressed []byte
 }
 
 func newRunWriter(directory *segmentDirectory, options writeOptions) *runWriter {
@@ -67,40 +74,76 @@ func writeRun(directory *segmentDirectory, options writeOptions, produce func(ad
 
 func (w *runWriter) getSegment() *segmentRecord { return &w.segments[len(w.segments)-1] }
 
+// addCell fails if the cells are out of order.
 func (w *runWriter) addCell(cell Cell) error {
-	if w.file == nil {
-		if err := w.createSegment(); err != nil {
+	if w.encoder.templates != nil {
+		return w.encodeCell(&cell)
+	}
+	if err := w.sample.addCell(cell); err != nil || !w.sample.isFull(w.tuning.sampleCellCount) {
+		return err
+	}
+	return w.encodeSample()
+}
+
+func (w *runWriter) encodeSample() error {
+	w.encoder.templates, w.isCompressed = w.sample.chooseEncoding()
+	for index := range w.sample.cells {
+		if err := w.encodeCell(&w.sample.cells[index]); err != nil {
 			return err
 		}
 	}
-	if !bytes.Equal(cell.Key, w.partition.lastKey) {
-		w.addKey(cell)
-	}
-	w.block = appendCell(w.block, cell)
-	if len(w.block) < w.tuning.blockSize && w.keyCount < maxPartitionKeys {
-		return nil
-	}
-	w.finishBlock()
-	if w.keyCount < maxPartitionKeys && w.partition.blockCount < maxPartitionBlocks && len(w.buffer)-w.partitionStart < w.tuning.partitionSize {
-		return nil
-	}
-	w.finishPartition()
-	if w.getSegment().size+int64(len(w.buffer)) >= w.tuning.segmentSize {
-		return w.finishSegment()
-	}
-	if len(w.buffer) >= w.tuning.writeSize {
-		return w.flushBuffer()
-	}
+	w.sample = cellSample{}
 	return nil
 }
 
-// addKey indexes a key by its newest cell in the open partition.
-func (w *runWriter) addKey(cell Cell) {
-	if w.keyCount == 0 {
-		w.partition.firstPosition = keyspace.GetPosition(cell.Key)
+func (w *runWriter) encodeCell(cell *Cell) error {
+	// A large cell gets a block of its own, so that no lookup of another cell reads it.
+	if w.blockCellCount > 0 && len(cell.Value) >= w.tuning.blockSize {
+		if err := w.finishBlock(); err != nil {
+			return err
+		}
 	}
-	w.keyCount++
-	w.partition.lastKey = append(w.partition.lastKey[:0], cell.Key...)
+	previousPosition := w.checker.position
+	if err := w.checker.checkCell(cell); err != nil {
+		return err
+	}
+	isNewKey, sharedSize := w.checker.isNewKey, w.checker.sharedSize
+	if w.page == nil {
+		if err := w.startPartition(); err != nil {
+			return err
+		}
+		previousPosition, isNewKey = w.checker.position, true
+	}
+	if isNewKey {
+		w.addKey(cell)
+	}
+	if w.blockCellCount == 0 {
+		sharedSize = 0
+	}
+	bounds := &w.blockBounds[w.partition.blockCount]
+	for field := range timeFieldCount {
+		bounds[field] = max(bounds[field], w.directory.engine.GetExpiry.getTime(cell, field))
+	}
+	w.buffer = w.encoder.appendCell(w.buffer, cell, w.checker.position-previousPosition, sharedSize)
+	if w.blockCellCount++; w.blockCellCount < maxBlockCells && len(w.buffer)-w.blockStart < w.tuning.blockSize {
+		return nil
+	}
+	return w.finishBlock()
+}
+
+func (w *runWriter) startPartition() error {
+	w.page, w.partition = new(indexPage), partition{firstPosition: w.checker.position}
+	w.blockStart, w.partitionStart = len(w.buffer), len(w.buffer)
+	clear(w.blockBounds[:])
+	if w.file != nil {
+		return nil
+	}
+	w.footer = appendFooterHeader(w.footer[:0], w.isCompressed, w.encoder.templates)
+	return w.createSegment()
+}
+
+// addKey indexes a key by its newest cell in the open partition.
+func (w *runWriter) addKey(cell *Cell) {
 	class := getVersionClass(cell.Version)
 	w.partition.versionBounds[class] = max(w.partition.versionBounds[class], cell.Version, 1)
 	var key filterKey
@@ -114,25 +157,44 @@ func (w *runWriter) sealUnit(start int) {
 	w.buffer = appendChecksum(w.buffer, start, segment.getChecksumSeed(segment.size+int64(start)))
 }
 
-func (w *runWriter) finishBlock() {
-	start := len(w.buffer)
-	// With this capacity, Encode writes in place.
-	w.buffer = slices.Grow(w.buffer, s2.MaxEncodedLen(len(w.block)))
-	w.buffer = w.buffer[:start+len(s2.Encode(w.buffer[start:], w.block))]
-	w.sealUnit(start)
-	w.page.setBlock(int(w.partition.blockCount), keyspace.GetPosition(w.partition.lastKey), start-w.partitionStart)
+func (w *runWriter) finishBlock() error {
+	if w.isCompressed {
+		w.compressed = s2.Encode(w.compressed, w.buffer[w.blockStart:])
+		w.buffer = append(w.buffer[:w.blockStart], w.compressed...)
+	}
+	w.sealUnit(w.blockStart)
+	w.page.setBlock(int(w.partition.blockCount), w.checker.position, w.blockStart-w.partitionStart)
 	w.partition.blockCount++
-	w.block = w.block[:0]
+	w.blockStart, w.blockCellCount = len(w.buffer), 0
+	if int(w.partition.blockCount) < maxPartitionBlocks && len(w.buffer)-w.partitionStart < w.tuning.partitionSize {
+		return nil
+	}
+	w.finishPartition()
+	if w.getSegment().size+int64(len(w.buffer)+len(w.pages)*indexPageSize) >= w.tuning.segmentSize {
+		return w.finishSegment()
+	}
+	return w.flushFullBuffer()
 }
 
 func (w *runWriter) finishPartition() {
-	pageStart := len(w.buffer)
-	w.buffer = append(w.buffer, w.page[:indexPageSize-checksumSize]...)
-	w.sealUnit(pageStart)
-	w.partition.dataSize = uint32(pageStart - w.partitionStart)
-	w.footer = w.partition.appendRecord(w.footer)
-	w.partition, w.page, w.keyCount = partition{lastKey: w.partition.lastKey[:0]}, indexPage{}, 0
-	w.partitionStart = len(w.buffer)
+	blockBounds := w.blockBounds[:w.partition.blockCount]
+	for field := range timeFieldCount {
+		for _, bounds := range blockBounds {
+			w.partition.timeBounds[field] = max(w.partition.timeBounds[field], bounds[field])
+		}
+		for index, bounds := range blockBounds {
+			w.page.setAge(index, field, newCompactAge(w.partition.timeBounds[field]-bounds[field]))
+		}
+	}
+	w.partition.dataSize, w.partition.lastKey = uint32(len(w.buffer)-w.partitionStart), w.checker.previous.Key
+	w.footer, w.pages, w.page = w.partition.appendRecord(w.footer), append(w.pages, w.page), nil
+}
+
+func (w *runWriter) flushFullBuffer() error {
+	if len(w.buffer) < w.tuning.writeSize {
+		return nil
+	}
+	return w.flushBuffer()
 }
 
 // runWrite runs an idempotent operation that needs disk space.
@@ -159,7 +221,7 @@ func (w *runWriter) createSegment() error {
 	return w.runWrite(func() error {
 		file, err := engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
 		if err == nil {
-			w.file, w.segments = file, append(w.segments, segmentRecord{number: number, salt: uint32(engine.GenerateSalt())})
+			w.file, w.segments = file, append(w.segments, segmentRecord{number: number, format: formatVersion, salt: uint32(engine.GenerateSalt())})
 		}
 		return err
 	})
@@ -176,7 +238,7 @@ func (w *runWriter) flushBuffer() error {
 		return err
 	}
 	segment.size += int64(byteCount)
-	w.buffer, w.partitionStart = w.buffer[:0], 0
+	w.buffer = w.buffer[:0]
 	if err := w.runSync(func() error { return w.writeBack(segment.size) }); err != nil {
 		return err
 	}
@@ -197,9 +259,16 @@ func (w *runWriter) writeBack(size int64) error {
 }
 
 func (w *runWriter) finishSegment() error {
+	for _, page := range w.pages {
+		w.buffer = append(w.buffer, page[:indexPageSize-checksumSize]...)
+		w.sealUnit(len(w.buffer) - (indexPageSize - checksumSize))
+		if err := w.flushFullBuffer(); err != nil {
+			return err
+		}
+	}
 	segment, footerStart := w.getSegment(), len(w.buffer)
 	segment.footerOffset = segment.size + int64(footerStart)
-	w.buffer, w.footer = append(w.buffer, w.footer...), w.footer[:0]
+	w.buffer, w.pages = append(w.buffer, w.footer...), nil
 	w.sealUnit(footerStart)
 	if err := w.flushBuffer(); err != nil {
 		return err
@@ -211,10 +280,17 @@ func (w *runWriter) finishSegment() error {
 
 // finishRun makes the segments and their directory entries durable.
 func (w *runWriter) finishRun() (runRecord, error) {
-	if w.keyCount > 0 {
-		if len(w.block) > 0 {
-			w.finishBlock()
+	if len(w.sample.cells) > 0 {
+		if err := w.encodeSample(); err != nil {
+			return runRecord{}, err
 		}
+	}
+	if w.blockCellCount > 0 {
+		if err := w.finishBlock(); err != nil {
+			return runRecord{}, err
+		}
+	}
+	if w.page != nil {
 		w.finishPartition()
 	}
 	if w.file != nil {

@@ -109,19 +109,20 @@ func (r *Reader) Varint() int64 {
 }
 
 // Bytes reads a field written by AppendBytes. The result aliases the input.
-func (r *Reader) Bytes() []byte { return r.take(r.Uvarint()) }
+func (r *Reader) Bytes() []byte { return r.Take(r.Uvarint()) }
 
 // Section reads a field written between BeginSection and EndSection. The result
 // aliases the input.
 func (r *Reader) Section() []byte {
-	prefix := r.take(4)
+	prefix := r.Take(4)
 	if len(prefix) < 4 {
 		return nil
 	}
-	return r.take(uint64(binary.LittleEndian.Uint32(prefix)))
+	return r.Take(uint64(binary.LittleEndian.Uint32(prefix)))
 }
 
-func (r *Reader) take(size uint64) []byte {
+// Take reads size bytes. The result aliases the input.
+func (r *Reader) Take(size uint64) []byte {
 	if size > uint64(r.Len()) {
 		r.Fail()
 		return nil
