@@ -11,8 +11,8 @@ import "unsafe"
 // GroupSize is how many elements a loop prefetches together, or how far it looks ahead.
 const GroupSize = 16
 
-// maxBytes is about what the hardware's own prefetcher needs to take over.
-const maxBytes = 256
+// MaxBytes is about what the hardware's own prefetcher needs to take over.
+const MaxBytes = 256
 
 // Object prefetches *pointer, which may be nil.
 func Object[T any](pointer *T) {
@@ -21,10 +21,10 @@ func Object[T any](pointer *T) {
 	}
 }
 
-// Bytes prefetches the start of data.
+// Bytes prefetches the first MaxBytes of data.
 func Bytes(data []byte) {
 	if len(data) > 0 {
-		prefetchRange(unsafe.Pointer(&data[0]), uintptr(min(len(data), maxBytes)))
+		prefetchRange(unsafe.Pointer(&data[0]), uintptr(min(len(data), MaxBytes)))
 	}
 }
 

@@ -143,12 +143,16 @@ func (c *cursor) loadBlock(index int) bool {
 
 // readBlock returns a verified block without its checksum.
 func (c *cursor) readBlock(partition *partition, index int) ([]byte, error) {
+	start, end := partition.getBlockOffset(c.page, index), partition.getBlockOffset(c.page, index+1)
+	if data := partition.blocks.data.Load(); data != nil {
+		return (*data)[start : end-checksumSize], nil
+	}
 	if index < c.bufferStart || index >= c.bufferEnd {
 		if err := c.fillBuffer(partition, index); err != nil {
 			return nil, err
 		}
 	}
-	base, start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, index), partition.getBlockOffset(c.page, index+1)
+	base := partition.getBlockOffset(c.page, c.bufferStart)
 	return partition.segment.verifyChecksum(c.buffer[start-base:end-base], partition.offset+int64(start))
 }
 

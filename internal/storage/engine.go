@@ -15,9 +15,8 @@ import (
 type Config struct {
 	// FS holds the stores. The default is the operating system's file system.
 	FS vfs.FS
-	// CacheBytes bounds the index pages that all stores keep in memory. Memory is
-	// taken on demand. Lookups are fastest with 4% of the bytes that they search.
-	// Data blocks are cached by the operating system. The default is 256 MiB.
+	// CacheBytes bounds the index pages and blocks that all stores keep in memory.
+	// Memory is taken on demand. The default is 256 MiB.
 	CacheBytes int64
 	Logger     *slog.Logger
 	// IsSynchronous merges inside Commit and starts no goroutine, so that a seeded
@@ -71,7 +70,7 @@ var defaultTuning = tuning{
 type runEngine struct {
 	Config
 	*directoryManager
-	cache     *pageCache
+	cache     *partitionCache
 	scheduler *mergeScheduler
 	// reservedBytes is the disk space that running merges have yet to fill.
 	reservedBytes atomic.Int64
@@ -92,7 +91,7 @@ func NewEngine(config Config) Engine {
 	return &runEngine{
 		Config:           config,
 		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
-		cache:            newPageCache(config.CacheBytes),
+		cache:            newPartitionCache(config.CacheBytes),
 		scheduler:        newMergeScheduler(config.tuning),
 	}
 }

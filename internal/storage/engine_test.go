@@ -221,16 +221,17 @@ func TestRunCountAndCacheStayBounded(t *testing.T) {
 		require.NoError(t, err)
 		checkView(t, random, view, expected.cells)
 		require.LessOrEqual(t, len(view.(*runView).runs), 20)
-		require.LessOrEqual(t, int64(len(engine.(*runEngine).cache.slots))*indexPageSize, config.CacheBytes)
+		require.LessOrEqual(t, sumCachedBytes(engine), config.CacheBytes)
 		view.Release()
 	}
 	require.NoError(t, store.Close())
-	require.Empty(t, engine.(*runEngine).cache.slots)
+	require.Zero(t, sumCachedBytes(engine))
 }
 
 func TestLookupReadsOnlyTheBlocksItNeeds(t *testing.T) {
 	var readCount atomic.Int64
-	store := openTestStore(t, NewEngine(Config{FS: newCountingDisk(&readCount), IsSynchronous: true}), "/store")
+	engine := NewEngine(Config{FS: newCountingDisk(&readCount), IsSynchronous: true})
+	store := openTestStore(t, engine, "/store")
 	const keyCount = 2000
 	// Each run has every counter at a log index, beside other keys at timestamps.
 	for index := range uint64(8) {
@@ -255,7 +256,8 @@ func TestLookupReadsOnlyTheBlocksItNeeds(t *testing.T) {
 		}))
 		return readCount.Load()
 	}
-	countReads("") // Loads the index pages.
+	cache := engine.(*runEngine).cache
+	cache.capacity = cache.pageBytes.Load() // No block fits.
 	require.InEpsilon(t, keyCount, countReads(""), 0.05, "the newest cell costs one read")
 	require.Less(t, countReads("/absent"), int64(keyCount/20))
 }

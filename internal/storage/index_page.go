@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 const (
@@ -101,6 +102,12 @@ func (p *indexPage) setBlock(index int, lastPosition keyspace.Position, offset i
 func (p *indexPage) getBlock(index int) (lastPosition keyspace.Position, offset int) {
 	entry := binary.LittleEndian.Uint64(p[filterSize+index*blockEntrySize:])
 	return keyspace.Position(entry >> blockOffsetBits), int(entry % (1 << blockOffsetBits))
+}
+
+// prefetchBlockEntries prefetches what a search reads if it starts at a predicted index.
+func (p *indexPage) prefetchBlockEntries(index int) {
+	const radius = 3
+	prefetch.Bytes(p[filterSize+(index-radius)*blockEntrySize : min(filterSize+(index+radius+1)*blockEntrySize, indexPageSize)])
 }
 
 func (p *indexPage) getAgeBytes(blockIndex int, field TimeField) []byte {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 const (
@@ -22,8 +23,10 @@ const (
 // lookup is the reusable state of View.Lookup. It handles a batch of keys in
 // passes, so that the cache misses of one pass overlap.
 type lookup struct {
-	keys   []lookupKey
-	probes []probe
+	cache   *partitionCache
+	keys    []lookupKey
+	probes  []probe
+	matches []match
 	// cursors[:activeCount] are at a cell of the key being visited.
 	cursors     []*cursor
 	activeCount int
@@ -50,6 +53,12 @@ type probe struct {
 	line *filterLine
 }
 
+// match is a probe that has passed its filter, in either class or both.
+type match struct {
+	*probe
+	maybeSmall, maybeLarge bool
+}
+
 // candidate is a partition that probably holds a key, at versions up to versionBound.
 type candidate struct {
 	run            *run
@@ -57,18 +66,34 @@ type candidate struct {
 	versionBound   uint64
 }
 
+func (c *candidate) getPartition() *partition { return &c.run.partitions[c.partitionIndex] }
+
+// locateBlock returns the offsets in the partition of the first block that may hold
+// position, or two zeros if the index page is not cached.
+func (c *candidate) locateBlock(position keyspace.Position) (start, end int) {
+	page := c.run.slots[c.partitionIndex].page.Load()
+	if page == nil {
+		return 0, 0
+	}
+	index := c.run.findBlock(c.partitionIndex, page, position)
+	return c.getPartition().getBlockOffset(page, index), c.getPartition().getBlockOffset(page, index+1)
+}
+
 var lookupPool = sync.Pool{New: func() any { return &lookup{keys: make([]lookupKey, lookupBatchSize)} }}
 
 func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool) error {
 	state := lookupPool.Get().(*lookup)
+	state.cache = v.engine.cache
 	defer state.returnToPool()
 	for start := 0; start < len(keys); start += lookupBatchSize {
 		state.setKeys(keys[start:min(start+lookupBatchSize, len(keys))])
 		state.findPartitions(v.runs)
-		if err := state.probeFilters(v.engine.cache); err != nil {
+		if err := state.probeFilters(); err != nil {
 			return err
 		}
+		state.addCandidates()
 		state.sortCandidates()
+		state.prefetchCachedBlocks()
 		if err := state.visitKeys(start, visit); err != nil {
 			return err
 		}
@@ -84,7 +109,7 @@ func (l *lookup) returnToPool() {
 	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer)+cap(cursor.decompressed) > maxPooledBufferSize })
 	blockReads.Add(float64(blockReadCount))
 	indexReads.Add(float64(l.indexReadCount))
-	l.indexReadCount = 0
+	l.indexReadCount, l.cache = 0, nil
 	lookupPool.Put(l)
 }
 
@@ -119,20 +144,20 @@ func (l *lookup) findPartitions(runs []*run) {
 	}
 }
 
-func (l *lookup) probeFilters(cache *pageCache) error {
+func (l *lookup) probeFilters() error {
 	var sum byte
 	for index := range l.probes {
 		if line := l.probes[index].line; line != nil {
 			sum += line[0]
 		}
 	}
-	l.loadSum = uint64(sum)
+	l.loadSum, l.matches = uint64(sum), l.matches[:0]
 	isPrefetched := false
 	for index := range l.probes {
 		probe := &l.probes[index]
 		if probe.line == nil {
 			startTime := time.Now()
-			page, err := l.loadIndexPage(probe, cache)
+			page, err := l.loadIndexPage(probe)
 			if err != nil {
 				return err
 			}
@@ -146,18 +171,25 @@ func (l *lookup) probeFilters(cache *pageCache) error {
 		if !maybeSmall && !maybeLarge {
 			continue
 		}
-		bounds, bound := &probe.run.partitions[probe.partitionIndex].versionBounds, uint64(0)
-		if maybeSmall {
+		prefetch.Object(&probe.run.partitions[probe.partitionIndex])
+		l.matches = append(l.matches, match{probe, maybeSmall, maybeLarge})
+	}
+	return nil
+}
+
+func (l *lookup) addCandidates() {
+	for _, next := range l.matches {
+		bounds, bound := &next.run.partitions[next.partitionIndex].versionBounds, uint64(0)
+		if next.maybeSmall {
 			bound = bounds[0]
 		}
-		if maybeLarge {
+		if next.maybeLarge {
 			bound = max(bound, bounds[1])
 		}
 		if bound > 0 {
-			probe.key.candidates = append(probe.key.candidates, candidate{probe.run, probe.partitionIndex, bound})
+			next.key.candidates = append(next.key.candidates, candidate{next.run, next.partitionIndex, bound})
 		}
 	}
-	return nil
 }
 
 // prefetchIndexPages starts reading the pages that are not cached. A new leader has
@@ -172,7 +204,7 @@ func prefetchIndexPages(probes []probe) {
 	}
 }
 
-func (l *lookup) loadIndexPage(probe *probe, cache *pageCache) (*indexPage, error) {
+func (l *lookup) loadIndexPage(probe *probe) (*indexPage, error) {
 	slot := &probe.run.slots[probe.partitionIndex]
 	if page := slot.page.Load(); page != nil {
 		return page, nil
@@ -181,7 +213,7 @@ func (l *lookup) loadIndexPage(probe *probe, cache *pageCache) (*indexPage, erro
 	if err := probe.run.partitions[probe.partitionIndex].readIndexPage(&l.page); err != nil {
 		return nil, err
 	}
-	cache.offerPage(slot, &l.page)
+	l.cache.offerPage(slot, &l.page)
 	return &l.page, nil
 }
 
@@ -192,38 +224,54 @@ func (l *lookup) sortCandidates() {
 			slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.versionBound, a.versionBound) })
 		}
 	}
-	var sum keyspace.Position
 	for index := range l.keys {
 		key := &l.keys[index]
 		for _, source := range key.candidates[:min(len(key.candidates), 2)] {
 			if page := source.run.slots[source.partitionIndex].page.Load(); page != nil {
 				blocks := source.run.getBlockDensity(source.partitionIndex)
-				lastPosition, _ := page.getBlock(blocks.predictIndex(key.position))
-				sum += lastPosition
+				page.prefetchBlockEntries(blocks.predictIndex(key.position))
+				prefetch.Object(source.getPartition().blocks.data.Load())
 			}
 		}
 	}
-	l.loadSum = uint64(sum)
 }
 
-// visitKeys reads one key after the other while their blocks are in the
+// prefetchCachedBlocks starts loading each key's first block into the processor's cache.
+func (l *lookup) prefetchCachedBlocks() {
+	for index := range l.keys {
+		if key := &l.keys[index]; len(key.candidates) > 0 {
+			if data := key.candidates[0].getPartition().blocks.data.Load(); data != nil {
+				start, end := key.candidates[0].locateBlock(key.position)
+				for ; start < end; start += prefetch.MaxBytes {
+					prefetch.Bytes((*data)[start:end])
+				}
+			}
+		}
+	}
+}
+
+// needsRead reports whether the key's first block is to be read from its file.
+func (k *lookupKey) needsRead() bool {
+	return len(k.candidates) > 0 && k.candidates[0].getPartition().blocks.data.Load() == nil
+}
+
+// visitKeys reads one key after the other while their blocks are in this process's or the
 // operating system's cache, and requests the rest together once one is not.
 func (l *lookup) visitKeys(firstKeyIndex int, visit func(int, Cell) bool) error {
-	startTime, previous, isPrefetched := time.Now(), time.Duration(0), false
+	isPrefetched := false
 	for index := range l.keys {
 		key := &l.keys[index]
-		if len(key.candidates) == 0 {
-			continue
+		var startTime time.Time
+		isTimed := !isPrefetched && key.needsRead()
+		if isTimed {
+			startTime = time.Now()
 		}
 		if err := l.visitKey(key, func(cell Cell) bool { return visit(firstKeyIndex+index, cell) }); err != nil {
 			return err
 		}
-		if !isPrefetched {
-			elapsed := time.Since(startTime)
-			if isPrefetched = elapsed-previous > slowReadTime; isPrefetched {
-				prefetchBlocks(l.keys[index+1:])
-			}
-			previous = elapsed
+		if isTimed && time.Since(startTime) > slowReadTime {
+			isPrefetched = true
+			prefetchBlocks(l.keys[index+1:])
 		}
 	}
 	return nil
@@ -232,15 +280,12 @@ func (l *lookup) visitKeys(firstKeyIndex int, visit func(int, Cell) bool) error 
 // prefetchBlocks starts reading the first block that each key needs.
 func prefetchBlocks(keys []lookupKey) {
 	for index := range keys {
-		if len(keys[index].candidates) == 0 {
-			continue
-		}
-		first := keys[index].candidates[0]
-		if page := first.run.slots[first.partitionIndex].page.Load(); page != nil {
-			partition, blockIndex := &first.run.partitions[first.partitionIndex], first.run.findBlock(first.partitionIndex, page, keys[index].position)
-			start, end := partition.getBlockOffset(page, blockIndex), partition.getBlockOffset(page, blockIndex+1)
-			// The read that follows reports any error.
-			_ = partition.segment.file.Prefetch(partition.offset+int64(start), int64(end-start))
+		if key := &keys[index]; key.needsRead() {
+			if start, end := key.candidates[0].locateBlock(key.position); start < end {
+				partition := key.candidates[0].getPartition()
+				// The read that follows reports any error.
+				_ = partition.segment.file.Prefetch(partition.offset+int64(start), int64(end-start))
+			}
 		}
 	}
 }
@@ -293,8 +338,12 @@ func (l *lookup) openCursor(key *lookupKey, source candidate) error {
 		l.cursors = append(l.cursors, new(cursor))
 	}
 	cursor := l.cursors[l.activeCount]
+	readCount := cursor.readCount
 	if cursor.seekKey(source.run, source.partitionIndex, key.key, key.position) && bytes.Equal(cursor.cell.Key, key.key) {
 		l.activeCount++
 	}
-	return cursor.err
+	if cursor.err != nil || cursor.readCount == readCount {
+		return cursor.err
+	}
+	return l.cache.recordBlockMiss(&source.run.partitions[cursor.partitionIndex], cursor.page)
 }

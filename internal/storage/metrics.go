@@ -15,16 +15,20 @@ var (
 	importBytes     = writtenBytes.WithLabelValues("import")
 
 	lookupReads = metrics.Server.NewCounterVec(prometheus.CounterOpts{
-		Name: "jorvik_storage_lookup_reads_total", Help: "File reads by lookups. Index reads are misses of the index page cache.",
+		Name: "jorvik_storage_lookup_reads_total", Help: "File reads by lookups. Index reads are misses of the index page cache, and partition reads fill the block cache.",
 	}, []string{"kind"})
-	blockReads = lookupReads.WithLabelValues("block")
-	indexReads = lookupReads.WithLabelValues("index")
+	blockReads     = lookupReads.WithLabelValues("block")
+	indexReads     = lookupReads.WithLabelValues("index")
+	partitionReads = lookupReads.WithLabelValues("partition")
 
 	runCount = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_runs", Help: "Sorted runs in all open stores. Steady growth means that merges are falling behind.",
 	})
-	cachedBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
+	cachedPageBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_index_cache_bytes", Help: "Bytes of cached index pages.",
+	})
+	cachedBlockBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_storage_block_cache_bytes", Help: "Bytes of cached blocks.",
 	})
 	writeStalls = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_storage_write_stalls_total", Help: "Checkpoints that waited for a merge.",

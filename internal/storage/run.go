@@ -79,9 +79,17 @@ func openRun(directory *segmentDirectory, record runRecord) (*run, error) {
 	}
 	start := 0
 	for index, end := range partitionEnds {
-		whole.segments[index].slots, start = whole.slots[start:end], end
+		whole.segments[index].slots, whole.segments[index].partitions, start = whole.slots[start:end], whole.partitions[start:end], end
 	}
-	return whole.restrictKeys(record.keys), nil
+	opened := whole.restrictKeys(record.keys)
+	if opened == nil {
+		return nil, nil
+	}
+	if err := directory.engine.cache.preloadIndexPages(opened); err != nil {
+		whole.closeSegments()
+		return nil, err
+	}
+	return opened, nil
 }
 
 // closeSegments closes a run that no view holds.

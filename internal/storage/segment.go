@@ -76,7 +76,9 @@ type segment struct {
 	segmentRecord
 	directory *segmentDirectory
 	file      vfs.File
-	slots     []pageSlot
+	// slots and partitions are parallel.
+	slots      []pageSlot
+	partitions []partition
 	// templates is nil in format version 1.
 	templates    *templateSet
 	isCompressed bool
@@ -96,6 +98,7 @@ type partition struct {
 	versionBounds [versionClassCount]uint64
 	timeBounds    timeBounds
 	lastKey       []byte
+	blocks        blockSlot
 }
 
 func (p *partition) getSize() int64 { return int64(p.dataSize) + indexPageSize }
@@ -176,7 +179,10 @@ func (s *segment) openFile() (err error) {
 // readPartitions appends the partitions that the segment's footer lists.
 func (s *segment) readPartitions(partitions []partition) ([]partition, error) {
 	buffer := make([]byte, s.size-s.footerOffset)
-	footer, err := s.readVerified(buffer, s.footerOffset)
+	if err := s.readBytes(buffer, s.footerOffset); err != nil {
+		return nil, err
+	}
+	footer, err := s.verifyChecksum(buffer, s.footerOffset)
 	if err != nil {
 		return nil, err
 	}
@@ -211,16 +217,15 @@ func (s *segment) verifyChecksum(data []byte, offset int64) ([]byte, error) {
 	return payload, nil
 }
 
-// readVerified fills buffer with a checksummed unit and returns its payload.
-func (s *segment) readVerified(buffer []byte, offset int64) ([]byte, error) {
-	if err := s.readBytes(buffer, offset); err != nil {
-		return nil, err
+func (p *partition) readIndexPage(page *indexPage) error {
+	if err := p.segment.readBytes(page[:], p.pageOffset); err != nil {
+		return err
 	}
-	return s.verifyChecksum(buffer, offset)
+	return p.verifyIndexPage(page)
 }
 
-func (p *partition) readIndexPage(page *indexPage) error {
-	if _, err := p.segment.readVerified(page[:], p.pageOffset); err != nil {
+func (p *partition) verifyIndexPage(page *indexPage) error {
+	if _, err := p.segment.verifyChecksum(page[:], p.pageOffset); err != nil {
 		return err
 	}
 	for index := range int(p.blockCount) {
@@ -250,6 +255,6 @@ func (p *partition) getBlockTimeBound(page *indexPage, blockIndex int, field Tim
 
 // closeFile frees the segment's memory and, if it has been unlinked, its disk space.
 func (s *segment) closeFile() {
-	s.directory.engine.cache.evictSlots(s.slots)
+	s.directory.engine.cache.evictSegment(s)
 	s.directory.engine.reclaimer.closeFile(s.file, s.size)
 }
