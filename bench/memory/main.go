@@ -1,12 +1,11 @@
-// Command memory measures a gateway's peak resident memory under abusive load shapes, and
-// what a well-behaved client gets meanwhile. It starts its own local cluster, and a new
-// gateway for each shape. It needs Linux.
+// Command memory measures the peak resident memory of a gateway and three servers under abusive
+// load shapes, and what a well-behaved client gets meanwhile. It starts a new local cluster for
+// each shape. It needs Linux.
 //
 //	go run ./bench/memory --binary ./jorvik [SHAPE...]
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -16,19 +15,17 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/localcluster"
 	"github.com/jorvik-market/jorvik/internal/process"
 )
 
@@ -39,70 +36,65 @@ const (
 
 var (
 	binary   = pflag.String("binary", "./jorvik", "the jorvik binary")
-	basePort = pflag.Int("base-port", 7400, "the first of ten free loopback ports")
+	basePort = pflag.Int("base-port", 7400, "the first of eight free loopback ports")
 	duration = pflag.Duration("duration", 30*time.Second, "duration of each shape")
 	budget   = 4 * process.GiB
 )
 
-func getAddress(portOffset int) string { return fmt.Sprint("127.0.0.1:", *basePort+portOffset) }
-func getGRPCAddress() string           { return getAddress(8) }
-func getHTTPAddress() string           { return getAddress(9) }
-
 func main() {
-	pflag.Var(&budget, "memory", "the gateway's budget; a gateway is killed at three times that")
+	pflag.Var(&budget, "memory", "the budget of each process; a shape ends once one has three times that")
 	pflag.Parse()
 	names := pflag.Args()
 	if len(names) == 0 {
 		names = slices.Sorted(maps.Keys(shapes))
 	}
-	if err := runShapes(names); err != nil {
-		log.Fatal(err)
+	for _, name := range names {
+		if err := runShape(name); err != nil {
+			log.Fatalf("shape %s: %v", name, err)
+		}
 	}
 }
 
-func runShapes(names []string) error {
+func runShape(name string) error {
+	startLoad, isKnown := shapes[name]
+	if !isKnown {
+		return fmt.Errorf("unknown name; expected one of %v", slices.Sorted(maps.Keys(shapes)))
+	}
 	directory, err := os.MkdirTemp("", "jorvik-memory")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	cluster := exec.Command(*binary, "cluster", "up", "--dir", directory, "--base-port", strconv.Itoa(*basePort))
-	cluster.Stderr = os.Stderr
-	output, err := cluster.StdoutPipe()
-	if err := cmp.Or(err, cluster.Start()); err != nil {
+	flags := []string{"--memory", budget.String()}
+	cluster, err := localcluster.Start(context.Background(), localcluster.Config{
+		Directory: directory, Binary: *binary, BasePort: *basePort, ServerFlags: flags, GatewayFlags: flags,
+	})
+	if err != nil {
 		return err
 	}
-	defer stopProcess(cluster, syscall.SIGTERM)
-	for lines := bufio.NewScanner(output); !strings.HasPrefix(lines.Text(), "ready"); {
-		if !lines.Scan() {
-			return errors.New("`cluster up` exited before it was ready")
+	defer func() {
+		for _, running := range slices.Concat(cluster.Gateways(), cluster.Servers()) {
+			_ = cluster.Kill(running.Name) // The data is deleted, so a drain would only cost time.
 		}
-	}
-	if err := createCatalog(); err != nil {
+		cluster.Stop()
+	}()
+	store, err := client.New(client.Config{Addresses: cluster.GatewayAddresses(), DisableRetries: true, Timeout: 5 * time.Second})
+	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if err := measureShape(name); err != nil {
-			return fmt.Errorf("shape %s: %w", name, err)
-		}
+	defer store.Close()
+	if err := createCatalog(store); err != nil {
+		return err
 	}
-	return nil
-}
-
-func stopProcess(command *exec.Cmd, signal syscall.Signal) {
-	_ = command.Process.Signal(signal) // It may have exited.
-	_ = command.Wait()
+	summary, err := measureLoad(cluster, store, startLoad)
+	fmt.Printf("%-18s %s\n", name, summary)
+	return err
 }
 
 func getRowID(index int) string { return fmt.Sprintf("%0100d", index) }
 
 // createCatalog creates rowCount items, accounts and coupons, and the order "cart" of 100 lines.
-func createCatalog() error {
-	store, err := client.New(client.Config{Addresses: []string{getAddress(0)}})
-	if err != nil {
-		return err
-	}
-	defer store.Close()
+func createCatalog(store *client.Client) error {
 	var items []*jorvikv1.Item
 	var accounts []*jorvikv1.Account
 	var couponCodes []string
@@ -128,55 +120,34 @@ func newOrder(lineCount int) *jorvikv1.PlaceOrderRequest {
 	return order
 }
 
-func measureShape(name string) error {
-	startLoad, isKnown := shapes[name]
-	if !isKnown {
-		return fmt.Errorf("unknown name; expected one of %v", slices.Sorted(maps.Keys(shapes)))
-	}
-	gateway := exec.Command(*binary, "gateway", "--join", getAddress(2), "--listen", getGRPCAddress(), "--http-listen", getHTTPAddress(), "--memory", budget.String())
-	if err := gateway.Start(); err != nil {
-		return err
-	}
-	defer stopProcess(gateway, syscall.SIGKILL)
-	for deadline := time.Now().Add(time.Minute); !isGatewayReady(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return errors.New("the gateway was not ready within a minute")
-		}
-	}
-	store, err := client.New(client.Config{Addresses: []string{getGRPCAddress()}, DisableRetries: true, Timeout: 5 * time.Second})
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	if err := store.PlaceOrder(context.Background(), newOrder(1)).Err; err != nil {
-		return err
-	}
-
+func measureLoad(cluster *localcluster.Cluster, store *client.Client, startLoad func(load)) (summary string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), *duration)
 	defer cancel()
-	go startLoad(ctx)
-	orderSummary := make(chan string)
+	go startLoad(load{ctx, cluster})
+	orderSummary := make(chan string, 1)
 	go func() { orderSummary <- placePacedOrders(ctx, store) }()
-	var peak process.ByteSize
+	gateway, servers := cluster.Gateways()[0], cluster.Servers()
+	var gatewayPeak, serverPeak process.ByteSize
 	var failedCheckCount int
-	startTime := time.Now()
-	for ; ctx.Err() == nil && peak < 3*budget; time.Sleep(200 * time.Millisecond) {
-		if !isGatewayReady() {
+	for ; ctx.Err() == nil && max(gatewayPeak, serverPeak) < 3*budget; time.Sleep(200 * time.Millisecond) {
+		if !isReady(gateway) || !isReady(servers[0]) {
 			failedCheckCount++
 		}
-		if peak, err = readPeakMemory(gateway.Process.Pid); err != nil {
-			return err
+		if gatewayPeak, err = readPeakMemory(gateway); err != nil {
+			return "", err
+		}
+		if serverPeak, err = readPeakMemory(servers...); err != nil {
+			return "", err
 		}
 	}
 	cancel()
-	fmt.Printf("%-20s peak %5d MiB in %2.0f s, %3d failed health checks, %s\n", name, peak/process.MiB, time.Since(startTime).Seconds(), failedCheckCount, <-orderSummary)
-	return nil
+	return fmt.Sprintf("peak MiB: gateway %4d, server %4d; %2d failed health checks; %s", gatewayPeak/process.MiB, serverPeak/process.MiB, failedCheckCount, <-orderSummary), nil
 }
 
-// isGatewayReady uses a new connection, as a load balancer's check does.
-func isGatewayReady() bool {
+// isReady uses a new connection, as a load balancer's check does.
+func isReady(checked localcluster.Process) bool {
 	checker := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := checker.Get("http://" + getHTTPAddress() + "/readyz")
+	response, err := checker.Get("http://" + checked.HTTPAddress + "/readyz")
 	if err != nil {
 		return false
 	}
@@ -184,14 +155,21 @@ func isGatewayReady() bool {
 	return response.StatusCode == http.StatusOK
 }
 
-func readPeakMemory(processID int) (process.ByteSize, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
-	match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
-	if match == nil {
-		return 0, errors.Join(errors.New("the gateway has exited"), err)
+// readPeakMemory returns the highest peak of processes.
+func readPeakMemory(processes ...localcluster.Process) (peak process.ByteSize, err error) {
+	for _, measured := range processes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", measured.PID))
+		match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
+		if match == nil {
+			return 0, errors.Join(fmt.Errorf("%s has exited", measured.Name), err)
+		}
+		kibibytes, err := strconv.Atoi(string(match[1]))
+		if err != nil {
+			return 0, err
+		}
+		peak = max(peak, process.ByteSize(kibibytes)<<10)
 	}
-	kibibytes, err := strconv.Atoi(string(match[1]))
-	return process.ByteSize(kibibytes) << 10, err
+	return peak, nil
 }
 
 // placePacedOrders is open-loop. Latency counts from the scheduled time, and a miss is infinitely late.
@@ -218,5 +196,5 @@ func placePacedOrders(ctx context.Context, store *client.Client) (summary string
 	if index := sentCount * 99 / 100; index < len(latencies) {
 		tail = latencies[index].Round(time.Millisecond).String()
 	}
-	return fmt.Sprintf("%6.2f%% of paced orders committed, p99 %s", 100*float64(len(latencies))/float64(sentCount), tail)
+	return fmt.Sprintf("%6.2f%% committed, p99 %s", 100*float64(len(latencies))/float64(sentCount), tail)
 }
