@@ -59,6 +59,8 @@ type harness struct {
 	replies     map[kv.RequestID]kv.Reply
 	headers     []kv.ReplyHeader
 	resolutions []resolution
+
+	maxMessageSize int
 }
 
 // resolution is a call of ResolveLock or RecoverAttempt.
@@ -174,7 +176,7 @@ func (h *harness) waitForResolution(startTS keyspace.Timestamp) resolution {
 func (h *harness) recordReplies(message simenv.Message) bool {
 	header, replies, err := kv.DecodeReplyHeader(message.Data)
 	require.NoError(h.t, err)
-	h.headers = append(h.headers, header)
+	h.headers, h.maxMessageSize = append(h.headers, header), max(h.maxMessageSize, len(message.Data))
 	for reader := wire.NewReader(replies); reader.Len() > 0; {
 		var reply kv.Reply
 		id, err := reply.Decode(&reader)

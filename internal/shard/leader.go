@@ -35,6 +35,7 @@ type leader struct {
 
 	barrier
 	loader
+	readQueue
 	waitQueues
 	// blockedReads wait for locks.
 	blockedReads []read

@@ -10,6 +10,8 @@ import (
 const (
 	maxLoadPartCount = 4
 	minLoadPartSize  = 256
+	// maxLoadCount bounds a batch, whose rows may all be large orders.
+	maxLoadCount = 4096
 )
 
 // loader reads the histories of rows in the background, one batch at a time so
@@ -36,6 +38,9 @@ func (l *leader) startLoad() {
 	}
 	batch := l.queuedLoads
 	l.queuedLoads, l.isLoading = l.spareLoads, true
+	if len(batch) > maxLoadCount {
+		batch, l.queuedLoads = batch[:maxLoadCount:maxLoadCount], batch[maxLoadCount:]
+	}
 	keys := make([][]byte, len(batch))
 	for i := range batch {
 		keys[i] = batch[i].Key

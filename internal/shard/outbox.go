@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
@@ -34,8 +35,9 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 
 func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
 	if r.client.address != "" {
-		message := o.getMessage(l, r.client)
-		message.data = reply.Append(message.data, r.ID)
+		if message := o.getMessage(l, r.client); !flow.ShouldDropReply(len(message.data), len(reply.Value)) {
+			message.data = reply.Append(message.data, r.ID)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,39 @@ func TestLeaderDropsPrewritesAtItsLimitOfLoads(t *testing.T) {
 	droppedID := h.sendInserts(flow.MaxQueuedLoads+2, nil)
 	h.requireStatus(kv.StatusOK, droppedID-1)
 	h.requireNoReply(droppedID)
+}
+
+// storeLargeValue commits a value of the size of the largest order at couponKey, at timestamp 11.
+func (h *harness) storeLargeValue() (size int) {
+	const valueSize = 15 << 10
+	insert := newInsert(10)
+	insert.Value = make([]byte, valueSize)
+	h.requireStatus(kv.StatusOK, h.send(insert))
+	h.requireStatus(kv.StatusOK, h.send(newCommit(couponKey, 10, 11)))
+	return valueSize
+}
+
+func TestLargeReadIsAnsweredInBoundedMessages(t *testing.T) {
+	h := newHarness(t, 1)
+	valueSize := h.storeLargeValue()
+	reads := slices.Repeat([]kv.Command{newCommand(kv.OpRead, couponKey, 20)}, 3000)
+	reads[700] = newStockRead(20)
+	lastID := h.send(reads...)
+	for index := range reads {
+		h.requireStatus(kv.StatusOK, lastID-kv.RequestID(index))
+	}
+	h.requireStock(1, lastID-kv.RequestID(len(reads)-1-700))
+	require.Greater(t, len(h.replies[lastID].Value), valueSize)
+	require.LessOrEqual(t, h.maxMessageSize, flow.MaxReplyBytes)
+}
+
+func TestLeaderDropsLargeRepliesAtTheLimitOfAMessage(t *testing.T) {
+	h := newHarness(t, 1)
+	valueSize := h.storeLargeValue()
+	lookups := slices.Repeat([]kv.Command{newCommand(kv.OpInspect, couponKey, 0)}, 2*flow.MaxReplyBytes/valueSize)
+	smallID := h.send(append(lookups, newCommand(kv.OpInspect, append(slices.Clone(couponKey), 0), 0))...)
+	h.requireStatus(kv.StatusNotFound, smallID)
+	h.requireStatus(kv.StatusExists, smallID-kv.RequestID(len(lookups)))
+	h.requireNoReply(smallID - 1)
+	require.Less(t, h.maxMessageSize, flow.MaxReplyBytes+2*valueSize)
 }

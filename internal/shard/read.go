@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -94,52 +93,6 @@ func (l *leader) unblockReads() {
 	}
 	clear(l.blockedReads[len(blocked):])
 	l.blockedReads = blocked
-}
-
-// executeReads reads from the applied state, which past the barrier holds every
-// commit at or below the reads' snapshots.
-func (l *leader) executeReads(reads []read) {
-	reads = slices.DeleteFunc(reads, func(r read) bool {
-		if r.Op == kv.OpScan {
-			l.executeScan(r)
-		}
-		return r.Op == kv.OpScan
-	})
-	if len(reads) == 0 {
-		return
-	}
-	keys, snapshots := make([][]byte, len(reads)), make([]keyspace.Timestamp, len(reads))
-	for i := range reads {
-		keys[i], snapshots[i] = reads[i].Key, reads[i].StartTS
-	}
-	reader := l.machine.NewReader(keys)
-	var rows []kv.Row
-	l.readInBackground(func() (err error) {
-		rows, err = reader.Read(snapshots)
-		return err
-	}, func() {
-		var replies outbox
-		var encoded []byte
-		for i := range reads {
-			encoded = rows[i].Append(encoded[:0])
-			l.addReadReply(&replies, &reads[i], encoded)
-		}
-		replies.send(l)
-	})
-}
-
-func (l *leader) executeScan(r read) {
-	scanner := l.machine.NewScanner()
-	var encoded []byte
-	l.readInBackground(func() error {
-		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
-		encoded = page.Encode()
-		return err
-	}, func() {
-		var replies outbox
-		l.addReadReply(&replies, &r, encoded)
-		replies.send(l)
-	})
 }
 
 // addReadReply checks the safe point after the read (S11).

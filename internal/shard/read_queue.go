@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// A row can be 300 times the size of its key, so these bound what reads hold (journal/memory.md).
+const (
+	maxRunningKeyCount = 2048
+	maxPartKeyCount    = 512
+	// scanKeyCount of the largest orders are about a full page.
+	scanKeyCount = 256
+)
+
+// readQueue holds the reads that have passed the barrier. From then on the applied
+// state has every commit at or below their snapshots, however late they run.
+type readQueue struct {
+	queuedReads     []read
+	runningKeyCount int
+}
+
+// executeReads takes over reads. The router repeats those that find the queue full.
+func (l *leader) executeReads(reads []read) {
+	if len(l.queuedReads) == 0 {
+		l.queuedReads = reads
+	} else if len(l.queuedReads) <= flow.MaxQueuedLoads {
+		l.queuedReads = append(l.queuedReads, reads...)
+	}
+	l.startQueuedReads()
+}
+
+func (l *leader) startQueuedReads() {
+	for len(l.queuedReads) > 0 && l.runningKeyCount < maxRunningKeyCount {
+		part := l.queuedReads[:min(len(l.queuedReads), maxPartKeyCount)]
+		if scanIndex := slices.IndexFunc(part, func(r read) bool { return r.Op == kv.OpScan }); scanIndex >= 0 {
+			part = part[:max(scanIndex, 1)]
+		}
+		if l.queuedReads = l.queuedReads[len(part):]; len(l.queuedReads) == 0 {
+			l.queuedReads = nil // An empty slice would keep the requests' messages.
+		}
+		if part[0].Op == kv.OpScan {
+			l.executeScan(&part[0])
+		} else {
+			l.executeKeyReads(part)
+		}
+	}
+}
+
+func (l *leader) executeKeyReads(reads []read) {
+	keys, snapshots := make([][]byte, len(reads)), make([]keyspace.Timestamp, len(reads))
+	for i := range reads {
+		keys[i], snapshots[i] = reads[i].Key, reads[i].StartTS
+	}
+	reader := l.machine.NewReader(keys)
+	var rows []kv.Row
+	l.runRead(len(keys), func() (err error) {
+		rows, err = reader.Read(snapshots)
+		return err
+	}, func(replies *outbox) {
+		var encoded []byte
+		for i := range reads {
+			encoded = rows[i].Append(encoded[:0])
+			l.addReadReply(replies, &reads[i], encoded)
+		}
+	})
+}
+
+func (l *leader) executeScan(r *read) {
+	scanner := l.machine.NewScanner()
+	var encoded []byte
+	l.runRead(scanKeyCount, func() error {
+		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
+		encoded = page.Encode()
+		return err
+	}, func(replies *outbox) { l.addReadReply(replies, r, encoded) })
+}
+
+func (l *leader) runRead(keyCount int, work func() error, addReplies func(*outbox)) {
+	l.runningKeyCount += keyCount
+	l.readInBackground(work, func() {
+		var replies outbox
+		addReplies(&replies)
+		replies.send(l)
+		l.runningKeyCount -= keyCount
+		l.startQueuedReads()
+	})
+}
