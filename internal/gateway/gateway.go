@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
@@ -72,6 +73,7 @@ type Gateway struct {
 	httpServer   *http.Server
 	httpListener *limitedListener
 	health       *health.Server
+	healthState  healthpb.HealthCheckResponse_ServingStatus
 	traffic      *trafficRecorder
 
 	phase phaseGuard
@@ -115,14 +117,14 @@ func Start(config Config) *Gateway {
 
 	g.grpcServer = g.newGRPCServer()
 	g.updateHealth()
-	listener := &limitedListener{Listener: grpcListener{config.Listener}, memory: g.memory, limit: limits.connectionCount, isGRPC: true}
+	listener := newLimitedListener(grpcListener{config.Listener}, g.memory, limits.connectionCount, true)
 	g.goroutines.Go(func() {
 		if err := g.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			config.Logger.Error("the gRPC listener failed", "error", err)
 			g.startDrain()
 		}
 	})
-	g.httpListener = &limitedListener{Listener: config.HTTPListener, memory: g.memory, limit: limits.connectionCount}
+	g.httpListener = newLimitedListener(config.HTTPListener, g.memory, limits.connectionCount, false)
 	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, accountForRequests(g.newHTTPHandler()), config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)

@@ -81,6 +81,10 @@ func (g *Gateway) updateHealth() {
 	if g.CheckReady() != nil {
 		state = healthpb.HealthCheckResponse_NOT_SERVING
 	}
+	if state == g.healthState { // Setting it wakes every watcher.
+		return
+	}
+	g.healthState = state
 	for _, name := range serviceNames {
 		g.health.SetServingStatus(name, state)
 	}

@@ -8,11 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const (
-	// A connection above the limit lasts for healthOnlyTimeout, or until healthOnlyCount newer ones have arrived.
+	// A connection above the limit lasts for healthOnlyTimeout, or until healthOnlyCount newer ones are open.
 	healthOnlyCount   = 128
 	healthOnlyTimeout = 5 * time.Second
 	// After it has refused a gRPC call, it lasts only for refusalFlushTimeout.
@@ -40,10 +41,13 @@ type limitedListener struct {
 	memory *memoryPool
 	limit  int64
 	isGRPC bool
-	// openCount excludes the connections of healthOnly, a ring that only Accept uses.
-	openCount       atomic.Int64
-	healthOnly      [healthOnlyCount]net.Conn
-	healthOnlyIndex int
+	// openCount excludes the connections of healthOnly.
+	openCount  atomic.Int64
+	healthOnly process.RecentConnections
+}
+
+func newLimitedListener(listener net.Listener, memory *memoryPool, limit int64, isGRPC bool) *limitedListener {
+	return &limitedListener{Listener: listener, memory: memory, limit: limit, isGRPC: isGRPC, healthOnly: process.RecentConnections{Limit: healthOnlyCount}}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -67,10 +71,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	refusedConnections.Inc()
 	c.isHealthOnly, c.expiry = true, time.AfterFunc(healthOnlyTimeout, closeConnection)
-	if oldest := l.healthOnly[l.healthOnlyIndex]; oldest != nil {
-		_ = oldest.Close()
-	}
-	l.healthOnly[l.healthOnlyIndex], l.healthOnlyIndex = c, (l.healthOnlyIndex+1)%healthOnlyCount
+	l.healthOnly.Add(c)
 	return c, nil
 }
 
@@ -176,6 +177,7 @@ func (c *limitedConnection) Close() error {
 		c.input.release()
 		if c.isHealthOnly {
 			c.expiry.Stop()
+			c.listener.healthOnly.Remove(c)
 		} else {
 			c.listener.openCount.Add(-1)
 		}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,12 +14,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
-// HTTP2WindowSize bounds the unread request bodies of one HTTP/2 connection.
-const HTTP2WindowSize = 256 << 10
+const (
+	// HTTP2WindowSize bounds the unread request bodies of one HTTP/2 connection.
+	HTTP2WindowSize = 256 << 10
+	// maxScrapeRate keeps /metrics to about a tenth of a core.
+	maxScrapeRate = 50
+	// monitoringConnectionCost is the most that a header or an unread scrape holds.
+	monitoringConnectionCost = 1 * MiB
+)
 
 // Check is one condition of readiness. Run must return promptly.
 type Check struct {
@@ -32,11 +40,26 @@ func NewMux(roleMetrics prometheus.Gatherer, authenticator *security.Authenticat
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newCheckHandler(nil))
 	mux.Handle("GET /readyz", newCheckHandler(checks))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", limitScrapes(promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{})))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+name, requireLocalClient(requireAdminToken(authenticator, handler)))
 	}
 	return mux
+}
+
+// limitScrapes delays a scrape above maxScrapeRate, and refuses one that would wait for over a second.
+func limitScrapes(handler http.Handler) http.HandlerFunc {
+	limiter := rate.NewLimiter(maxScrapeRate, maxScrapeRate)
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+		defer cancel()
+		if limiter.Wait(ctx) != nil {
+			w.Header().Set("Connection", "close")
+			http.Error(w, fmt.Sprintf("/metrics serves at most %d requests a second", maxScrapeRate), http.StatusTooManyRequests)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}
 }
 
 func newCheckHandler(checks []Check) http.HandlerFunc {
@@ -86,7 +109,30 @@ func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
 // ServeHTTP serves handler in the background until the returned server is shut
 // down or listener is closed. A nil tlsConfig means plaintext.
 func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
-	server := &http.Server{
+	return startServer(newServer(tlsConfig, handler, logger), listener, logger)
+}
+
+// ServeMonitoringHTTP is ServeHTTP for the routes of NewMux alone, within a sixteenth of budget.
+func ServeMonitoringHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, budget ByteSize, logger *slog.Logger) *http.Server {
+	const minConnectionCount, maxConnectionCount = 16, 1024
+	connections := RecentConnections{Limit: int(min(max(budget/16/monitoringConnectionCost, minConnectionCount), maxConnectionCount))}
+	server := newServer(tlsConfig, handler, logger)
+	server.MaxHeaderBytes, server.HTTP2.MaxConcurrentStreams = 8<<10, 2
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if secured, isTLS := connection.(*tls.Conn); isTLS {
+			connection = secured.NetConn() // Closing the TLS layer would wait for a stalled client.
+		}
+		if state == http.StateNew {
+			connections.Add(connection)
+		} else if state == http.StateClosed {
+			connections.Remove(connection)
+		}
+	}
+	return startServer(server, listener, logger)
+}
+
+func newServer(tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -97,9 +143,12 @@ func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handle
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: HTTP2WindowSize},
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+}
+
+func startServer(server *http.Server, listener net.Listener, logger *slog.Logger) *http.Server {
 	go func() {
 		var err error
-		if tlsConfig != nil {
+		if server.TLSConfig != nil {
 			err = server.ServeTLS(listener, "", "")
 		} else {
 			err = server.Serve(listener)

@@ -66,7 +66,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return errors.New("reading the Raft log")
 	}}
-	httpServer := process.ServeHTTP(config.HTTPListener, config.Credentials.Public, process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness), config.Logger)
+	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness)
+	httpServer := process.ServeMonitoringHTTP(config.HTTPListener, config.Credentials.Public, mux, config.MemoryBudget, config.Logger)
 	defer httpServer.Close()
 
 	// A fatal error ends the wait below without ending ctx.
