@@ -37,7 +37,7 @@ func getCallMemory(ctx context.Context) *callMemory { return ctx.Value(callMemor
 // waiting call has a cost too. Unless it fails, the caller must call release.
 func (c *callMemory) open(ctx context.Context, connection *limitedConnection, fixedCost, windowSize int64) error {
 	c.Context, c.account, c.fixedCost = ctx, connection.account, fixedCost
-	if connection.isHealthOnly && !c.isHealthCheck {
+	if connection.isHealthOnly.Load() && !c.isHealthCheck {
 		if connection.listener.isGRPC {
 			connection.expiry.Reset(refusalFlushTimeout)
 		}

@@ -257,6 +257,7 @@ func TestCallsAreRefusedAndHealthIsServedWithoutMemory(t *testing.T) {
 	ballast.forceGrowth(f.gateway.memory.capacity)
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, new(healthpb.HealthCheckRequest))
+	ballast.forceGrowth(f.gateway.memory.capacity) // Beyond the reserve of health checks.
 	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/readyz", "").statusCode)
 	ballast.release()
 	require.Equal(t, committed, f.placeOrder(newOrder("o")).Status)

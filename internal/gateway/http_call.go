@@ -19,13 +19,17 @@ import (
 func accountForRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		connection := getConnection(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
-		connection.beginHTTPRequest()
+		isOnlyRequest := connection.beginHTTPRequest() == 1
 		defer connection.httpRequestCount.Add(-1)
-		if connection.isHealthOnly {
+		if connection.isHealthOnly.Load() {
 			w.Header().Set("Connection", "close")
 		}
 		call, fixedCost := new(callMemory), estimateHTTPCallCost(r)
-		call.isHealthCheck = r.URL.Path == "/healthz" || r.URL.Path == "/readyz" || r.URL.Path == "/metrics"
+		if isHealthPath(r.URL.Path) && isOnlyRequest && r.ContentLength == 0 && fixedCost <= callCost+usualHTTPHeaderCost {
+			next.ServeHTTP(w, r) // httpConnectionCost covers it, so no shortage can refuse it.
+			return
+		}
+		call.isHealthCheck = isHealthPath(r.URL.Path) || r.URL.Path == "/metrics"
 		if err := call.open(r.Context(), connection, fixedCost, getHTTPWindowSize(r)); err != nil {
 			writeCallError(w, err)
 			return
@@ -35,6 +39,8 @@ func accountForRequests(next http.Handler) http.Handler {
 	})
 }
 
+func isHealthPath(path string) bool { return path == "/healthz" || path == "/readyz" }
+
 func estimateHTTPCallCost(r *http.Request) int64 {
 	const headerValueCost = 128
 	cost := callCost + requestByteCost*len(r.RequestURI)
@@ -43,7 +49,7 @@ func estimateHTTPCallCost(r *http.Request) int64 {
 			cost += headerValueCost + len(name) + len(value)
 		}
 	}
-	if path := r.URL.Path; !strings.HasPrefix(path, "/v1/") && path != "/healthz" && path != "/readyz" {
+	if path := r.URL.Path; !strings.HasPrefix(path, "/v1/") && !isHealthPath(path) {
 		cost += reportCost
 	}
 	return int64(cost)

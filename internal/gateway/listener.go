@@ -21,8 +21,8 @@ const (
 
 	// net/http parses up to maxHTTPHeaderSize bytes before it calls a handler, into a map that
 	// can take httpHeaderByteCost times as much while it grows. httpConnectionCost covers a usual header.
-	usualHTTPHeaderSize = 512
-	// The first read is never refused, because it may be a health check or its TLS handshake.
+	usualHTTPHeaderSize, usualHTTPHeaderCost = 512, 2 << 10
+	// The first read may be a health check or its TLS handshake. Without memory it makes the connection health-only.
 	firstHTTPReadSize  = 4 << 10
 	maxHTTPHeaderSize  = 68 << 10
 	httpHeaderByteCost = 40
@@ -56,30 +56,25 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &limitedConnection{Conn: socket, listener: l}
-	c.mutex.Lock() // An eviction must not close c before it is complete.
-	defer c.mutex.Unlock()
-	closeConnection := func() { _ = c.Close() }
-	c.account = l.memory.openAccount(closeConnection)
+	c.account = l.memory.openAccount(func() { _ = socket.Close() })
 	c.buffers.account, c.input.account = c.account, c.account
 	cost := int64(httpConnectionCost)
 	if l.isGRPC {
 		cost = grpcConnectionCost
 	}
-	if l.openCount.Load() < l.limit && c.buffers.tryResize(cost) {
-		l.openCount.Add(1)
-		return c, nil
+	if l.openCount.Add(1) > l.limit || !c.buffers.tryResize(cost) {
+		c.restrictToHealthChecks()
 	}
-	refusedConnections.Inc()
-	c.isHealthOnly, c.expiry = true, time.AfterFunc(healthOnlyTimeout, closeConnection)
-	l.healthOnly.Add(c)
 	return c, nil
 }
 
+// limitedConnection is charged until its server closes it. An eviction closes only the socket,
+// because the connection's goroutine holds its memory until it runs again.
 type limitedConnection struct {
 	net.Conn
 	listener     *limitedListener
 	account      *account
-	isHealthOnly bool
+	isHealthOnly atomic.Bool
 	expiry       *time.Timer
 	buffers      reservation
 	// input pays for inputSize bytes that no call accounts for: an incomplete HTTP
@@ -94,6 +89,19 @@ type limitedConnection struct {
 
 	mutex    sync.Mutex
 	isClosed bool
+}
+
+func (c *limitedConnection) restrictToHealthChecks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.isHealthOnly.Load() {
+		return
+	}
+	refusedConnections.Inc()
+	c.expiry = time.AfterFunc(healthOnlyTimeout, c.account.evict)
+	c.isHealthOnly.Store(true)
+	c.listener.openCount.Add(-1)
+	c.listener.healthOnly.Add(c.Conn)
 }
 
 // connectionAddress leads from a call to its connection, which neither server exposes otherwise.
@@ -128,21 +136,24 @@ func (c *limitedConnection) chargeHTTPHeader(readSize int) error {
 	if size <= usualHTTPHeaderSize {
 		return nil
 	}
-	if size <= firstHTTPReadSize {
+	if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
+		if size > firstHTTPReadSize {
+			return errNoMemory
+		}
+		c.restrictToHealthChecks()
 		c.input.forceGrowth(httpHeaderByteCost * int64(readSize))
-	} else if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
-		return errNoMemory
 	}
 	c.input.beginClientWait()
 	return nil
 }
 
 // beginHTTPRequest increments httpRequestCount, which the caller decrements later.
-func (c *limitedConnection) beginHTTPRequest() {
-	c.httpRequestCount.Add(1)
+func (c *limitedConnection) beginHTTPRequest() (requestCount int64) {
+	requestCount = c.httpRequestCount.Add(1)
 	if c.inputSize.Swap(0) > usualHTTPHeaderSize {
 		c.input.release()
 	}
+	return requestCount
 }
 
 func (c *limitedConnection) waitForBlockedWrite(readSize int) {
@@ -175,9 +186,9 @@ func (c *limitedConnection) Close() error {
 		c.account.close()
 		c.buffers.release()
 		c.input.release()
-		if c.isHealthOnly {
+		if c.isHealthOnly.Load() {
 			c.expiry.Stop()
-			c.listener.healthOnly.Remove(c)
+			c.listener.healthOnly.Remove(c.Conn)
 		} else {
 			c.listener.openCount.Add(-1)
 		}
