@@ -31,23 +31,25 @@ func GetMachineMemory() ByteSize {
 	return ByteSize(total)
 }
 
-// TuneGarbageCollector sets GOGC again after every collection. It avoids
-// GOMEMLIMIT, which collects continuously when the live heap nears the limit, so
-// that an overloaded process would slow down further. GOGC in the environment
-// takes precedence.
+// TuneGarbageCollector sets GOGC and GOMEMLIMIT again after every collection. Either
+// one in the environment takes precedence.
 func TuneGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	heap := requestHugePages(min(budget, maxHugePageHeap, GetMachineMemory()/2))
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	var adjust func(struct{})
 	adjust = func(struct{}) {
 		metrics.Read(samples)
 		liveHeap := max(ByteSize(samples[0].Value.Uint64()), runtimeMinHeap)
 		percent := computeGCPercent(liveHeap, budget)
 		debug.SetGCPercent(percent)
-		go heap.populate(liveHeap + liveHeap*ByteSize(percent)/100)
+		heapGoal := liveHeap + liveHeap*ByteSize(percent)/100
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(int64(computeMemoryLimit(heapGoal+ByteSize(samples[1].Value.Uint64()), budget)))
+		}
+		go heap.populate(heapGoal)
 		runtime.AddCleanup(new([64]byte), adjust, struct{}{})
 	}
 	adjust(struct{}{})
@@ -60,4 +62,12 @@ func computeGCPercent(liveHeap, budget ByteSize) int {
 	headroom := max(min(budget/4, maxHeapHeadroom), liveHeap)
 	headroom = min(headroom, budget*3/4-liveHeap)
 	return max(minGCPercent, int(100*headroom/liveHeap))
+}
+
+// computeMemoryLimit bounds the heap until the next adjustment, which can be seconds late under
+// load: a small heap's percentage would multiply a heap that has grown meanwhile. The limit stays
+// above plannedSize, since an overloaded process must not also collect continuously.
+func computeMemoryLimit(plannedSize, budget ByteSize) ByteSize {
+	const runtimeOverhead = 32 * MiB
+	return max(budget-budget/8, plannedSize+plannedSize/8+runtimeOverhead)
 }

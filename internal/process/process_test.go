@@ -105,9 +105,16 @@ func TestGCPercentFollowsBudget(t *testing.T) {
 	}
 }
 
+func TestMemoryLimitIsWithinTheBudgetUnlessThePlannedHeapIsNot(t *testing.T) {
+	require.Equal(t, 896*MiB, computeMemoryLimit(260*MiB, GiB))
+	require.Greater(t, computeMemoryLimit(2*GiB, GiB), 2*GiB)
+}
+
 func TestGCPercentIsSetAfterEveryCollection(t *testing.T) {
 	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
 	TuneGarbageCollector(GiB)
+	require.EqualValues(t, 896*MiB, debug.SetMemoryLimit(-1))
 	for range 3 {
 		debug.SetGCPercent(99)
 		require.Eventually(t, func() bool {
