@@ -57,7 +57,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	c := &limitedConnection{Conn: socket, listener: l}
 	c.account = l.memory.openAccount(func() { _ = socket.Close() })
-	c.buffers.account, c.input.account = c.account, c.account
+	c.buffers, c.input = reservation{account: c.account}, reservation{account: c.account, needsFullMargin: true}
 	cost := int64(httpConnectionCost)
 	if l.isGRPC {
 		cost = grpcConnectionCost
@@ -140,8 +140,7 @@ func (c *limitedConnection) chargeHTTPHeader(readSize int) error {
 		if size > firstHTTPReadSize {
 			return errNoMemory
 		}
-		c.restrictToHealthChecks()
-		c.input.forceGrowth(httpHeaderByteCost * int64(readSize))
+		c.restrictToHealthChecks() // Such connections are too few to need a charge.
 	}
 	c.input.beginClientWait()
 	return nil

@@ -57,26 +57,30 @@ func TestGRPCConnectionStopsReadingWhileAWriteIsBlocked(t *testing.T) {
 	require.EqualValues(t, grpcConnectionCost, pool.usedBytes.Load())
 }
 
-func TestHTTPHeaderWithoutMemoryIsChargedUntilItsServerClosesTheConnection(t *testing.T) {
+func TestHTTPHeaderLeavesTheMarginAndIsChargedUntilItsServerClosesTheConnection(t *testing.T) {
 	client, server := net.Pipe()
 	pool := newMemoryPool(1 << 30)
 	listener := newLimitedListener(pipeListener{connection: server}, pool, 1, false)
 	connection, err := listener.Accept()
 	require.NoError(t, err)
-	ballast := &reservation{account: pool.openAccount(nil)}
-	ballast.forceGrowth(pool.capacity)
 	go func() { _, _ = client.Write(make([]byte, 2*firstHTTPReadSize)) }()
-	buffer := make([]byte, firstHTTPReadSize)
+	buffer := make([]byte, firstHTTPReadSize/2)
+	_, err = connection.Read(buffer)
+	require.NoError(t, err)
+	chargedBytes := pool.usedBytes.Load()
+	require.EqualValues(t, httpConnectionCost+httpHeaderByteCost*len(buffer), chargedBytes)
+
+	ballast := &reservation{account: pool.openAccount(nil)}
+	ballast.forceGrowth(pool.capacity - pool.capacity/marginShare)
 	_, err = connection.Read(buffer)
 	require.NoError(t, err)
 	require.True(t, getConnection(connection.LocalAddr()).isHealthOnly.Load())
-	require.Zero(t, listener.openCount.Load())
 	_, err = connection.Read(buffer)
 	require.ErrorIs(t, err, errNoMemory)
-
 	ballast.release()
+
 	getConnection(connection.LocalAddr()).account.evict()
-	require.EqualValues(t, httpConnectionCost+httpHeaderByteCost*firstHTTPReadSize, pool.usedBytes.Load())
+	require.Equal(t, chargedBytes, pool.usedBytes.Load())
 	require.NoError(t, connection.Close())
 	require.Zero(t, pool.usedBytes.Load())
 	require.Zero(t, listener.openCount.Load())

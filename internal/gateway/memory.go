@@ -144,8 +144,10 @@ func (a *account) countWaitingBytes(lastStart int64) (size int64) {
 type reservation struct {
 	account       *account
 	isHealthCheck bool
-	isQueuedReply bool
-	size          int64
+	// needsFullMargin is for memory that grows in small steps, which could otherwise take the room of small requests.
+	needsFullMargin bool
+	isQueuedReply   bool
+	size            int64
 }
 
 // tryResize always succeeds if size is no larger than before.
@@ -164,9 +166,11 @@ func (r *reservation) tryResize(size int64) bool {
 	if pool.overdraft.Load() == r {
 		return true
 	}
-	margin := min(marginFactor*growth, pool.capacity/marginShare)
+	margin := pool.capacity / marginShare
 	if r.isHealthCheck {
 		margin = growth - pool.capacity/healthShare
+	} else if !r.needsFullMargin {
+		margin = min(marginFactor*growth, margin)
 	}
 	maxUsedBytes := pool.capacity - a.heldBytes - 2*growth - margin
 	for usedBytes := pool.usedBytes.Load(); usedBytes <= maxUsedBytes; usedBytes = pool.usedBytes.Load() {
