@@ -18,8 +18,9 @@ import (
 
 // load runs clients of a cluster until ctx ends.
 type load struct {
-	ctx context.Context
-	*localcluster.Cluster
+	ctx     context.Context
+	Gateway localcluster.Process
+	Servers []localcluster.Process
 }
 
 // encodedMessage spares the generator the encoding of each copy. jorvikv1.Codec calls its methods.
@@ -59,7 +60,7 @@ func repeatUntilDone(ctx context.Context, run func()) {
 
 func (l load) runGRPCClients(connectionCount, clientCount int, run func(*grpc.ClientConn)) {
 	for range connectionCount {
-		connection, err := grpc.NewClient(l.Gateways()[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		connection, err := grpc.NewClient(l.Gateway.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(jorvikv1.Codec{}), grpc.MaxCallRecvMsgSize(1<<30)))
 		if err != nil {
 			panic(err)

@@ -8,6 +8,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -15,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
@@ -39,6 +41,8 @@ var (
 	basePort = pflag.Int("base-port", 7400, "the first of eight free loopback ports")
 	duration = pflag.Duration("duration", 30*time.Second, "duration of each shape")
 	budget   = 4 * process.GiB
+	// The load has its own process, whose scheduler then does not delay the measuring client.
+	targets = pflag.String("targets", "", "only generate the load, for these processes in JSON; for internal use")
 )
 
 func main() {
@@ -59,6 +63,9 @@ func runShape(name string) error {
 	startLoad, isKnown := shapes[name]
 	if !isKnown {
 		return fmt.Errorf("unknown name; expected one of %v", slices.Sorted(maps.Keys(shapes)))
+	}
+	if *targets != "" {
+		return generateLoad(startLoad)
 	}
 	directory, err := os.MkdirTemp("", "jorvik-memory")
 	if err != nil {
@@ -86,9 +93,21 @@ func runShape(name string) error {
 	if err := createCatalog(store); err != nil {
 		return err
 	}
-	summary, err := measureLoad(cluster, store, startLoad)
+	summary, err := measureLoad(cluster, store, name)
 	fmt.Printf("%-18s %s\n", name, summary)
 	return err
+}
+
+func generateLoad(startLoad func(load)) error {
+	ctx, cancel := context.WithTimeout(context.Background(), *duration)
+	defer cancel()
+	running := load{ctx: ctx}
+	if err := json.Unmarshal([]byte(*targets), &running); err != nil {
+		return err
+	}
+	go startLoad(running)
+	<-ctx.Done()
+	return nil
 }
 
 func getRowID(index int) string { return fmt.Sprintf("%0100d", index) }
@@ -120,13 +139,25 @@ func newOrder(lineCount int) *jorvikv1.PlaceOrderRequest {
 	return order
 }
 
-func measureLoad(cluster *localcluster.Cluster, store *client.Client, startLoad func(load)) (summary string, err error) {
+func measureLoad(cluster *localcluster.Cluster, store *client.Client, name string) (summary string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), *duration)
 	defer cancel()
-	go startLoad(load{ctx, cluster})
+	gateway, servers := cluster.Gateways()[0], cluster.Servers()
+	encoded, err := json.Marshal(load{Gateway: gateway, Servers: servers})
+	if err != nil {
+		return "", err
+	}
+	generator := exec.CommandContext(ctx, os.Args[0], "--targets", string(encoded), "--duration", duration.String(), name)
+	generator.Stderr = os.Stderr
+	if err := generator.Start(); err != nil {
+		return "", err
+	}
+	defer func() {
+		cancel()
+		_ = generator.Wait() // It has been killed.
+	}()
 	orderSummary := make(chan string, 1)
 	go func() { orderSummary <- placePacedOrders(ctx, store) }()
-	gateway, servers := cluster.Gateways()[0], cluster.Servers()
 	var gatewayPeak, serverPeak process.ByteSize
 	var failedCheckCount int
 	for ; ctx.Err() == nil && max(gatewayPeak, serverPeak) < 3*budget; time.Sleep(200 * time.Millisecond) {
@@ -177,6 +208,7 @@ func placePacedOrders(ctx context.Context, store *client.Client) (summary string
 	var mutex sync.Mutex
 	var pending sync.WaitGroup
 	var latencies []time.Duration
+	var firstError error
 	sentCount := 0
 	for next := time.Now(); ctx.Err() == nil; next, sentCount = next.Add(orderInterval), sentCount+1 {
 		time.Sleep(time.Until(next))
@@ -187,6 +219,8 @@ func placePacedOrders(ctx context.Context, store *client.Client) (summary string
 			defer mutex.Unlock()
 			if result.Status == client.StatusCommitted {
 				latencies = append(latencies, time.Since(next))
+			} else if firstError == nil {
+				firstError = result.Err
 			}
 		})
 	}
@@ -195,6 +229,9 @@ func placePacedOrders(ctx context.Context, store *client.Client) (summary string
 	tail := "missed"
 	if index := sentCount * 99 / 100; index < len(latencies) {
 		tail = latencies[index].Round(time.Millisecond).String()
+	}
+	if firstError != nil {
+		tail += fmt.Sprintf(" (%.100s)", firstError)
 	}
 	return fmt.Sprintf("%6.2f%% committed, p99 %s", 100*float64(len(latencies))/float64(sentCount), tail)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,7 +27,7 @@ var shapes = map[string]func(l load){
 	"unpaced-streams": func(l load) { l.runStreams(200, 200, newBatch(rowCount, 1), true) },
 	"stalled-bodies": func(l load) {
 		request := newPost("/v1/items", bytes.Repeat([]byte(" "), jorvikv1.MaxMessageSize))
-		l.runHTTPClients(l.Gateways()[0], 450, request[:len(request)-1])
+		l.runHTTPClients(l.Gateway, 450, request[:len(request)-1])
 	},
 	"empty-lines": func(l load) {
 		request := encodeMessage(&jorvikv1.PlaceOrderRequest{Lines: slices.Repeat([]*jorvikv1.OrderLine{{}}, 8_000_000)})
@@ -60,12 +61,12 @@ var shapes = map[string]func(l load){
 		})
 	},
 	"empty-json-lines": func(l load) {
-		l.runHTTPClients(l.Gateways()[0], 16, newPost("/v1/orders", slices.Concat([]byte(`{"lines":[`), bytes.Repeat([]byte("{},"), 5_000_000), []byte("{}]}"))))
+		l.runHTTPClients(l.Gateway, 16, newPost("/v1/orders", slices.Concat([]byte(`{"lines":[`), bytes.Repeat([]byte("{},"), 5_000_000), []byte("{}]}"))))
 	},
-	"stalled-headers":  func(l load) { l.runHTTPClients(l.Gateways()[0], 8000, newIncompleteHeader()) },
-	"idle-connections": func(l load) { l.runHTTPClients(l.Gateways()[0], 17_000, newGet("/healthz")) },
+	"stalled-headers":  func(l load) { l.runHTTPClients(l.Gateway, 8000, newIncompleteHeader()) },
+	"idle-connections": func(l load) { l.runHTTPClients(l.Gateway, 17_000, newGet("/healthz")) },
 	"unread-pipelines": func(l load) {
-		l.runHTTPWriters(l.Gateways()[0], 2000, bytes.Repeat(newGet("/v1/coupons?page_size=10000"), 100))
+		l.runHTTPWriters(l.Gateway, 2000, bytes.Repeat(newGet("/v1/coupons?page_size=10000"), 100))
 	},
 	"health-watches": func(l load) {
 		l.runGRPCClients(10, 50_000, func(connection *grpc.ClientConn) {
@@ -73,15 +74,15 @@ var shapes = map[string]func(l load){
 		})
 	},
 
-	"server-headers": func(l load) { l.runHTTPClients(l.Servers()[0], 8000, newIncompleteHeader()) },
-	"server-metrics": func(l load) { l.runHTTPWriters(l.Servers()[0], 8000, bytes.Repeat(newGet("/metrics"), 1000)) },
+	"server-headers": func(l load) { l.runHTTPClients(l.Servers[0], 8000, newIncompleteHeader()) },
+	"server-metrics": func(l load) { l.runHTTPWriters(l.Servers[0], 8000, bytes.Repeat(newGet("/metrics"), 1000)) },
 	"unpaced-carts":  func(l load) { l.runStreams(16, 16, newBatch(1000, jorvikv1.MaxLineCount), true) },
 	"paused-server": func(l load) {
 		l.runStreams(16, 16, newBatch(1000, jorvikv1.MaxLineCount), true)
 		time.Sleep(*duration / 4)
-		_ = l.Pause(l.Servers()[2].Name) // measureLoad reports a server that has exited.
+		_ = syscall.Kill(l.Servers[2].PID, syscall.SIGSTOP) // measureLoad reports a server that has exited.
 		time.Sleep(*duration / 2)
-		_ = l.Resume(l.Servers()[2].Name)
+		_ = syscall.Kill(l.Servers[2].PID, syscall.SIGCONT)
 	},
 	"unpaced-creates": func(l load) {
 		l.runGRPCClients(32, 32, func(connection *grpc.ClientConn) {
