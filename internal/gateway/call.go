@@ -78,6 +78,9 @@ func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asy
 
 // runMethod admits an authorized call, and waits for its result.
 func runMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
 	memory := getCallMemory(ctx)
 	if err := memory.beginWork(estimateReadCost(request)); err != nil {
 		return nil, err

@@ -16,9 +16,11 @@ const maxSmallBodySize = 4 << 10
 var jsonContentType = []string{"application/json"}
 
 // isSmallPlacement selects the requests that bypass the transcoder, whose routing,
-// metadata and reflection cost more than the transaction (journal/gateway.md).
+// metadata and reflection cost more than the transaction (journal/gateway.md). Only the
+// transcoder reads Grpc-Timeout.
 func isSmallPlacement(r *http.Request) bool {
-	return r.Method == http.MethodPost && r.RequestURI == "/v1/orders" && 0 < r.ContentLength && r.ContentLength <= maxSmallBodySize
+	return r.Method == http.MethodPost && r.RequestURI == "/v1/orders" && 0 < r.ContentLength && r.ContentLength <= maxSmallBodySize &&
+		r.Header["Grpc-Timeout"] == nil
 }
 
 // servePlacement answers as the transcoder's PlaceOrder route does.

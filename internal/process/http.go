@@ -122,9 +122,10 @@ func ServeMonitoringHTTP(listener net.Listener, tlsConfig *tls.Config, handler h
 		if secured, isTLS := connection.(*tls.Conn); isTLS {
 			connection = secured.NetConn() // Closing the TLS layer would wait for a stalled client.
 		}
-		if state == http.StateNew {
+		switch state {
+		case http.StateNew:
 			connections.Add(connection)
-		} else if state == http.StateClosed {
+		case http.StateClosed:
 			connections.Remove(connection)
 		}
 	}
