@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"github.com/jorvik-market/jorvik/internal/knob"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -106,7 +107,7 @@ func (r *replica) advanceLeadership() {
 }
 
 func (l *leadership) needsRound() bool {
-	return l.assignedCount < len(l.confirmations) && l.startedRound-l.confirmedRound < maxRoundsInFlight
+	return l.assignedCount < len(l.confirmations) && l.startedRound-l.confirmedRound < uint64(knob.Rounds.Get())
 }
 
 func (l *leadership) needsFlush() bool { return l.hasDroppedProposal || l.needsRound() }

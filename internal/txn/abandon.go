@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"github.com/jorvik-market/jorvik/internal/knob"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
@@ -50,7 +51,7 @@ func getStep(op kv.Op) step {
 
 // drawAbandonment decides the fault of the transaction's next attempt.
 func (t *transaction) drawAbandonment() {
-	rate := t.worker.config.AbandonRate
+	rate := t.worker.config.AbandonRate + float64(knob.Abandon.Get())/100
 	if rate == 0 || t.Class != ClassFaultInjected || t.abandonment.hasBegun {
 		return
 	}

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"fmt"
+	"github.com/jorvik-market/jorvik/internal/knob"
 	"sync/atomic"
 	"time"
 
@@ -100,7 +101,7 @@ func (c *Coordinator) dispatch(task func(*worker)) {
 func (c *Coordinator) chooseWorker() *worker {
 	if routes, _ := c.config.Directory.GetRoutes(); len(routes) >= largeShardCount {
 		for _, w := range c.workers {
-			if w.openCount.Load() < busyWorkerOpenCount {
+			if w.openCount.Load() < int64(knob.Busy.Get()) {
 				return w
 			}
 		}
