@@ -1,9 +1,6 @@
 package flow
 
-import (
-	"github.com/jorvik-market/jorvik/internal/knob"
-	"time"
-)
+import "time"
 
 // Every batching delay grows with the load, so an idle cluster adds none.
 const (
@@ -26,17 +23,14 @@ const (
 // GetLoadGatherTime returns the time between the flushes of a coordinator loop
 // with activeCount transactions in flight.
 func GetLoadGatherTime(activeCount int) time.Duration {
-	return min(time.Duration(activeCount)*knob.PerTxn.GetDuration(), maxLoadGatherTime)
+	return min(time.Duration(activeCount)*gatherTimePerTransaction, maxLoadGatherTime)
 }
 
 // GetFanOutGatherTime returns the time between flushes to nodeCount nodes. A flush
 // costs a packet per node and a Raft round per shard whatever it carries, so a wide
 // fan-out flushes less often, and still less when the cluster answers slowly.
 func GetFanOutGatherTime(replyLatency time.Duration, nodeCount int) time.Duration {
-	if knob.Gather.IsOn() {
-		return knob.Gather.GetDuration()
-	}
-	return min(replyLatency*time.Duration(nodeCount)/time.Duration(knob.FanOut.Get()), maxFanOutGatherTime)
+	return min(replyLatency*time.Duration(nodeCount)/wideFanOut, maxFanOutGatherTime)
 }
 
 // UpdateReplyLatency returns the moving average after sample. It limits sample, so
@@ -48,7 +42,7 @@ func UpdateReplyLatency(average, sample time.Duration) time.Duration {
 // GetPipelineDelay returns how long after its last round a leader with lockCount
 // locks may start another beside it. A busy shard thus makes larger, cheaper entries.
 func GetPipelineDelay(lockCount int) time.Duration {
-	return min(time.Duration(lockCount)*knob.PerLock.GetDuration(), maxPipelineDelay)
+	return min(time.Duration(lockCount)*pipelineDelayPerLock, maxPipelineDelay)
 }
 
 // GetClientGatherTime returns a client's pause after each message while it has
@@ -58,20 +52,4 @@ func GetClientGatherTime(requestCount int64) time.Duration {
 		return 0
 	}
 	return clientGatherTime
-}
-
-// GetNextRoundTime returns when a leader with lockCount locks, whose last round started at
-// startedAt, may start another beside it. A busy shard thus makes larger, cheaper entries.
-// The times are multiples of a period, so that a node's shards share packets and fsyncs.
-func GetNextRoundTime(startedAt time.Duration, lockCount int) time.Duration {
-	period := knob.Period.GetDuration()
-	for period > time.Duration(lockCount)*knob.PerLock.GetDuration() {
-		if period /= 2; period < MinGatherTime {
-			return startedAt
-		}
-	}
-	if knob.NoAlign.IsOn() {
-		return startedAt + period
-	}
-	return startedAt - startedAt%period + period
 }

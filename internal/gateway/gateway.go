@@ -62,7 +62,6 @@ type Config struct {
 // Gateway is a running gateway.
 type Gateway struct {
 	config      Config
-	group       *loop.Group
 	network     *transport.TCP
 	monitor     *monitor.Monitor
 	metadata    *meta.Client
@@ -96,13 +95,12 @@ type Gateway struct {
 // Start starts a gateway. It serves at once, and is ready when it has reached
 // the cluster.
 func Start(config Config) *Gateway {
-	system, limits := loop.NewSystem().NewGroup(0), computeLimits(config.MemoryBudget)
+	system, limits := loop.NewSystem(), computeLimits(config.MemoryBudget)
 	g := &Gateway{
 		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits, gracePeriod: defaultGracePeriod,
 		memory: newMemoryPool(limits.poolCapacity), pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
 		decoderSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 	}
-	g.group = system
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})

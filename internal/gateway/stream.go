@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"io"
 	"slices"
 	"sync"
@@ -294,9 +293,6 @@ func (s *orderStream) sendResults() error {
 			queue.encoder.buildResponse(nil) // It drops the encoder's references to the batches.
 			queue.results = queue.results[:0]
 			resultQueues.Put(queue)
-			if knob.Results.Get() > 1 {
-				time.Sleep(knob.Results.GetDuration())
-			}
 		}
 	}
 }
@@ -307,11 +303,6 @@ func (s *orderStream) takeResults() (queue *resultQueue, needsDrainNotice bool) 
 	defer s.mutex.Unlock()
 	for s.queue == nil && !s.needsDrainNotice && (!s.isEnding || s.sentCount < s.acceptedCount) {
 		s.canSend.Wait()
-	}
-	if knob.Results.Get() == 1 {
-		s.mutex.Unlock()
-		s.gateway.group.WaitUntilIdle()
-		s.mutex.Lock()
 	}
 	queue, needsDrainNotice = s.queue, s.needsDrainNotice
 	s.queue, s.needsDrainNotice = nil, false

@@ -35,10 +35,8 @@ func (s *System) WallTime() time.Time { return time.Now() }
 func (s *System) Uint64() uint64 { return rand.Uint64() }
 
 // NewLoop implements Runtime.
-func (s *System) NewLoop(name string) Loop { return s.startLoop(name, nil) }
-
-func (s *System) startLoop(name string, group *Group) Loop {
-	l := &systemLoop{system: s, group: group, wake: make(chan struct{}, 1)}
+func (s *System) NewLoop(name string) Loop {
+	l := &systemLoop{system: s, wake: make(chan struct{}, 1)}
 	s.active.Go(func() {
 		pprof.Do(context.Background(), pprof.Labels("loop", name), func(context.Context) { l.run() })
 	})
@@ -74,61 +72,49 @@ func (s *System) runJobs(job func()) {
 
 type systemLoop struct {
 	system *System
-	// group may be nil.
-	group  *Group
 	wake   chan struct{}
 	closed atomic.Bool
 
 	mutex sync.Mutex
 	queue []func()
-	// isBusy is set while a task is queued or running, and stays set after Close.
-	isBusy bool
 }
 
 func (l *systemLoop) run() {
-	defer l.group.addBusyCount(-1)
 	var tasks []func()
 	for range l.wake {
-		for tasks = l.takeTasks(tasks); len(tasks) > 0; tasks = l.takeTasks(tasks) {
-			for i, task := range tasks {
-				if l.closed.Load() {
-					return
-				}
-				tasks[i] = nil
-				task()
+		l.mutex.Lock()
+		tasks, l.queue = l.queue, tasks[:0]
+		l.mutex.Unlock()
+		for i, task := range tasks {
+			if l.closed.Load() {
+				return
 			}
+			tasks[i] = nil
+			task()
+		}
+		if l.closed.Load() {
+			return
 		}
 	}
 }
 
-// takeTasks empties the queue, which reuses the memory of spare. If it was empty, the loop is idle.
-func (l *systemLoop) takeTasks(spare []func()) []func() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	tasks := l.queue
-	l.queue = spare[:0]
-	if l.isBusy = len(tasks) > 0; !l.isBusy {
-		l.group.addBusyCount(-1)
+func (l *systemLoop) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
 	}
-	return tasks
 }
 
 func (l *systemLoop) Post(task func()) {
-	if !l.closed.Load() {
-		l.enqueue(task)
+	if l.closed.Load() {
+		return
 	}
-}
-
-func (l *systemLoop) enqueue(task func()) {
 	l.mutex.Lock()
 	l.queue = append(l.queue, task)
-	wasIdle := !l.isBusy
-	if l.isBusy = true; wasIdle {
-		l.group.addBusyCount(1)
-	}
+	wasEmpty := len(l.queue) == 1
 	l.mutex.Unlock()
-	if wasIdle {
-		l.wake <- struct{}{}
+	if wasEmpty {
+		l.signal()
 	}
 }
 
@@ -153,7 +139,7 @@ func (l *systemLoop) Background(work, done func()) {
 
 func (l *systemLoop) Close() {
 	l.closed.Store(true)
-	l.enqueue(nil) // It only wakes the loop.
+	l.signal()
 }
 
 type systemTimer struct {

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,7 +38,6 @@ type Check struct {
 // /metrics exports roleMetrics and the default registry. Profiles need an admin token of authenticator.
 func NewMux(roleMetrics prometheus.Gatherer, authenticator *security.Authenticator, checks ...Check) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /knobs", knob.Serve)
 	mux.Handle("GET /healthz", newCheckHandler(nil))
 	mux.Handle("GET /readyz", newCheckHandler(checks))
 	mux.Handle("GET /metrics", limitScrapes(promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{})))

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -107,7 +106,7 @@ func (r *replica) advanceLeadership() {
 }
 
 func (l *leadership) needsRound() bool {
-	return l.assignedCount < len(l.confirmations) && l.startedRound-l.confirmedRound < uint64(knob.Rounds.Get())
+	return l.assignedCount < len(l.confirmations) && l.startedRound-l.confirmedRound < maxRoundsInFlight
 }
 
 func (l *leadership) needsFlush() bool { return l.hasDroppedProposal || l.needsRound() }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -202,15 +201,7 @@ func (r *replica) handleStorageAppend(message *raftpb.Message, mustSync bool, vo
 			state.Term, state.Vote = message.Term, message.Vote
 		}
 		state.Commit = new(r.commitIndex)
-		isStorageResponse := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgStorageAppendResp }
-		var early *raftpb.Message
-		if index := slices.IndexFunc(responses, isStorageResponse); index >= 0 && r.leadership != nil && knob.SkipSync.IsOn() {
-			early, responses = responses[index], slices.Concat(responses[:index], responses[index+1:])
-		}
 		r.appendToLog(raftlog.Write{Entries: message.Entries, HardState: state}, responses)
-		if early != nil {
-			r.node.step(early)
-		}
 	case len(responses) == 1 && responses[0].GetType() == raftpb.MsgStorageAppendResp:
 		// The write in flight has the same response.
 	case r.pendingWriteCount > 0 && len(responses) > 0:

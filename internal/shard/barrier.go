@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -33,8 +32,6 @@ type barrier struct {
 	// sampledArrivals are the times of receipt of some prewrites of the open round.
 	sampledArrivals    []time.Duration
 	compressed         []byte
-	isLoadTimerSet     bool
-	isRoundTimerSet    bool
 	isFlushPosted      bool
 	isDeferralTimerSet bool
 }
@@ -45,7 +42,6 @@ type round struct {
 	startedAt time.Duration
 	// isUrgent is set if a caller waits for one of the replies.
 	isUrgent bool
-	urgentAt time.Duration
 }
 
 func (l *leader) reply(r *request, reply kv.Reply) {
@@ -53,13 +49,7 @@ func (l *leader) reply(r *request, reply kv.Reply) {
 		l.sampledArrivals = append(l.sampledArrivals, r.receivedAt)
 	}
 	l.open.replies.add(l, r, reply)
-	if !l.open.isUrgent {
-		l.open.urgentAt = l.now
-	}
-	l.open.isUrgent = l.open.isUrgent || !r.Op.IsBackground() || knob.Primary.IsOn() && !r.Op.IsSecondary()
-	if !r.Op.IsBackground() {
-		l.open.replies.markDue(l, r.client)
-	}
+	l.open.isUrgent = l.open.isUrgent || !r.Op.IsBackground()
 }
 
 func (l *leader) isBackedUp() bool {
@@ -70,26 +60,18 @@ func (l *leader) isBackedUp() bool {
 func (l *leader) scheduleFlush() {
 	entrySize := l.evaluator.EntrySize()
 	pipelineDelay := flow.GetPipelineDelay(l.evaluator.LockCount())
-	dueAt := l.flushedAt + pipelineDelay
-	if knob.Period.IsOn() {
-		dueAt = flow.GetNextRoundTime(l.flushedAt, l.evaluator.LockCount())
-	}
 	switch {
 	case entrySize >= targetEntrySize:
 		l.flush()
 	case l.isFlushPosted || l.isRoundEmpty():
 	case !l.open.isUrgent && len(l.open.reads) == 0 && (entrySize == 0 || len(l.blockedReads) == 0):
-		l.setTimer(&l.isDeferralTimerSet, knob.Deferral.GetDuration(), func(l *leader) { l.open.isUrgent = !l.isRoundEmpty() })
-	case l.isLoading && l.now-l.open.urgentAt < knob.LoadWait.GetDuration():
-		l.setTimer(&l.isLoadTimerSet, l.open.urgentAt+knob.LoadWait.GetDuration()-l.now, func(*leader) {})
-	case l.inFlightCount == 0 || l.now >= dueAt:
+		l.setTimer(&l.isDeferralTimerSet, maxDeferral, func(l *leader) { l.open.isUrgent = !l.isRoundEmpty() })
+	case l.inFlightCount == 0 || l.now-l.flushedAt >= pipelineDelay:
 		l.isFlushPosted = true
 		l.machine.loop.Post(func() {
 			l.isFlushPosted = false
 			l.run(l.flush)
 		})
-	case knob.Period.IsOn():
-		l.setTimer(&l.isRoundTimerSet, dueAt-l.now, func(*leader) {})
 	}
 }
 
@@ -107,10 +89,6 @@ func (l *leader) flush() {
 	closed := l.open
 	closed.startedAt = l.now
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
-	if l.isLoading && knob.Hold.IsOn() {
-		// The rest of these clients' batches is in the next round, and one packet can answer both parts.
-		closed.replies.postponeBackgroundMessages(&l.open.replies)
-	}
 	l.inFlightCount++
 	l.flushedAt = l.now
 	if l.evaluator.EntrySize() == 0 {

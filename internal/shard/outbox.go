@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/transport"
@@ -19,8 +17,6 @@ type outbox struct {
 type replyMessage struct {
 	to   client
 	data []byte
-	// isDue is set if a caller waits for one of the replies, or they have been postponed once.
-	isDue bool
 }
 
 func (o *outbox) getMessage(l *leader, to client) *replyMessage {
@@ -33,7 +29,7 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 		}
 	}
 	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
-	o.messages = append(o.messages, replyMessage{to: to, data: header.Append(make([]byte, 0, 32+o.sizeHint))})
+	o.messages = append(o.messages, replyMessage{to, header.Append(make([]byte, 0, 32+o.sizeHint))})
 	return &o.messages[o.lastIndex]
 }
 
@@ -43,22 +39,6 @@ func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
 			message.data = reply.Append(message.data, r.ID)
 		}
 	}
-}
-
-func (o *outbox) markDue(l *leader, to client) {
-	if to.address != "" {
-		o.getMessage(l, to).isDue = true
-	}
-}
-
-// postponeBackgroundMessages moves the messages that are not due to next, which is empty.
-func (o *outbox) postponeBackgroundMessages(next *outbox) {
-	o.messages = slices.DeleteFunc(o.messages, func(message replyMessage) bool {
-		if !message.isDue {
-			next.messages = append(next.messages, replyMessage{to: message.to, data: message.data, isDue: true})
-		}
-		return !message.isDue
-	})
 }
 
 func (o *outbox) getMeanSize() int {

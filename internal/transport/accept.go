@@ -59,10 +59,6 @@ func (t *TCP) addAccepted(r route, c *connection) {
 		queue := newSendQueue()
 		t.queues[r] = queue
 		t.goroutines.Go(func() { c.sendFrames(queue, nil) })
-	} else if !r.isBulk && r.peer < t.address {
-		queue := newSendQueue()
-		t.reverseQueues[r] = queue
-		t.goroutines.Go(func() { c.sendFrames(queue, nil) })
 	}
 }
 
@@ -73,7 +69,6 @@ func (t *TCP) removeAccepted(r route, c *connection) {
 		return
 	}
 	delete(t.accepted, r)
-	delete(t.reverseQueues, r)
 	if !hasListener(r.peer) {
 		delete(t.queues, r)
 	}

@@ -132,9 +132,6 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 		}
 		select {
 		case <-queue.wake:
-			if beforeWrite := c.network.config.BeforeWrite; beforeWrite != nil {
-				beforeWrite()
-			}
 		case <-c.context.Done():
 			return
 		case <-idleChecks:

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net"
@@ -44,8 +43,6 @@ type Config struct {
 	Logger *slog.Logger
 	// QueueSize bounds the bytes that wait for one connection. Default 32 MiB.
 	QueueSize int
-	// BeforeWrite, if not nil, may block briefly so that more messages share the write.
-	BeforeWrite func()
 	// IdleTimeout closes a connection after between one and two such periods
 	// without a message. Default 60 s.
 	IdleTimeout time.Duration
@@ -72,7 +69,6 @@ type TCP struct {
 
 	mutex               sync.RWMutex
 	queues              map[route]*sendQueue
-	reverseQueues       map[route]*sendQueue
 	accepted            map[route]*connection
 	disconnectCallbacks []func(keyspace.Address)
 	// owners has the process that the last dial of each server's address reached.
@@ -98,14 +94,13 @@ func NewTCP(config Config) *TCP {
 		config.OnAddressInUse = func(err error) { config.Logger.Error("peers refuse this process", "error", err) }
 	}
 	t := &TCP{
-		config:        config,
-		address:       newClientAddress(),
-		warnings:      rate.Sometimes{First: 3, Interval: 10 * time.Second},
-		queues:        map[route]*sendQueue{},
-		reverseQueues: map[route]*sendQueue{},
-		accepted:      map[route]*connection{},
-		owners:        map[keyspace.Address]incarnation{},
-		aliases:       map[keyspace.Address]alias{},
+		config:   config,
+		address:  newClientAddress(),
+		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Second},
+		queues:   map[route]*sendQueue{},
+		accepted: map[route]*connection{},
+		owners:   map[keyspace.Address]incarnation{},
+		aliases:  map[keyspace.Address]alias{},
 
 		incarnation:       incarnation(mathrand.Uint64() | 1),
 		ownAddressChecked: make(chan struct{}),
@@ -192,9 +187,6 @@ func (t *TCP) sendFrame(to keyspace.Address, f frame) {
 func (t *TCP) getQueue(r route) *sendQueue {
 	t.mutex.RLock()
 	queue := t.queues[r]
-	if knob.Shared.IsOn() {
-		queue = cmp.Or(t.reverseQueues[r], queue)
-	}
 	t.mutex.RUnlock()
 	if queue != nil {
 		return queue

@@ -1,7 +1,6 @@
 package tso
 
 import (
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"slices"
 	"sync"
 	"time"
@@ -159,7 +158,7 @@ func (o *Oracle) scheduleRound() {
 		o.roundTimer.Stop()
 		o.roundTimer = nil
 	}
-	if delay := o.lastRoundAt + knob.Oracle.GetDuration() - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
+	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
 		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
 	} else if !o.isStopped {
 		o.startRound()

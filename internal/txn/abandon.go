@@ -2,7 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
@@ -51,7 +50,7 @@ func getStep(op kv.Op) step {
 
 // drawAbandonment decides the fault of the transaction's next attempt.
 func (t *transaction) drawAbandonment() {
-	rate := t.worker.config.AbandonRate + float64(knob.Abandon.Get())/100
+	rate := t.worker.config.AbandonRate
 	if rate == 0 || t.Class != ClassFaultInjected || t.abandonment.hasBegun {
 		return
 	}

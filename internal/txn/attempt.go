@@ -121,7 +121,6 @@ func (a *attempt) takeStartTS() {
 		startTS = a.worker.takePrefetched()
 	}
 	if startTS == 0 {
-		startWaits.Inc()
 		a.worker.waiting.starts = append(a.worker.waiting.starts, a)
 	} else {
 		a.handleStartTS(startTS)

@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"sync/atomic"
 	"time"
 
@@ -101,7 +100,7 @@ func (c *Coordinator) dispatch(task func(*worker)) {
 func (c *Coordinator) chooseWorker() *worker {
 	if routes, _ := c.config.Directory.GetRoutes(); len(routes) >= largeShardCount {
 		for _, w := range c.workers {
-			if w.openCount.Load() < int64(knob.Busy.Get()) {
+			if w.openCount.Load() < busyWorkerOpenCount {
 				return w
 			}
 		}

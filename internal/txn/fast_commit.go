@@ -3,7 +3,6 @@ package txn
 import (
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -31,7 +30,7 @@ func (a *attempt) isFast() bool { return a.batch != nil }
 // release their locks at once and need no other shard to be settled.
 func (a *attempt) joinBatch() {
 	w := a.worker
-	if !a.MayCommitFast || a.retryCount > 0 || w.config.IsFastCommitDisabled || knob.Classic.IsOn() {
+	if !a.MayCommitFast || a.retryCount > 0 || w.config.IsFastCommitDisabled {
 		return
 	}
 	if w.openBatch == nil && w.hasVersion2() {
@@ -75,7 +74,6 @@ func (a *attempt) chooseCommitPath() {
 	default:
 		if a.isFast() {
 			pathFastFallback.Record()
-			fallbacks.Inc()
 		}
 		a.state = stateAwaitingCommitTS
 		a.worker.waiting.commits = append(a.worker.waiting.commits, a)

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -58,12 +57,6 @@ func (w *worker) takePrefetched() keyspace.Timestamp {
 // enough fresh ones remain.
 func (w *worker) getPrefetchCount() int {
 	remaining := int(w.prefetchEnd - w.prefetched)
-	if knob.Prefetch.IsOn() {
-		if w.isPrefetching || w.prefetchUses == 0 || remaining > 4*w.prefetchUses && w.now-w.prefetchedAt < maxPrefetchAge/4 {
-			return 0
-		}
-		return maxPrefetchCount
-	}
 	if w.isPrefetching || w.prefetchUses == 0 || remaining > w.prefetchUses && w.now-w.prefetchedAt < maxPrefetchAge/8 {
 		return 0
 	}
@@ -75,7 +68,7 @@ func (w *worker) requestTimestamps() {
 	if len(batch.commits)+len(batch.starts)+len(batch.reads)+prefetchCount == 0 || w.callCount >= maxOracleCalls {
 		return
 	}
-	if remaining := w.lastCallAt + knob.Pipe.GetDuration() - w.now; w.callCount > 0 && remaining > 0 {
+	if remaining := w.lastCallAt + oraclePipelineDelay - w.now; w.callCount > 0 && remaining > 0 {
 		if !w.isCallTimerSet {
 			w.isCallTimerSet = true
 			w.loop.After(remaining, func() { w.run(func() { w.isCallTimerSet = false }) })

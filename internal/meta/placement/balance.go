@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"github.com/jorvik-market/jorvik/internal/knob"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -87,27 +86,10 @@ func (p *planner) planTransfer(shard *shardState) {
 	if shard.ID == keyspace.MetaShardID || index < 0 || !shard.canBalance() {
 		return
 	}
-	if knob.Concentrate.IsOn() {
-		meta := &shardState{}
-		if i := slices.IndexFunc(p.shards, func(s *shardState) bool { return s.ID == keyspace.MetaShardID }); i >= 0 {
-			meta = p.shards[i]
-		}
-		target := slices.MinFunc(shard.voters, func(a, b member) int {
-			return cmp.Or(compareBools(a.Address == meta.Leader, b.Address == meta.Leader), compareBools(meta.hasMemberOn(a.node), meta.hasMemberOn(b.node)), cmp.Compare(a.Address, b.Address))
-		})
-		if target.Address != shard.Leader {
-			p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
-		}
-		return
-	}
-	var oracle keyspace.Address
-	if i := slices.IndexFunc(p.shards, func(s *shardState) bool { return s.ID == keyspace.MetaShardID }); i >= 0 && knob.Avoid.IsOn() {
-		oracle = p.shards[i].Leader
-	}
 	target := slices.MinFunc(shard.voters, func(a, b member) int {
-		return cmp.Or(compareBools(a.Address == oracle, b.Address == oracle), compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
+		return cmp.Or(compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
 	})
-	if shard.Leader == oracle || isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {
+	if isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {
 		p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
 	}
 }
