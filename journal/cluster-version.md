@@ -31,12 +31,16 @@ take it back without asking the metadata group. So the transport refuses it.
 |---|---|
 | An error in the heartbeat's reply | 71cff9e discards it without a log line. Kept for later binaries, which exit with it. |
 | Closing a connection whose first frame is no incarnation | Works, but 71cff9e logs that only at debug level. |
-| A longer incarnation frame with the version | Builds between 71cff9e and this one refuse any other length. The version got its own control frame, which all of them ignore. |
 | **The hello's protocol version becomes the version that the sender requires** | Chosen. 71cff9e ends the connection itself and warns `it has protocol version 2, expected 1`. |
 
 The acceptor now reads the dialer's hello before it sends its own, because servers and gateways have different minimums. That adds no
 round trip: the dialer's hello follows the last packet of TCP's handshake. Connections that are already open are checked at each frame, with two atomic loads.
 71cff9e cannot be made to exit; it stays unready.
+
+A peer's own version first had a control frame of its own, after the handshake, to spare the unreleased builds that accept only an 8-byte
+incarnation. That was a race. An acceptor sends nothing until it has verified the dialer, and if the cluster version rose meanwhile, the dialer took
+it for version 1, warned and dropped the connection. Three of 24 servers did so right after `init`. The version is now part of the incarnation
+frame, so it is known when the handshake ends (`TestMinVersionSparesAPeerThatIsStillVerifyingTheDialer`).
 
 ## Gateways
 
@@ -47,5 +51,18 @@ sessions; the next leader hears it again within a heartbeat.
 
 ## Checks
 
-`internal/node/upgrade_test.go` simulates the stages with dead, decommissioned, replaced and empty servers. `test/fault/upgrade_test.go` runs a
-build of 71cff9e under recorded traffic, in both orders, and then the rolled-back machine, the empty disk and the old gateway.
+| Test | What it shows |
+|---|---|
+| `internal/node/upgrade_test.go` | The stages, with dead, decommissioned, replaced and empty servers |
+| `TestRollingUpgrade`, `TestRollingUpgradeOfServersBeforeGateways` | A build of 71cff9e is upgraded under recorded traffic, in both orders. No order fails; none commits fast before the last server, and they do afterwards. A rolled-back machine, an empty disk and an old gateway are refused. |
+| `TestReleasedGatewayMeetsFastLocks` | Servers of 71cff9e are killed while a fifth of the attempts are abandoned, and restarted with the new binary. Then an old gateway serves beside a new one that abandons fast attempts. |
+| `TestBackupOfReleasedClusterRestores`, `test/format` | Backups and directories of version 1 open whole, with live locks. |
+| `test/sim/upgrade_test.go` | A quarter of the seeds start at version 1, and restart each server with version 2 during the faults. |
+
+A simulated process of version 1 is the present code. A server only reports that version. A gateway also makes no fast attempt or check, and its
+reads lose their `push_ts`, so S18's start floor is all that protects them. A run fails if a command of version 2 is sent while a member of any group
+has version 1, or if the cluster does not reach version 2 in the end. The simulated network refuses no version; only the real processes test that.
+
+In ten runs of 100 seeds, 12 to 19 seeds of each used version 2 before their faults ended, and old gateways then sent 514 to 1,671 reads.
+No seed has failed for the upgrade itself. Its restarts did expose a fault in `declare-lost`, which waited for the very server that it named: the first survey
+resolved the address to an identity, and the second, which covers only the groups without a leader, took it for an unknown `--join` address of an erased server.

@@ -156,3 +156,8 @@ backup's timestamp on, so an older snapshot showed orders without their stock.
 It makes a share of placement attempts stop as a crashed gateway would, so that the settlement of
 orphaned locks can be tested and measured without killing processes. It is off by default because each
 abandoned attempt's caller gets UNAVAILABLE.
+
+Fast commit added steps, and the injector first missed the most important one. It reported its error before the attempt could answer, so it
+never left an answered order without its primary's commit. Half of the attempts that stop there now answer first. Half of those that stop at
+their prewrites take a batch ID of their own, for which a recovery is usually the first to ask. On a server the flag stops that share of recoveries
+after a random part of their checks.
