@@ -7,6 +7,7 @@ print_usage() {
 usage: $0 --binary FILE [options] -- BENCH_ARGUMENTS...
   --binary FILE         the jorvik binary of the cluster
   --bench-binary FILE   the jorvik binary of the load generator (default: the same)
+  --bench-cpus LIST     the load generator's CPUs, as for taskset; run this script under taskset to limit the cluster's
   --nodes COUNT         storage nodes (default $node_count)
   --gateways COUNT      gateways (default $gateway_count)
   --base-port PORT      first loopback port (default $base_port)
@@ -16,6 +17,7 @@ usage: $0 --binary FILE [options] -- BENCH_ARGUMENTS...
   --profile SECONDS     takes a CPU profile of every process from the third second on; needs --output
   --fault SIGNAL:TARGET:SECOND
                         sends KILL, STOP or TERM to hot-leader, oracle or gateway during the run
+  --repeat ARGUMENTS    repeats "jorvik ARGUMENTS" during the run, on the load generator's CPUs; repeatable
   --audit               audits the cluster afterwards
 The data is stored under \$TMPDIR, and deleted at the end. Needs Linux, jq and curl.
 example: $0 --binary ./jorvik -- --workload zipf --rate 100000 --duration 60s --per-second
@@ -23,11 +25,13 @@ USAGE
 }
 
 binary="" bench_binary="" node_count=6 gateway_count=2 base_port=7400 cluster_flags=()
-output_directory="" profile_seconds=0 fault="" run_audit=false use_tls=false
+output_directory="" profile_seconds=0 fault="" run_audit=false use_tls=false bench_launcher=() repeated_commands=()
 while (($#)); do
   case $1 in
     --binary) binary=$2; shift ;;
     --bench-binary) bench_binary=$2; shift ;;
+    --bench-cpus) bench_launcher=(taskset -c "$2"); shift ;;
+    --repeat) repeated_commands+=("$2"); shift ;;
     --nodes) node_count=$2; shift ;;
     --gateways) gateway_count=$2; shift ;;
     --base-port) base_port=$2; shift ;;
@@ -54,7 +58,7 @@ data_directory=$work_directory/cluster
 manifest=$data_directory/cluster.json
 output_directory=${output_directory:-$work_directory/output}
 mkdir -p "$output_directory"
-cluster_pid="" bench_pid="" profiler_pids=() scheme=http
+cluster_pid="" bench_pid="" background_pids=() scheme=http
 
 # list_processes JQ_FORMAT prints one line for each process of the cluster.
 list_processes() { jq -r ".processes[] | \"$1\"" "$manifest"; }
@@ -133,9 +137,18 @@ inject_fault() {
   echo "sent SIG$signal to $target at $address" >&2
 }
 
+# repeat_command ARGUMENTS prints the time of each run that starts during the measurement.
+repeat_command() {
+  local arguments TIMEFORMAT="repeated $1: %1R s"
+  read -ra arguments <<<"$1"
+  until [[ -e $work_directory/after.json ]] || ! kill -0 "$bench_pid" 2>/dev/null; do
+    time "${bench_launcher[@]}" "$binary" "${arguments[@]}" >/dev/null 2>>"$output_directory/repeat.log" || return
+  done
+}
+
 # follow_progress copies the load generator's stderr, and samples at both ends of the measurement.
 follow_progress() {
-  local line
+  local line arguments
   while IFS= read -r line; do
     echo "$line" >&2
     case $line in
@@ -143,8 +156,12 @@ follow_progress() {
         if [[ -n $fault ]]; then inject_fault & fi
         if ((profile_seconds)); then
           { sleep 2; fetch_from_processes "/debug/pprof/profile?seconds=$profile_seconds" .pprof; } &
-          profiler_pids+=($!)
+          background_pids+=($!)
         fi
+        for arguments in "${repeated_commands[@]}"; do
+          repeat_command "$arguments" &
+          background_pids+=($!)
+        done
         take_sample before
         ;;
       "measurement finished"*)
@@ -194,14 +211,14 @@ done
 if $use_tls; then enable_tls; fi
 start_cluster
 mkfifo "$work_directory/progress"
-"$bench_binary" bench --json --prefix bench --http-address "$http_addresses" "${bench_arguments[@]}" \
+"${bench_launcher[@]}" "$bench_binary" bench --json --prefix bench --http-address "$http_addresses" "${bench_arguments[@]}" \
   >"$output_directory/report.json" 2>"$work_directory/progress" &
 bench_pid=$!
 follow_progress <"$work_directory/progress"
 exit_status=0
 wait "$bench_pid" || exit_status=$?
 bench_pid=""
-if ((${#profiler_pids[@]})); then wait "${profiler_pids[@]}"; fi
+for pid in "${background_pids[@]}"; do wait "$pid" || exit_status=$?; done
 if [[ -s $output_directory/report.json ]]; then
   "$bench_binary" bench merge "$output_directory/report.json" "${report_flags[@]}" || exit_status=$?
   report_cost
