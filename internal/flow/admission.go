@@ -16,7 +16,7 @@ const (
 )
 
 // GetQueueTimeout returns how much of a transaction's timeout it may spend queued
-// at PriorityLow.
+// below PriorityHigh.
 func GetQueueTimeout(timeout time.Duration) time.Duration { return timeout / 2 }
 
 // GetKeyWaitTimeout returns how much of a transaction's timeout it may spend
@@ -72,9 +72,9 @@ func (a *Admission) Submit(now time.Duration, transaction Transaction, keyCount 
 // findQueue returns an ID without a window if the transaction can start.
 func findQueue(now time.Duration, transaction Transaction, priority Priority) queueID {
 	window := transaction.FindClosedWindow(priority)
-	if window != nil && window.GetState(now, priority) == StateStalled {
+	if window != nil && priority == PriorityHigh && window.GetState(now, priority) == StateStalled {
 		// The backlog of a failover must not delay the transactions after it.
-		priority = PriorityLow
+		priority = priorityDeferred
 	}
 	return queueID{window, priority}
 }
@@ -153,9 +153,9 @@ func (a *Admission) getTimeout(priority Priority, state State) time.Duration {
 	switch {
 	case state == StateStalled:
 		return stallTimeout
-	case priority == PriorityLow:
-		return GetQueueTimeout(a.Timeout)
-	default:
+	case priority == PriorityHigh || state == StateOverloaded:
 		return burstTimeout
+	default:
+		return GetQueueTimeout(a.Timeout)
 	}
 }

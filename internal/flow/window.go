@@ -32,7 +32,7 @@ const (
 	// StateOverloaded refuses it at once. It replaces StateFull from when the queue
 	// overflows or times out until half of the window is free.
 	StateOverloaded
-	// StateStalled queues it for the length of a failover, at PriorityLow.
+	// StateStalled queues it for the length of a failover, and then lets newer ones pass it.
 	StateStalled
 )
 
@@ -44,6 +44,9 @@ const (
 	PriorityHigh Priority = iota
 	// PriorityLow may fill half, so it never makes PriorityHigh queue.
 	PriorityLow
+	// priorityDeferred is PriorityHigh after a wait in StateStalled. It may fill half,
+	// and unlike PriorityLow does not outwait an overload.
+	priorityDeferred
 	priorityCount
 )
 
@@ -106,9 +109,9 @@ func (w *Window) GetState(now time.Duration, priority Priority) State {
 	switch {
 	case w.isSuspect && now-w.suspectedAt >= MaxLatency:
 		return StateStalled
-	case !w.isSuspect && w.openCount < w.getLimit(now)>>priority:
+	case !w.isSuspect && w.openCount < w.getLimit(now)>>min(priority, PriorityLow):
 		return StateOpen
-	case w.isOverloaded && priority == PriorityHigh:
+	case w.isOverloaded && priority != PriorityLow:
 		return StateOverloaded
 	default:
 		return StateFull

@@ -168,12 +168,16 @@ func (s *blockedStream) Context() context.Context { return context.Background() 
 
 func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
 
+type idleCoordinator struct{ order.Coordinator }
+
+func (idleCoordinator) IsOverloaded() bool { return false }
+
 func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 	for _, capacity := range []int64{1 << 30, 32 << 20, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
 			// Orders without lines are answered at once, with no cluster.
 			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-			gateway := &Gateway{orders: new(order.Service), traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
+			gateway := &Gateway{orders: &order.Service{Config: order.Config{Coordinator: idleCoordinator{}}}, traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
 			gateway.config.Authenticator = new(security.Authenticator)
 			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
 			pool := newMemoryPool(capacity)

@@ -222,6 +222,8 @@ type concurrentCoordinator struct {
 	transactionCount atomic.Int64
 }
 
+func (*concurrentCoordinator) IsOverloaded() bool { return false }
+
 func (c *concurrentCoordinator) Submit(transactions []txn.Transaction) {
 	c.transactionCount.Add(int64(len(transactions)))
 	for _, transaction := range transactions {
@@ -255,6 +257,8 @@ func TestConcurrentCopiesStartOneTransactionPerOrder(t *testing.T) {
 
 // immediateCoordinator commits every transaction before Submit returns.
 type immediateCoordinator struct{ Coordinator }
+
+func (immediateCoordinator) IsOverloaded() bool { return false }
 
 func (immediateCoordinator) Submit(transactions []txn.Transaction) {
 	for _, transaction := range transactions {

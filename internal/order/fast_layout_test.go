@@ -27,6 +27,8 @@ func newRecordedService() (*Service, *transactionRecorder) {
 	return NewService(Config{Runtime: simenv.New(1, simenv.Config{}).AddHost("gateway").Start(), Coordinator: recorder}), recorder
 }
 
+func (*transactionRecorder) IsOverloaded() bool { return false }
+
 func (r *transactionRecorder) Submit(transactions []txn.Transaction) {
 	r.transactions = append(r.transactions, transactions...)
 }

@@ -42,6 +42,12 @@ func (s *Service) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 // PlaceOrders places each request in its own transaction, unless it is a copy (copies.go).
 // The number of its allocations does not depend on the number of valid, new requests.
 func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler PlacementHandler) {
+	if s.Coordinator.IsOverloaded() {
+		for index := range requests {
+			handler.FinishPlacement(index, Outcome{}, ErrOverloaded)
+		}
+		return
+	}
 	placements := make([]placement, 0, len(requests))
 	for index, request := range requests {
 		if err := validatePlacement(request); err != nil {

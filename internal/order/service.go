@@ -16,6 +16,7 @@ import (
 
 // Coordinator is the part of *txn.Coordinator that the service uses.
 type Coordinator interface {
+	IsOverloaded() bool
 	Submit(transactions []txn.Transaction)
 	Fence(key, fence []byte, done func(txn.Result))
 	Inspect(key []byte, done func(txn.Result))

@@ -21,6 +21,7 @@ var (
 // admission connects a worker to flow.Admission, which decides when a transaction
 // starts. It never delays the commits and rollbacks of those that started.
 type admission struct {
+	inbox  flow.Inbox
 	queues flow.Admission
 	// reservations has a shard's window for each key of the transactions that wait for
 	// a start_ts. Otherwise any number could start before the first sends a command.
@@ -36,6 +37,25 @@ type heldWindows struct {
 	// keyWindow belongs to a key that was contended at the start.
 	keyWindow       *flow.Window
 	hasReservations bool
+}
+
+func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
+
+// enqueue is safe for concurrent use.
+func (w *worker) enqueue(transactions []transaction, keyCount int) {
+	w.openCount.Add(int64(len(transactions)))
+	w.inbox.Reserve(keyCount)
+	w.loop.Post(func() {
+		if w.inbox.Push(keyCount, func() { w.submit(transactions) }) {
+			w.post(w.runInboxTurn)
+		}
+	})
+}
+
+func (w *worker) runInboxTurn() {
+	if w.inbox.RunTurn(w.now) {
+		w.post(w.runInboxTurn)
+	}
 }
 
 func (w *worker) submit(transactions []transaction) {

@@ -112,14 +112,31 @@ func (c *Coordinator) chooseWorker() *worker {
 func (c *Coordinator) Submit(transactions []Transaction) {
 	for len(transactions) > 0 {
 		chunk := make([]transaction, min(len(transactions), submitChunkSize))
+		keyCount := 0
 		for i := range chunk {
 			chunk[i].initialize(transactions[i])
+			keyCount += len(chunk[i].positions)
 		}
 		transactions = transactions[len(chunk):]
 		w := c.chooseWorker()
-		w.openCount.Add(int64(len(chunk)))
-		w.post(func() { w.submit(chunk) })
+		if !w.hasRoom() {
+			w = cmp.Or(c.findWorkerWithRoom(), w)
+		}
+		w.enqueue(chunk, keyCount)
 	}
+}
+
+// IsOverloaded reports that no worker has time for more. The caller should then refuse
+// a request before it spends anything on its transaction.
+func (c *Coordinator) IsOverloaded() bool { return c.findWorkerWithRoom() == nil }
+
+func (c *Coordinator) findWorkerWithRoom() *worker {
+	for _, w := range c.workers {
+		if w.hasRoom() {
+			return w
+		}
+	}
+	return nil
 }
 
 // Close stops the workers. Unfinished calls get no callback.

@@ -21,7 +21,7 @@ var flowRules = []struct {
 	name, test string
 	edit       edit
 }{
-	{"window", overloadTrace, edit{"flow/window.go", "w.openCount < w.getLimit(now)>>priority", "true"}},
+	{"window", overloadTrace, edit{"flow/window.go", "w.openCount < w.getLimit(now)>>min(priority, PriorityLow)", "true"}},
 	{"window grows", "test/sim/TestWindowGrowsBeyondItsFloorOnASlowNetwork", edit{"flow/window.go", "w.answeredCount++", ""}},
 	{"floor shrinks", overloadTrace, edit{"flow/window.go", "w.floorCut+unusedCount+1", "0*unusedCount"}},
 	{"floor returns", "internal/flow/TestFloorReturnsAfterABacklog", edit{"flow/window.go", "w.floorCut-1", "w.floorCut"}},
@@ -33,8 +33,8 @@ var flowRules = []struct {
 	{"a silence is no failover", overloadTrace, edit{"flow/window.go", " && now-w.suspectedAt >= MaxLatency", ""}},
 	{"a suspect shard gets nothing", "internal/router/TestOpenCommandsMoveToTheNextLeader", edit{"flow/window.go", "!w.isSuspect && ", ""}},
 	{"a failover gets longer", failoverTrace, edit{"flow/admission.go", "stallTimeout = 2 * time.Second", "stallTimeout = time.Second"}},
-	{"a failover's backlog yields", failoverTrace, edit{"flow/admission.go", "priority = PriorityLow", ""}},
-	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"flow/window.go", ">>priority", ""}},
+	{"a failover's backlog yields", failoverTrace, edit{"flow/admission.go", "priority = priorityDeferred", ""}},
+	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"flow/window.go", ">>min(priority, PriorityLow)", ""}},
 	{"waiters are no backlog", contentionTrace, edit{"router/windows.go", "r.moveToWindow(waiter, &key.window, !waiter.isWaiting)", ""}},
 	{"waiters are bounded", contentionTrace, edit{"router/windows.go", "len(r.contendedKeys) > 0", "false"}},
 	{"future waiters count", contentionTrace, edit{"txn/admission.go", "t.keyWindow = window; ", ""}},
