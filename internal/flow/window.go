@@ -86,12 +86,12 @@ func (w *Window) Release(now time.Duration, isAnswered bool) {
 // in use, less one. Each prompt answer restores one unit.
 func (w *Window) RecordLatency(now, latency time.Duration) {
 	w.backlogEnd = max(w.backlogEnd, now+backlogMemory*latency)
-	if latency < MaxLatency {
+	if latency < Horizon {
 		w.floorCut = max(w.floorCut-1, 0)
-		return
+	} else if latency >= MaxLatency {
+		unusedCount := max(w.getLimit(now)-w.openCount, 0)
+		w.floorCut = min(w.floorCut+unusedCount+1, w.Floor-minFloor)
 	}
-	unusedCount := max(w.getLimit(now)-w.openCount, 0)
-	w.floorCut = min(w.floorCut+unusedCount+1, w.Floor-minFloor)
 }
 
 // Suspect closes the window until ClearSuspicion, because the resource may have
