@@ -9,16 +9,16 @@ import (
 )
 
 func TestLimitsAreConsistent(t *testing.T) {
-	// These belong to internal/txn, internal/shard and internal/order.
-	const timeout, sweepAge, waiterTimeout, maxScanRows = 12 * time.Second, 3 * time.Second, 2500 * time.Millisecond, 4096
+	const timeout = TransactionTimeout
 	// A lock lives for its prewrite, the primary's commit and its own.
 	const lockLifetime = 3 * (MaxLatency + maxFanOutGatherTime)
 	for reason, pair := range map[string][2]time.Duration{
 		"gathering alone would fill a window":                  {maxFanOutGatherTime, Horizon + 1},
 		"a full window would cut its own floor":                {2 * Horizon, MaxLatency},
+		"a full window would pass for a silence":               {Horizon, SilenceTimeout},
 		"a backlog would cause resends":                        {2 * MaxLatency, ResendInterval},
-		"the sweep would roll back live attempts":              {lockLifetime, sweepAge},
-		"one lost resend would drop a waiter":                  {2 * ResendInterval, waiterTimeout},
+		"the sweep would roll back live attempts":              {lockLifetime, SweepAge},
+		"one lost resend would drop a waiter":                  {2 * ResendInterval, WaiterTimeout},
 		"one lost message would refuse a waiter":               {2 * ResendInterval, GetKeyWaitTimeout(timeout)},
 		"a failover would time out as a burst":                 {2 * MaxLatency, burstTimeout},
 		"a failover would get less time than a burst":          {burstTimeout, stallTimeout},
@@ -29,8 +29,10 @@ func TestLimitsAreConsistent(t *testing.T) {
 		require.Less(t, pair[0], pair[1], reason)
 	}
 	require.Less(t, minFloor, KeyFloor, "RecordLatency would raise a floor")
-	require.LessOrEqual(t, maxRunningScans*maxScanRows, MaxReadKeys/2, "bulk scans would get other reads refused")
-	require.Less(t, MinBulkScanRows, maxScanRows, "no scan would yield")
+	require.LessOrEqual(t, maxRunningScans*MaxScanRows, MaxReadKeys/2, "bulk scans would get other reads refused")
+	require.Less(t, 2*maxTurnKeys, overloadedInboxKeys, "an overloaded inbox would leave its loop idle")
+	require.Less(t, overloadedInboxKeys, maxQueuedKeys, "an overload would lengthen an inbox")
+	require.Less(t, MinBulkScanRows, MaxScanRows, "no scan would yield")
 }
 
 // request is a Transaction that takes one unit of one window.
@@ -57,9 +59,9 @@ func (r *request) Refuse(State) { r.refusedCount++ }
 func TestQueuesAreBoundedInKeysForEachPriority(t *testing.T) {
 	const keyCount, submittedCount = 128, 10_000
 	var now time.Duration
-	admission, window := Admission{Timeout: time.Minute}, &Window{}
+	admission := Admission{Timeout: time.Minute}
 	for priority := range priorityCount {
-		submitted := &request{window: window, now: &now}
+		submitted := &request{window: &Window{}, now: &now}
 		for range submittedCount {
 			admission.Submit(now, submitted, keyCount, priority)
 		}
@@ -98,6 +100,18 @@ func TestEveryTransactionIsStartedOrRefusedOnce(t *testing.T) {
 	}
 }
 
+func TestDeferredTransactionDoesNotOutwaitAnOverload(t *testing.T) {
+	now, admission, window := MaxLatency, Admission{Timeout: TransactionTimeout}, &Window{}
+	window.Suspect(0)
+	order, importedRow := &request{window: window, now: &now}, &request{window: window, now: &now}
+	admission.Submit(now, order, 1, PriorityHigh)
+	admission.Submit(now, importedRow, 1, PriorityLow)
+	window.ClearSuspicion()
+	window.isOverloaded = true
+	admission.Poll(now + 2*burstTimeout)
+	require.Equal(t, []int{1, 0}, []int{order.refusedCount, importedRow.refusedCount})
+}
+
 func TestFloorReturnsAfterABacklog(t *testing.T) {
 	window := Window{Floor: ShardFloor}
 	window.RecordLatency(0, MaxLatency)
@@ -106,6 +120,34 @@ func TestFloorReturnsAfterABacklog(t *testing.T) {
 		window.RecordLatency(0, time.Millisecond)
 	}
 	require.Equal(t, ShardFloor, window.getLimit(0))
+}
+
+func TestInboxTakesABurstAndStaysShortUnderOverload(t *testing.T) {
+	const batchKeyCount, turnTime = 512, 4 * time.Millisecond
+	var now time.Duration
+	var inbox Inbox
+	// runTurns offers keyCount keys before each turn, and returns the last batch's wait.
+	runTurns := func(duration time.Duration, keyCount int) (wait time.Duration, refusedCount int) {
+		for end := now + duration; now < end; now += turnTime {
+			for range keyCount / batchKeyCount {
+				if pushedAt := now; inbox.GetState() == StateOpen {
+					inbox.Reserve(batchKeyCount)
+					inbox.Push(batchKeyCount, func() { wait = now - pushedAt })
+				} else {
+					refusedCount++
+				}
+			}
+			inbox.RunTurn(now)
+		}
+		return wait, refusedCount
+	}
+	wait, refusedCount := runTurns(time.Second, 4*maxTurnKeys)
+	require.Positive(t, refusedCount)
+	require.Less(t, wait, slowLatency, "wait under overload")
+
+	runTurns(burstTimeout+Horizon, maxTurnKeys/2)
+	_, refusedCount = runTurns(turnTime, maxQueuedKeys)
+	require.Zero(t, refusedCount, "refusals of a burst after the overload")
 }
 
 func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {

@@ -5,8 +5,7 @@ import "time"
 // ResendInterval recovers from a lost message, and keeps a waiter in its queue.
 const ResendInterval = time.Second
 
-// AbortTimeout is how long a fast attempt keeps its locks while a shard is silent.
-const AbortTimeout = 200 * time.Millisecond
+const probeIntervalPerShard = time.Millisecond
 
 // IsResendDue counts ResendInterval from when the backlog should have let the
 // command through. An earlier resend would lengthen the backlog that delays it.
@@ -17,7 +16,13 @@ func (w *Window) IsResendDue(now, sentAt time.Duration) bool {
 // IsAbortDue reports whether a fast attempt gives up on a silent shard. An abort and
 // a retry cost more commands than the attempt, so a backlog must not cause them.
 func (w *Window) IsAbortDue(now, sentAt time.Duration) bool {
-	return w.isSuspect && now-sentAt >= AbortTimeout+backlogMemory*w.getBacklog(now)
+	return w.isSuspect && now-sentAt >= SilenceTimeout+backlogMemory*w.getBacklog(now)
+}
+
+// GetMinProbeInterval limits the probes of a shard while silentCount shards need them.
+// An overload makes shards silent, and probes would keep them overloaded.
+func (w *Window) GetMinProbeInterval(now time.Duration, silentCount int) time.Duration {
+	return max(time.Duration(silentCount)*probeIntervalPerShard, w.getBacklog(now)/2)
 }
 
 func (w *Window) getBacklog(now time.Duration) time.Duration {

@@ -5,10 +5,12 @@ import "time"
 const (
 	// MinBulkScanRows separates the scans of an export from a page that a person reads.
 	MinBulkScanRows = 2048
-	maxQueuedScans  = 4096
+	// MaxScanRows bounds the work of one request to a shard.
+	MaxScanRows    = 4096
+	maxQueuedScans = 4096
 	// MaxReadKeys bounds the keys that a coordinator loop is reading.
 	MaxReadKeys = 1 << 18
-	// maxRunningScans of 4,096 rows leave half of MaxReadKeys to other reads.
+	// maxRunningScans of MaxScanRows leave half of MaxReadKeys to other reads.
 	maxRunningScans = 32
 	// A period is slow if over an eighth of its transactions took slowLatency.
 	scanPeriod  = 50 * time.Millisecond

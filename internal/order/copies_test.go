@@ -50,6 +50,8 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	return f
 }
 
+func (f *copyFixture) IsOverloaded() bool { return false }
+
 func (f *copyFixture) Submit(transactions []txn.Transaction) {
 	f.transactions = append(f.transactions, transactions...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -25,8 +26,6 @@ const (
 	// A page ends early after this much work.
 	maxScannedRowCount = 200_000
 	maxScanDuration    = 3 * time.Second
-	// maxScanLimit bounds the work of one request to a shard.
-	maxScanLimit = 4096
 )
 
 // pageRequest is what the requests of all paged calls share.
@@ -165,7 +164,7 @@ func (p *pager[T]) scanRows() {
 		nextCursor = table.End.Key()
 	}
 	// The limit doubles while the rows scanned so far yield too few elements.
-	limit := min(max(p.pageSize-len(p.elements)+ledgerKeyCount, p.scannedRowCount), maxScanLimit)
+	limit := min(max(p.pageSize-len(p.elements)+ledgerKeyCount, p.scannedRowCount), flow.MaxScanRows)
 	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: start, End: end, Limit: limit, IncludeFences: p.includeFences}
 	p.service.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {

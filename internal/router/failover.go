@@ -14,12 +14,9 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// A leader with unanswered commands is probed after silenceTimeout, and is suspect
 	// after twice that. It answers probes even while commands wait for locks.
-	silenceTimeout = 100 * time.Millisecond
+	silenceTimeout = flow.SilenceTimeout / 2
 	// The replicas of a suspect shard are probed at doubling intervals up to this.
 	maxProbeInterval = 40 * time.Millisecond
-	// probeIntervalPerShard bounds the rate of all probes together. An overloaded
-	// cluster makes every shard silent, and probes would keep it overloaded.
-	probeIntervalPerShard = time.Millisecond
 	// scanInterval is how often deadlines and flow.ResendInterval are checked.
 	scanInterval = 100 * time.Millisecond
 )
@@ -112,11 +109,11 @@ func (r *Router) startTicking() {
 func (r *Router) tick() {
 	r.isTicking = false
 	r.reroute(&r.unrouted)
-	minProbeInterval := time.Duration(r.silentCount) * probeIntervalPerShard
+	silentCount := r.silentCount
 	r.silentCount = 0
 	for _, known := range r.shards {
 		if known.sentCount > 0 || len(known.queue) > 0 || known.window.IsSuspect() && r.now-known.neededAt < flow.ResendInterval {
-			r.checkLeader(known, minProbeInterval)
+			r.checkLeader(known, known.window.GetMinProbeInterval(r.now, silentCount))
 			r.startTicking()
 		}
 	}

@@ -1,11 +1,14 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/flow"
+)
 
 const (
 	minLockTimeout = 20 * time.Millisecond
-	// maxLockTimeout is also the age at which a lock that blocks no one is swept.
-	maxLockTimeout = 3 * time.Second
+	maxLockTimeout = flow.SweepAge
 
 	// The timeout is lifetimeFactor times the 99th percentile of the healthy lock
 	// lifetimes in the last one or two windows.

@@ -3,8 +3,8 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
@@ -13,7 +13,7 @@ import (
 // waiterTimeout drops a waiter or blocked read that its router has stopped
 // repeating. Otherwise each waiter of a dead gateway would in turn hold the key
 // for a lock timeout.
-const waiterTimeout = 2500 * time.Millisecond
+const waiterTimeout = flow.WaiterTimeout
 
 // waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
 type waitQueues struct {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
@@ -14,9 +15,6 @@ import (
 )
 
 const (
-	// defaultTimeout leaves room for a failing oracle call within the 20 s in
-	// which every order gets its result.
-	defaultTimeout = 12 * time.Second
 	// submitChunkSize spreads a large submission over the workers.
 	submitChunkSize = 1024
 	// From largeShardCount on, a worker takes all work up to busyWorkerOpenCount transactions.
@@ -66,7 +64,7 @@ type Coordinator struct {
 // NewCoordinator returns the process's Coordinator, which handles
 // transport.ChannelShardReply.
 func NewCoordinator(config Config) *Coordinator {
-	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.Timeout = cmp.Or(config.Timeout, flow.TransactionTimeout)
 	c := &Coordinator{config: config, firstSession: kv.SessionID(config.Runtime.Uint64())}
 	for i := range max(config.LoopCount, 1) {
 		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))

@@ -13,6 +13,7 @@ const (
 	failoverTrace   = "test/sim/TestFailoverRefusesNothingAndItsBacklogYields"
 	batchingTrace   = "test/sim/TestCommandsShareMessagesAndEntriesUnderLoad"
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
+	inboxTest       = "internal/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
 	scanTest        = "internal/flow/TestScanLimitFollowsTheLatencyOfTransactions"
 )
 
@@ -25,6 +26,11 @@ var flowRules = []struct {
 	{"window grows", "test/sim/TestWindowGrowsBeyondItsFloorOnASlowNetwork", edit{"flow/window.go", "w.answeredCount++", ""}},
 	{"floor shrinks", overloadTrace, edit{"flow/window.go", "w.floorCut+unusedCount+1", "0*unusedCount"}},
 	{"floor returns", "internal/flow/TestFloorReturnsAfterABacklog", edit{"flow/window.go", "w.floorCut-1", "w.floorCut"}},
+	{"floor returns only within the horizon", overloadTrace, edit{"flow/window.go", "latency < Horizon", "latency < MaxLatency"}},
+	{"inbox refuses", "test/sim/TestOrdersAreRefusedOutsideALoopThatHasNoTime", edit{"order/place.go", "s.Coordinator.IsOverloaded()", "false"}},
+	{"inbox yields", inboxTest, edit{"flow/inbox.go", " && takenCount < maxTurnKeys", ""}},
+	{"inbox shrinks", inboxTest, edit{"flow/inbox.go", "Store(true)", "Store(false)"}},
+	{"inbox returns", inboxTest, edit{"flow/inbox.go", "Store(false)", "Load()"}},
 	{"reservations", overloadTrace, edit{"txn/admission.go", "t.first.state == stateAwaitingStartTS", "false"}},
 	{"bursts queue", burstTrace, edit{"flow/admission.go", "burstTimeout = time.Second", "burstTimeout = time.Millisecond"}},
 	{"overload refuses at once", overloadTrace, edit{"flow/admission.go", "id.window.isOverloaded = true", ""}},
@@ -34,6 +40,7 @@ var flowRules = []struct {
 	{"a suspect shard gets nothing", "internal/router/TestOpenCommandsMoveToTheNextLeader", edit{"flow/window.go", "!w.isSuspect && ", ""}},
 	{"a failover gets longer", failoverTrace, edit{"flow/admission.go", "stallTimeout = 2 * time.Second", "stallTimeout = time.Second"}},
 	{"a failover's backlog yields", failoverTrace, edit{"flow/admission.go", "priority = priorityDeferred", ""}},
+	{"an overload refuses that backlog", "internal/flow/TestDeferredTransactionDoesNotOutwaitAnOverload", edit{"flow/admission.go", " || state == StateOverloaded:", ":"}},
 	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"flow/window.go", ">>min(priority, PriorityLow)", ""}},
 	{"waiters are no backlog", contentionTrace, edit{"router/windows.go", "r.moveToWindow(waiter, &key.window, !waiter.isWaiting)", ""}},
 	{"waiters are bounded", contentionTrace, edit{"router/windows.go", "len(r.contendedKeys) > 0", "false"}},
@@ -49,7 +56,9 @@ var flowRules = []struct {
 	{"an unused scan limit falls", scanTest, edit{"flow/scans.go", "min(s.extraCount, s.runningCount)", "s.extraCount+0"}},
 	{"reads are bounded", "internal/txn/TestReadsAreBounded", edit{"txn/admission.go", ">= flow.MaxReadKeys", "< 0"}},
 	{"no resend into a backlog", "internal/router/TestShardWithABacklogIsUnreachableUntilItDrains", edit{"flow/window.go", "now+backlogMemory*latency", "0"}},
-	{"no abort in a backlog", overloadTrace, edit{"flow/retry.go", "AbortTimeout+backlogMemory*w.getBacklog(now)", "AbortTimeout"}},
+	{"no abort in a backlog", overloadTrace, edit{"flow/retry.go", "SilenceTimeout+backlogMemory*w.getBacklog(now)", "SilenceTimeout"}},
+	{"few probes into a backlog", overloadTrace, edit{"flow/retry.go", "w.getBacklog(now)/2", "0"}},
+	{"few probes in all", "internal/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"flow/retry.go", "*probeIntervalPerShard", "*0"}},
 	{"unapplied bytes", "internal/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"flow/leader.go", "> MaxUnappliedBytes", "< 0"}},
 	{"queued loads", "internal/shard/TestLeaderDropsPrewritesAtItsLimitOfLoads", edit{"flow/leader.go", "> MaxQueuedLoads", "< 0"}},
 	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerTransaction = 15", "gatherTimePerTransaction = 0"}},

@@ -30,9 +30,9 @@ type overload struct {
 	*cluster
 	t *testing.T
 	// busyTimes sums the service times of each server.
-	busyTimes  []time.Duration
-	streams    []*orderStream
-	orderCount int
+	busyTimes              []time.Duration
+	streams                []*orderStream
+	orderCount, probeCount int
 }
 
 // runOverload runs trace, and then requires that no order is unknown and that only those answered "committed" exist.
@@ -51,7 +51,15 @@ func runOverload(t *testing.T, serverCount, gatewayCount int, serviceTime time.D
 	o.loadCatalog()
 	for index, each := range o.servers {
 		each.SetServiceTime(func(message simenv.Message) time.Duration {
-			cost := time.Duration(countCommands(message)) * serviceTime
+			if message.Channel != transport.ChannelShardRequest {
+				return 0
+			}
+			commandCount := countCommands(message)
+			if commandCount == 0 { // A probe costs one command, so that it waits behind the others.
+				commandCount = 1
+				o.probeCount++
+			}
+			cost := time.Duration(commandCount) * serviceTime
 			o.busyTimes[index] += cost
 			return cost
 		})
@@ -67,11 +75,7 @@ func runOverload(t *testing.T, serverCount, gatewayCount int, serviceTime time.D
 	require.Equal(t, committedCount, len(listed.Orders), "stored orders")
 }
 
-// countCommands counts a probe as one command, so that it waits behind the others.
 func countCommands(message simenv.Message) (count int) {
-	if message.Channel != transport.ChannelShardRequest {
-		return 0
-	}
 	_ = kv.VisitBatches(message.Data, func(_ kv.SessionID, _ keyspace.ShardID, commands []byte) {
 		var command kv.Command
 		for reader := wire.NewReader(commands); reader.Len() > 0 && command.Decode(&reader) == nil; count++ {
@@ -80,7 +84,7 @@ func countCommands(message simenv.Message) (count int) {
 			}
 		}
 	})
-	return max(count, 1)
+	return count
 }
 
 func callService[Request, Response any](o *overload, invoke func(*order.Service, Request, func(Response, error)), request Request) Response {
@@ -133,26 +137,34 @@ type orderAnswer struct {
 	code            codes.Code
 }
 
-// startStream sends count orders evenly over duration, each to a random gateway.
-func (o *overload) startStream(shape orderShape, count int, duration time.Duration) *orderStream {
+func (o *overload) addStream(count int) *orderStream {
 	stream := &orderStream{overload: o, startTime: o.Now(), totalCount: count}
 	o.streams = append(o.streams, stream)
+	return stream
+}
+
+// startStream sends count orders evenly over duration.
+func (o *overload) startStream(shape orderShape, count int, duration time.Duration) *orderStream {
+	stream := o.addStream(count)
 	for index := range count {
 		sentAt := duration * time.Duration(index) / time.Duration(count)
-		o.After(sentAt, func() {
-			o.orderCount++
-			request := &jorvikv1.PlaceOrderRequest{
-				OrderId: formatID("order", o.orderCount), ShopperId: formatID("shopper", o.Random().IntN(catalogSize)), Amount: 1, Lines: shape(o),
-			}
-			drawElement(o.Random(), o.gateways...).service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
-				stream.answers = append(stream.answers, orderAnswer{sentAt, o.Now() - stream.startTime - sentAt, status.Code(err)})
-				if response.GetOutcome().GetStatus() == jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
-					stream.committedCount++
-				}
-			})
-		})
+		o.After(sentAt, func() { stream.placeOrder(shape, sentAt) })
 	}
 	return stream
+}
+
+// placeOrder uses a random gateway.
+func (s *orderStream) placeOrder(shape orderShape, sentAt time.Duration) {
+	s.orderCount++
+	request := &jorvikv1.PlaceOrderRequest{
+		OrderId: formatID("order", s.orderCount), ShopperId: formatID("shopper", s.Random().IntN(catalogSize)), Amount: 1, Lines: shape(s.overload),
+	}
+	drawElement(s.Random(), s.gateways...).service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
+		s.answers = append(s.answers, orderAnswer{sentAt, s.Now() - s.startTime - sentAt, status.Code(err)})
+		if response.GetOutcome().GetStatus() == jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
+			s.committedCount++
+		}
+	})
 }
 
 func (s *orderStream) waitForAnswers() *orderStream {

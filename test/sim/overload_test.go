@@ -52,6 +52,10 @@ func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
 				t.Logf("capacity %d/s, answered %d/s at p50 %v, p99 %v; refused at p50 %v", capacity, rate,
 					getPercentile(answered, 50), getPercentile(answered, 99), getPercentile(refused, 50))
 				require.Greater(t, rate, capacity*8/10, "orders a second with an outcome")
+				for start := steadyStart + time.Second/2; start < seconds*time.Second; start += time.Second / 2 {
+					require.Greater(t, 2*stream.countOutcomes(start, start+time.Second/2), capacity/2, "orders a second with an outcome from %v", start)
+				}
+				require.Less(t, o.probeCount, stream.totalCount/4, "probes")
 				require.Less(t, getPercentile(answered, 99), 3*time.Second, "the lock sweep would roll back live attempts")
 				require.Less(t, getPercentile(refused, 50), test.refusalLimit, "median time to a refusal")
 			})
@@ -65,6 +69,20 @@ func TestBurstQueuesAlsoAfterAnOverload(t *testing.T) {
 		require.NotEmpty(t, o.startStream(oneLine, 3*capacity, 0).getLatencies(0, codes.ResourceExhausted))
 		o.RunFor(time.Second)
 		o.startStream(oneLine, capacity*3/4, 0).requireUnaffected(0, time.Second)
+	})
+}
+
+func TestOrdersAreRefusedOutsideALoopThatHasNoTime(t *testing.T) {
+	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
+		// No loop runs between these calls.
+		stream, shape := o.addStream(8000), newCartShape(100)
+		for range stream.totalCount {
+			stream.placeOrder(shape, 0)
+		}
+		require.NotEmpty(t, stream.answers, "refusals before any loop has run")
+		stream.waitForAnswers()
+		o.RunFor(time.Second)
+		o.startStream(oneLine, 100, time.Second).requireUnaffected(0, latencyTarget)
 	})
 }
 
@@ -171,9 +189,11 @@ func TestBulkReadsYieldToOrders(t *testing.T) {
 		for range readerCount {
 			readPage()
 		}
+		o.RunFor(duration / 2) // The readers start at the same shard, and finish their first pages together.
+		pageCount = 0
 		o.RunFor(duration / 2)
 		idleCount := pageCount
-		require.Greater(t, idleCount, 30, "pages in a second without orders")
+		require.Greater(t, idleCount, 80, "pages in a second without orders")
 		o.startStream(oneLine, 4000, duration).requireUnaffected(duration/4, latencyTarget)
 		require.Greater(t, pageCount-idleCount, idleCount/2, "pages beside the orders")
 		isReading = false
