@@ -43,8 +43,8 @@ func countOrders(message []byte) (orderCount int, err error) {
 
 // batchExtent describes a prefix of an encoded PlaceOrdersRequest.
 type batchExtent struct {
-	size, orderCount int
-	cost             int64
+	size, orderCount, lineCount int
+	cost                        int64
 }
 
 // measureBatch returns the longest prefix of message that costs at most maxCost, and has at
@@ -64,18 +64,18 @@ func measureBatch(message []byte, maxCost int64) (extent batchExtent) {
 		if cost > maxCost && extent.orderCount > 0 {
 			break
 		}
-		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, cost: cost}
+		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, lineCount: extent.lineCount + lineCount, cost: cost}
 	}
 	return extent
 }
 
-// decode decodes a PlaceOrdersRequest of orderCount orders, with five allocations where
+// decode decodes a PlaceOrdersRequest that measureBatch has measured, with five allocations where
 // the generated decoder makes seven per order. Of an order with too many lines it keeps
 // one line more than validation accepts.
-func (b *orderBatch) decode(data []byte, orderCount int) error {
-	b.orders = make([]*jorvikv1.PlaceOrderRequest, 0, orderCount)
-	orders := make([]jorvikv1.PlaceOrderRequest, orderCount)
-	decoder := orderDecoder{text: string(data), slabSize: orderCount, linePointers: make([]*jorvikv1.OrderLine, 0, orderCount)}
+func (b *orderBatch) decode(data []byte, extent batchExtent) error {
+	b.orders = make([]*jorvikv1.PlaceOrderRequest, 0, extent.orderCount)
+	orders := make([]jorvikv1.PlaceOrderRequest, extent.orderCount)
+	decoder := orderDecoder{text: string(data), unusedLines: make([]jorvikv1.OrderLine, extent.lineCount), linePointers: make([]*jorvikv1.OrderLine, 0, extent.lineCount)}
 	for fields := (fieldReader{data: data, end: len(data)}); fields.next(); {
 		if fields.tag != tagBatchOrder {
 			continue
@@ -111,7 +111,6 @@ const (
 type orderDecoder struct {
 	// text is a copy of the message, of which every decoded string is a substring.
 	text         string
-	slabSize     int
 	unusedLines  []jorvikv1.OrderLine
 	linePointers []*jorvikv1.OrderLine
 }
@@ -144,9 +143,6 @@ func (d *orderDecoder) decodeOrder(fields fieldReader, request *jorvikv1.PlaceOr
 }
 
 func (d *orderDecoder) decodeLine(fields fieldReader) error {
-	if len(d.unusedLines) == 0 {
-		d.unusedLines = make([]jorvikv1.OrderLine, d.slabSize)
-	}
 	line := &d.unusedLines[0]
 	d.unusedLines, d.linePointers = d.unusedLines[1:], append(d.linePointers, line)
 	for fields.next() {

@@ -30,7 +30,7 @@ func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrder
 	orderCount, err := countOrders(message)
 	for err == nil && len(orders) < orderCount {
 		batch, extent := new(orderBatch), measureBatch(message, maxCost)
-		err = batch.decode(message[:extent.size], extent.orderCount)
+		err = batch.decode(message[:extent.size], extent)
 		orders, message = append(orders, batch.orders...), message[extent.size:]
 	}
 	return orders, err

@@ -185,7 +185,7 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 		}
 		defer s.gateway.decoderSlots.Release(1)
 	}
-	if err := batch.decode(data, extent.orderCount); err != nil {
+	if err := batch.decode(data, extent); err != nil {
 		return convertDecodingError(err)
 	}
 	if !s.acceptBatch(batch) {
