@@ -52,7 +52,7 @@ type queueID struct {
 
 type queue struct {
 	queueID
-	entries []entry
+	entries fifo[entry]
 }
 
 type entry struct {
@@ -97,7 +97,7 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 		target = &queue{queueID: id}
 		a.queues, a.queueByID[id] = append(a.queues, target), target
 	}
-	target.entries = append(target.entries, dispatched)
+	target.entries.push(dispatched)
 	a.queuedKeyCounts[id.priority] += dispatched.keyCount
 	a.queuedCount++
 }
@@ -115,16 +115,16 @@ func (a *Admission) Poll(now time.Duration) {
 		a.pollQueue(now, polled)
 	}
 	a.queues = slices.DeleteFunc(a.queues, func(each *queue) bool {
-		if len(each.entries) == 0 {
+		if each.entries.count == 0 {
 			delete(a.queueByID, each.queueID)
 		}
-		return len(each.entries) == 0
+		return each.entries.count == 0
 	})
 }
 
 func (a *Admission) pollQueue(now time.Duration, q *queue) {
-	for len(q.entries) > 0 {
-		first, state := q.entries[0], q.window.GetState(now, q.priority)
+	for q.entries.count > 0 {
+		first, state := q.entries.getFirst(), q.window.GetState(now, q.priority)
 		if now-first.submittedAt > a.getTimeout(q.priority, state) {
 			a.removeFirst(q)
 			q.refuse(first, state)
@@ -144,9 +144,8 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 }
 
 func (a *Admission) removeFirst(q *queue) {
-	a.queuedKeyCounts[q.priority] -= q.entries[0].keyCount
+	a.queuedKeyCounts[q.priority] -= q.entries.removeFirst().keyCount
 	a.queuedCount--
-	q.entries[0], q.entries = entry{}, q.entries[1:]
 }
 
 func (a *Admission) getTimeout(priority Priority, state State) time.Duration {

@@ -35,6 +35,20 @@ func TestLimitsAreConsistent(t *testing.T) {
 	require.Less(t, MinBulkScanRows, MaxScanRows, "no scan would yield")
 }
 
+func TestFIFOKeepsItsOrderWhileItGrows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var queue fifo[int]
+	for pushedCount, removedCount := 0, 0; pushedCount < 5000; {
+		if queue.count == 0 || random.IntN(5) < 3 {
+			queue.push(pushedCount)
+			pushedCount++
+		} else {
+			require.Equal(t, removedCount, queue.removeFirst())
+			removedCount++
+		}
+	}
+}
+
 // request is a Transaction that takes one unit of one window.
 type request struct {
 	window                     *Window
@@ -174,7 +188,7 @@ func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {
 	require.Equal(t, maxRunningScans, limiter.runningCount)
 
 	runPeriods(2*maxRunningScans, time.Millisecond)
-	limiter.queue = nil
+	limiter.queue = fifo[func()]{}
 	runPeriods(2, time.Millisecond)
 	require.Zero(t, limiter.extraCount, "the next export starts with one scan")
 }

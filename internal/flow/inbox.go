@@ -20,7 +20,7 @@ type Inbox struct {
 	// isOverloaded lasts from an overflow until none has happened for burstTimeout.
 	isOverloaded atomic.Bool
 	overflowedAt time.Duration
-	batches      []inboxBatch
+	batches      fifo[inboxBatch]
 }
 
 type inboxBatch struct {
@@ -42,8 +42,8 @@ func (i *Inbox) Reserve(keyCount int) { i.keyCount.Add(int64(keyCount)) }
 
 // Push queues a batch, and reports whether the loop must schedule a call of RunTurn.
 func (i *Inbox) Push(keyCount int, submit func()) (needsTurn bool) {
-	i.batches = append(i.batches, inboxBatch{keyCount, submit})
-	return len(i.batches) == 1
+	i.batches.push(inboxBatch{keyCount, submit})
+	return i.batches.count == 1
 }
 
 // RunTurn submits the oldest batches, and reports whether another turn is needed.
@@ -55,12 +55,11 @@ func (i *Inbox) RunTurn(now time.Duration) (needsTurn bool) {
 		i.isOverloaded.Store(false)
 	}
 	takenCount := 0
-	for len(i.batches) > 0 && takenCount < maxTurnKeys {
-		first := i.batches[0]
-		i.batches[0], i.batches = inboxBatch{}, i.batches[1:]
+	for i.batches.count > 0 && takenCount < maxTurnKeys {
+		first := i.batches.removeFirst()
 		takenCount += first.keyCount
 		first.submit()
 	}
 	i.keyCount.Add(-int64(takenCount))
-	return len(i.batches) > 0
+	return i.batches.count > 0
 }

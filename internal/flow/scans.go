@@ -22,7 +22,7 @@ const (
 // ScanLimiter makes bulk scans yield to transactions. It halves the number of
 // concurrent scans after a slow period, and otherwise raises it. One always runs.
 type ScanLimiter struct {
-	queue        []func()
+	queue        fifo[func()]
 	runningCount int
 	// extraCount is the limit minus one.
 	extraCount int
@@ -33,10 +33,10 @@ type ScanLimiter struct {
 
 // Submit queues a scan for Poll to start, or returns false if the queue is full.
 func (s *ScanLimiter) Submit(start func()) bool {
-	if len(s.queue) >= maxQueuedScans {
+	if s.queue.count >= maxQueuedScans {
 		return false
 	}
-	s.queue = append(s.queue, start)
+	s.queue.push(start)
 	return true
 }
 
@@ -45,11 +45,9 @@ func (s *ScanLimiter) Finish() { s.runningCount-- }
 
 // Poll starts the scans that fit. Call it after Submit and Finish.
 func (s *ScanLimiter) Poll(now time.Duration) {
-	for len(s.queue) > 0 && s.runningCount < maxRunningScans && (s.runningCount <= s.extraCount || now > s.periodEnd+idleTimeout) {
-		start := s.queue[0]
-		s.queue[0], s.queue = nil, s.queue[1:]
+	for s.queue.count > 0 && s.runningCount < maxRunningScans && (s.runningCount <= s.extraCount || now > s.periodEnd+idleTimeout) {
 		s.runningCount++
-		start()
+		s.queue.removeFirst()()
 	}
 }
 
@@ -65,7 +63,7 @@ func (s *ScanLimiter) RecordTransaction(now, latency time.Duration) {
 	switch {
 	case s.slowCount > s.finishedCount/8:
 		s.extraCount /= 2
-	case len(s.queue) > 0:
+	case s.queue.count > 0:
 		s.extraCount = min(s.extraCount+1, maxRunningScans)
 	default:
 		// A limit that is not in use has not been shown to be harmless.
