@@ -1,0 +1,77 @@
+# Staying within `--memory`
+
+## Problem
+
+With `--memory 4GiB`, a gateway of 71cff9e passed or neared 8 GiB within 30 s under each of five loads: list replies
+that were never read, 1,000 streams that read nothing, 200 unpaced streams, 450 stalled HTTP bodies, and 16 calls of
+16 MB of empty lines, which took 8 s to refuse. Its limits counted calls and streams, not bytes. A server with a full
+disk grew to 7.5 times its budget, and `status` did not warn.
+
+Figures are peak resident memory from `bench/memory`, on a 32-core VM at load averages of 40 to 100. That spoils
+latency but not memory. The next two sections were reconstructed from commits; no figures of their single steps survive.
+
+## One pool for a gateway's clients (7005329)
+
+Half of the budget is a pool. A request reserves an upper bound before it is read, and keeps it until its work has
+ended and its reply has been written.
+
+| Question | Decision | Why not otherwise |
+|---|---|---|
+| Where does gRPC reserve? | Between a message's size and its contents, below `RecvMsg` | An interceptor runs after the request has been read and decoded. The price is a dependence on grpc-go's internal methods. |
+| Who gets memory? | After a grant, as much must be free as its connection holds, plus a margin | A semaphore queues small requests behind greedy ones. |
+| What about a request above every share? | One reservation at a time may overdraw | It also breaks the deadlock of partly granted requests. |
+| How is a decoder's expansion bounded? | Count the fields first | 16 MB of empty lines are 8 million messages. |
+| When is a stalled connection closed? | Only while a client that is not stalling lacks memory (b689fbd) | At first any denial did it, so stalled clients evicted each other and reconnected. |
+| What happens above the limit of connections? | They serve only health checks, briefly | `netutil.LimitListener` leaves the health check waiting too. |
+
+## A full disk (4de3161)
+
+The leader repeated its append, and each repeat queued a response behind the failed write. A response points into its
+request, which points into a whole network frame. A follower now drops appends and pre-votes while its log is stalled,
+and clears a request's entries after the step. `status` warns of the disk.
+
+## Shapes written after those fixes
+
+Twenty-three shapes exist now. With `--memory 1GiB` on every process, for 8 to 10 s, one run for each figure:
+
+| Shape | Process | Before, MiB | After | Cause and change |
+|---|---|---|---|---|
+| `server-headers` | server | 3,516 | 366 to 514 | Its HTTP port had no limit. It now keeps its newest connections, and takes headers of 8 KiB. |
+| `server-metrics` | server | 2,104 | 350 | The same, and `/metrics` serves 50 requests a second. |
+| `amplified-replies` | server | 1,016 | 479 | Reads run in parts (below). |
+| `cart-lookups` | server | 874 | 424 | A load has at most 4,096 rows, and a message 8 MiB of large values. |
+| `stalled-headers` | gateway | 1,091; 3,080 | 806 to 898 | The collector (below). |
+
+### A reply that was never delivered
+
+A leader answered all reads of a round in one message. For 10,000 orders of 100 lines that is 100 MB, which the
+transport drops, and the router asked again every second. The gateway's 292 MiB under that shape had looked like a
+success; it was 906 once replies arrived. Reads now run in parts of 512 keys, 2,048 keys at a time. A window in the
+gateway was rejected on paper: a read of 10,000 small rows would take ten more round trips, and it bounds only one
+gateway's share of a server.
+
+### The collector's late adjustment
+
+`stalled-headers` gave 1,091 MiB in one run and 3,080 in the next.
+
+| Guess | Change | Peak, MiB |
+|---|---|---|
+| An evicted connection's goroutine still holds its header | Release the charge when the goroutine ends | 1,874; 1,319 |
+| Floating garbage during a slow mark phase | None: `GODEBUG=gctrace=1` showed a steady heap of 640 MB at most | |
+| The peak is in the first seconds | A memory limit as a backstop | 884; 836; 898 |
+
+The first guess was a real gap but not the cause. The trace showed one collection with 235 MB live, and the next at
+1,988 MB. An idle process runs with `GOGC` at 6,400%, and a cleanup lowers that after each collection. Under load the
+cleanup ran 2.5 s late. Any process whose heap grew suddenly could overshoot in this way.
+
+A fixed `GOMEMLIMIT` had been rejected, because a process above it collects continuously. The limit is now seven
+eighths of the budget, or an eighth above the planned heap if that is more, and is set again after each collection.
+
+## What remains
+
+- Memory is bounded per connection, but admission is first come, first served. Clients that overload the shards make
+  every order queue for up to a second, or be refused.
+- Thousands of clients that reconnect ten times a second take the CPU and overflow the kernel's accept queue. Some
+  health checks then miss a timeout of 1 s. Connections that merely stay open do not have that effect.
+- A server sizes its caches from the budget but reserves nothing, so a budget of a few hundred MiB is exceeded under
+  heavy load.
