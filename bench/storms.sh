@@ -20,6 +20,10 @@ declare -A storms=(
   [coupon-sold-out]='rate: 20000, coupons: 1, stock: 0, items: 5000, zipf_exponent: 0'
   [restocked-unit]='rate: 20000, stock: 1, restock_rate: 100, restock_units: 1'
   [rare-funds]='rate: 20000, stock: 1, restock_rate: 10, restock_units: 1, unfunded_fraction: 0.999'
+  [cancelled-units]='rate: 20000, stock: 100, cancel_rate: 200'
+  [fast-restocks]='rate: 20000, stock: 1, restock_rate: 3000, restock_units: 1'
+  [restocked-carts]='rate: 20000, stock: 1, items: 4, min_lines: 2, restock_rate: 200, restock_units: 1'
+  [restocked-limit]='rate: 20000, stock: 1, restock_rate: 100, restock_units: 1, accounts: 300, per_shopper_limit: 1'
   [last-unit-carts]='rate: 20000, stock: 1, items: 8, min_lines: 3, balance: 0'
   [unit-and-coupon]='rate: 20000, stock: 1, coupons: 1, balance: 0'
 )
