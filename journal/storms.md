@@ -39,7 +39,7 @@ hashes made it linear (749fb59).
 
 ## A sold-out item that is restocked
 
-Twelve shapes were written after those fixes (`bench/storms.sh`). One failed outright: 20,000 orders a second for a
+Twelve further shapes were run after those fixes (`bench/storms.sh`). One failed outright: 20,000 orders a second for a
 sold-out item that gets 100 restocks of one unit a second. Cancellations do the same to a popular item in every sale.
 
 A decrement is rejected only if it fails however the locks settle. Restocks overlapped, so one was always locked, every
