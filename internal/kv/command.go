@@ -96,6 +96,9 @@ func (o Op) IsRead() bool { return o == OpRead || o == OpScan }
 // RequestID pairs a command with its reply, within one router session.
 type RequestID uint64
 
+// NoReply is the ID of a command that needs no reply. Version 1 replies anyway, and no request has this ID.
+const NoReply RequestID = 0
+
 // WaitNotice is set in the ID of a reply that only says that the command waits for
 // a lock. No request has such an ID, so a router that predates it ignores the reply.
 const WaitNotice RequestID = 1 << 63

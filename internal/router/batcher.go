@@ -92,6 +92,9 @@ func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
 			command := &r.group[count]
 			queued.handler.FillCommand(int(queued.tag), command)
 			command.ID = id
+			if list, isList := queued.handler.(*commitList); isList {
+				r.message = append(r.message, list.others...)
+			}
 			if queued.isSampled = command.Op.IsPrewrite() && r.sampler.Sample(); queued.isSampled {
 				flushWait.Observe((r.now - queued.sentAt).Seconds())
 			}

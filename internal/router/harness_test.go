@@ -29,6 +29,8 @@ type harness struct {
 
 	messageCount int
 	batches      []batch
+	// onCommand, unless nil, sees every command that a server receives.
+	onCommand func(keyspace.ShardID, kv.Command)
 }
 
 // batch is what a server received for one shard. A probe has no IDs.
@@ -73,6 +75,9 @@ func (h *harness) recordMessage(message simenv.Message) bool {
 			var command kv.Command
 			require.NoError(h.t, command.Decode(&reader))
 			received.ids = append(received.ids, command.ID)
+			if h.onCommand != nil {
+				h.onCommand(shard, command)
+			}
 		}
 		h.batches = append(h.batches, received)
 	}))

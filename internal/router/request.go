@@ -20,8 +20,10 @@ type request struct {
 	// sentAt is the time of the last queueing, and then of the send.
 	sentAt time.Duration
 	// window counts a write: its shard's, or its key's once isWaiting is set.
-	window                        *flow.Window
-	tag                           int32
+	window *flow.Window
+	tag    int32
+	// listedCount is the number of further commands in a commitList, which window counts too.
+	listedCount                   int32
 	wasSent, isWaiting, isSampled bool
 	// expiresOnSilence is set by ExpireOnSilence.
 	expiresOnSilence bool

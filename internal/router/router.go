@@ -136,7 +136,7 @@ func (r *Router) route(routed *request) {
 
 func (r *Router) remove(removed *request, isAnswered bool) {
 	if removed.window != nil {
-		removed.window.Release(r.now, isAnswered)
+		removed.releaseWindow(r.now, isAnswered)
 	}
 	removed.clearSent()
 	r.requests.remove(removed)

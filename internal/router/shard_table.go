@@ -20,6 +20,9 @@ type shard struct {
 	queue     []kv.RequestID
 	isPending bool
 	sentCount int
+	// commits is the list that has not been sent, or nil. The last one had commitListSize bytes.
+	commits        *commitList
+	commitListSize int
 
 	// heardAt is when the leader last answered, or when an answer became due.
 	heardAt       time.Duration

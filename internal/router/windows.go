@@ -62,9 +62,17 @@ func (r *Router) handleWaitNotice(waiter *request) {
 
 func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bool) {
 	if moved.window != window {
-		moved.window.Release(r.now, isAnswered)
+		moved.releaseWindow(r.now, isAnswered)
 		moved.window = window
-		window.Acquire()
+		for range 1 + moved.listedCount {
+			window.Acquire()
+		}
+	}
+}
+
+func (r *request) releaseWindow(now time.Duration, isAnswered bool) {
+	for range 1 + r.listedCount {
+		r.window.Release(now, isAnswered)
 	}
 }
 

@@ -34,7 +34,7 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 }
 
 func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
-	if r.client.address != "" {
+	if r.client.address != "" && r.ID != kv.NoReply {
 		if message := o.getMessage(l, r.client); !flow.ShouldDropReply(len(message.data), len(reply.Value)) {
 			message.data = reply.Append(message.data, r.ID)
 		}

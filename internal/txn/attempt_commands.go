@@ -22,6 +22,12 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 	if a.abandonment.step != stepNone && a.dropsCommand(op, index) {
 		return 0
 	}
+	if op == kv.OpCommitSecondary {
+		commit := kv.Command{Op: op, CommitTS: a.commitTS, HasWaited: a.hasWaited}
+		commit.Key, commit.StartTS = a.Mutations[index].Key, a.startTS
+		a.worker.router.SendCommit(a.positions[index], &commit, deadline)
+		return 0
+	}
 	id := a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
 	if op == kv.OpPrewriteFast && index > 0 {
 		a.worker.router.ExpireOnSilence(id)

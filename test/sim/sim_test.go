@@ -56,7 +56,7 @@ var requiredPaths = []string{
 const rareCoverageSeedCount = 1000
 
 var requiredRarePaths = []string{
-	"recovery_store_repaired", "recovery_log_copied", "recovery_stale_plan", "rejoin_vote_dropped", "rejoin_split_child_without_store",
+	"router_commit_list_divided", "recovery_store_repaired", "recovery_log_copied", "recovery_stale_plan", "rejoin_vote_dropped", "rejoin_split_child_without_store",
 	"sim_damage_covered_log_frame", "sim_damage_unwritable_file", "sim_shard_without_intact_store", "sim_refused_disk_erased",
 	"sim_disk_loss_beside_demoted_voter", "sim_disk_fault_after_repair", "sim_declared_server_returned", "sim_declare_lost_twice_at_once",
 }
