@@ -28,6 +28,24 @@ gRPC's default buffer pool has no tier between 32 KiB and 1 MiB and zeroes a buf
 so the codec has its own pool with a tier per power of two. This came from reading the source; it was
 not timed.
 
+## Gathering results
+
+A stream sent a response as soon as it had one result, and each response costs both ends a system call and two
+wake-ups. After a response, a stream with 200 or more orders in progress now waits 0.5 µs for each, up to 1 ms.
+
+`bench/run.sh --binary ./jorvik -- --rate 500000 --duration 10s`, alternately, on a 32-core VM. The rate was above what
+that commit passes. In the bracketed runs the host withheld cores, and a fifth to a quarter of the orders were refused.
+
+| Version | Gateways, µs an order | Generator | p50, ms | p99 |
+|---|---|---|---|---|
+| At once | (13.7), 12.5, 12.4 | (5.4), 4.9, 4.8 | (96), 65, 54 | (miss), 215, 179 |
+| Gathered (chosen) | 11.3, 11.6, (15.7) | 4.1, 4.2, (6.1) | 39, 40, (119) | 235, 397, (miss) |
+
+It saves about 1 µs in the gateways and 0.7 in the generator. The budgets are 9 and 4. In a profile before the change,
+half of a gateway's time was the coordinator's loops, 12% receiving, decoding and building mutations, 14% encoding and
+writing results, 10% the servers' sockets and 9% the scheduler. Not tried: decoding results into reused messages in the
+generator, which the profile puts at 0.3 µs.
+
 ## Unary gRPC and HTTP
 
 The targets are 180,000 unary calls and 90,000 HTTP requests a second on 32 cores that also hold the
@@ -63,6 +81,9 @@ protojson. Fuzz tests compare the two.
 |---|---|---|
 | Decode | 8.2 µs, 45 allocations | 0.9 µs, 3 |
 | Encode | 3.9 µs, 23 allocations | 0.2 µs, 1 |
+
+The bypass below ignored `Grpc-Timeout`, which the transcoder reads. A request with that header now takes the transcoder,
+and a test sends eleven kinds of request along both paths. It found no other difference.
 
 With the transcoder's routing and metadata also bypassed, alternately at 40,000/s with one generator:
 

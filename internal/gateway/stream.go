@@ -33,6 +33,12 @@ const (
 
 	// maxResultCount keeps a response below the 4 MiB that clients accept by default.
 	maxResultCount = 2048
+
+	// After a response, a busy stream gathers results for gatherTimePerOrder for each order in progress.
+	// That adds little to their latency, and saves both ends a write and wake-ups (journal/gateway.md).
+	gatherTimePerOrder = 500 * time.Nanosecond
+	minGatherTime      = 100 * time.Microsecond
+	maxGatherTime      = time.Millisecond
 )
 
 var errTooManyOrders = status.Errorf(codes.InvalidArgument, "a message has more than the maximum of %d orders, none of which was placed", jorvikv1.MaxBatchSize)
@@ -293,8 +299,22 @@ func (s *orderStream) sendResults() error {
 			queue.encoder.buildResponse(nil) // It drops the encoder's references to the batches.
 			queue.results = queue.results[:0]
 			resultQueues.Put(queue)
+			time.Sleep(s.getGatherTime())
 		}
 	}
+}
+
+func (s *orderStream) getGatherTime() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	openCount := int(s.acceptedCount - s.sentCount)
+	if s.queue != nil {
+		openCount -= len(s.queue.results)
+	}
+	if gatherTime := time.Duration(openCount) * gatherTimePerOrder; gatherTime >= minGatherTime {
+		return min(gatherTime, maxGatherTime)
+	}
+	return 0
 }
 
 // takeResults waits for results or the start of a drain. It returns neither at the end of the stream.
