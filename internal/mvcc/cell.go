@@ -15,13 +15,24 @@ const (
 	cellVersion byte = iota + 1
 	// cellRollback is a rollback record, stored at its start_ts.
 	cellRollback
-	// cellFence is a fence, stored at fenceVersion.
+	// cellFence is a fence, stored at the result of getFenceVersion.
 	cellFence
 	// cellCounter is a run of deltas, stored at the index of its checkpoint.
 	cellCounter
 )
 
-const fenceVersion = math.MaxUint64
+// undatedFenceVersion is that of every fence of format version 1.
+const undatedFenceVersion = math.MaxUint64
+
+// getFenceVersion returns the version of a fence that is written after timestamp, which
+// is zero if unknown. It lets a later release delete fences by age. Readers recognize a
+// fence by its kind, and need only that it sorts before the key's other cells.
+func getFenceVersion(timestamp keyspace.Timestamp) uint64 {
+	if timestamp == 0 {
+		return undatedFenceVersion
+	}
+	return storage.FirstUncommittedVersion | uint64(timestamp)
+}
 
 // getCellKind returns zero, which is no kind, for an empty value.
 func getCellKind(cell storage.Cell) byte {

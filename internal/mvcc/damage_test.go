@@ -136,7 +136,7 @@ func FuzzEffect(f *testing.F) {
 	entry := effects(seed.evaluator.TakeEntry())
 	entry.addUnlock(3)
 	entry.addCommit(&Lock{slot: 4}, 9, counterState{})
-	entry.addCell(ruleKey, fenceVersion, []byte{cellFence})
+	entry.addCell(ruleKey, undatedFenceVersion, []byte{cellFence})
 	f.Add([]byte(entry))
 	f.Add([]byte{0})
 	f.Fuzz(func(t *testing.T, entry []byte) {

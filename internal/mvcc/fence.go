@@ -26,6 +26,6 @@ func (e *Evaluator) fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte)
 	}
 	row.isFenced, row.value = true, fence
 	e.scratch = append(append(e.scratch[:0], cellFence), fence...)
-	e.writeCell(row, fenceVersion, e.scratch)
+	e.writeCell(row, getFenceVersion(max(ownStartTS, e.safePoint)), e.scratch)
 	return row.inspect()
 }

@@ -1,15 +1,15 @@
 package storage
 
-import (
-	"math"
-	"math/bits"
-)
+import "math/bits"
+
+// FirstUncommittedVersion starts the versions of cells that record no commit.
+const FirstUncommittedVersion = 1 << 63
 
 // TimeField names a timestamp of a cell by which View.ScanAfter can select.
 type TimeField int
 
 const (
-	// CommitTime is a cell's Version, or zero if that is math.MaxUint64.
+	// CommitTime is a cell's Version, or zero from FirstUncommittedVersion on.
 	CommitTime TimeField = iota
 	// ExpiryTime is the result of Config.GetExpiry.
 	ExpiryTime
@@ -22,7 +22,7 @@ type ExpiryFunc func(Cell) uint64
 // getTime may be called on a nil function.
 func (getExpiry ExpiryFunc) getTime(cell *Cell, field TimeField) uint64 {
 	switch {
-	case field == CommitTime && cell.Version != math.MaxUint64:
+	case field == CommitTime && cell.Version < FirstUncommittedVersion:
 		return cell.Version
 	case field == ExpiryTime && getExpiry != nil:
 		return getExpiry(*cell)

@@ -47,7 +47,7 @@ func TestScanAfterReadsOnlyBlocksWithSelectedCells(t *testing.T) {
 		binary.LittleEndian.PutUint64(cells[index].Value, firstTime+uint64(expiryRanks[index])*interval)
 		if index%10 == 0 {
 			// A fence, which neither changes nor expires.
-			cells[index].Version, cells[index].Value = math.MaxUint64, make([]byte, 8)
+			cells[index].Version, cells[index].Value = cells[index].Version|FirstUncommittedVersion, make([]byte, 8)
 		}
 	}
 	var readCount atomic.Int64
@@ -69,7 +69,7 @@ func TestScanAfterReadsOnlyBlocksWithSelectedCells(t *testing.T) {
 		for _, rank := range []uint64{0, cellCount / 2, cellCount - selectedCount} {
 			afterTime := firstTime + rank*interval
 			requireCells(t, slices.DeleteFunc(slices.Clone(cells), func(cell Cell) bool {
-				return cell.Version == math.MaxUint64 || []uint64{CommitTime: cell.Version, ExpiryTime: getExpiry(cell)}[field] <= afterTime
+				return cell.Version >= FirstUncommittedVersion || []uint64{CommitTime: cell.Version, ExpiryTime: getExpiry(cell)}[field] <= afterTime
 			}), scanAfter(afterTime))
 		}
 		require.LessOrEqual(t, readCount.Load(), int64(2*selectedCount), "one block and one index page for each cell, field %d", field)
