@@ -84,6 +84,8 @@ type writeBuffer struct {
 	records
 	chunkUsed int
 	size      int
+	// entryCount is the number of log entries that have been applied to the buffer.
+	entryCount int
 	// index is an open-addressing table of key hash (high half) and newest record.
 	index    []uint64
 	keyCount int

@@ -17,7 +17,7 @@ const (
 	cellRollback
 	// cellFence is a fence, stored at the result of getFenceVersion.
 	cellFence
-	// cellCounter is a run of deltas, stored at the index of its checkpoint.
+	// cellCounter is a run of deltas, stored at the index of its checkpoint or one below.
 	cellCounter
 )
 

@@ -109,6 +109,7 @@ func (s *State) Apply(entry []byte) {
 		}
 	}
 	s.flushDelta()
+	s.active.entryCount++
 }
 
 func (s *State) prefetchLocks(group []effect) {

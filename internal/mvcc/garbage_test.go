@@ -19,7 +19,9 @@ func commitDeltas(h *harness, key []byte, deltaCount int) keyspace.Timestamp {
 	commit := func(mutation kv.Mutation) {
 		require.Equal(h.t, kv.StatusOK, h.evaluate(newPrewrite(timestamp, mutation)).Status)
 		h.evaluate(newCommit(kv.OpCommitSecondary, key, timestamp, timestamp+1))
-		timestamp += 1 << keyspace.LogicalBits
+		if timestamp += 1 << keyspace.LogicalBits; timestamp>>keyspace.LogicalBits%100 == 0 {
+			h.propose()
+		}
 	}
 	commit(kv.Mutation{Kind: kv.CreateCounter, Key: key, Delta: int64(deltaCount)})
 	for range deltaCount {
@@ -35,9 +37,8 @@ func collectGarbage(h *harness, safePoint keyspace.Timestamp) {
 	h.checkpoint()
 }
 
-// Every read of a counter decodes its newest cell, so that cell must not keep the
-// deltas below the safe point (S10, S13).
-func TestGarbageCollectionFoldsDeltasOfNewestCell(t *testing.T) {
+// A counter must not keep the deltas below the safe point, in any of its cells (S10, S13).
+func TestGarbageCollectionFoldsDeltas(t *testing.T) {
 	const maxFoldedSize = 64
 	for _, deltaCount := range []int{1, 10_000, 100_000} {
 		t.Run(fmt.Sprint(deltaCount, " deltas"), func(t *testing.T) {
@@ -46,13 +47,70 @@ func TestGarbageCollectionFoldsDeltasOfNewestCell(t *testing.T) {
 			collectGarbage(h, safePoint)
 			require.Equal(t, kv.Row{Kind: kv.RowCounter}, h.read(key, safePoint))
 
-			var newestSize int
+			var totalSize int
 			require.NoError(t, h.state.view.Lookup([][]byte{key}, func(_ int, cell storage.Cell) bool {
-				newestSize = len(cell.Value)
-				return false
+				totalSize += len(cell.Value)
+				return true
 			}))
-			require.LessOrEqual(t, newestSize, maxFoldedSize, "bytes in the newest cell after garbage collection")
+			require.LessOrEqual(t, totalSize, maxFoldedSize, "bytes in the counter's cells after garbage collection")
 		})
+	}
+}
+
+// measuredDisk counts the bytes that are read from its files.
+type measuredDisk struct {
+	vfs.FS
+	readSize int
+}
+
+type measuredFile struct {
+	vfs.File
+	disk *measuredDisk
+}
+
+func (d *measuredDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	return measuredFile{file, d}, err
+}
+
+func (f measuredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.disk.readSize += len(buffer)
+	return f.File.ReadAt(buffer, offset)
+}
+
+// An item that has stopped selling keeps its deltas until a merge, which may never come (S10).
+func TestReadOfIdleCounterSkipsItsDeltas(t *testing.T) {
+	for _, deltaCount := range []int{1, 2000, 100_000} {
+		disk := &measuredDisk{FS: vfs.NewMem()}
+		h, key := newHarnessOnEngine(t, newRunEngine(disk)), makeKey("item")
+		endTS := commitDeltas(h, key, deltaCount)
+		disk.readSize = 0
+		require.Equal(t, kv.Row{Kind: kv.RowCounter}, h.read(key, endTS))
+		require.Positive(t, disk.readSize)
+		require.Less(t, disk.readSize, 100, "bytes read with %d deltas", deltaCount)
+		for undoneCount := 1; undoneCount <= deltaCount; undoneCount *= 10 {
+			require.Equal(t, kv.Row{Kind: kv.RowCounter, Counter: int64(undoneCount)}, h.read(key, endTS-keyspace.Timestamp(undoneCount)<<keyspace.LogicalBits))
+		}
+	}
+}
+
+// The store keeps only one of two cells with equal versions.
+func TestDeltasNeverTakeTheIndexOfThePreviousCheckpoint(t *testing.T) {
+	for entryCount, expected := range map[int][]uint64{1: {11}, 2: {12, 11}} {
+		h, key := newHarness(t), makeKey("item")
+		for timestamp := keyspace.Timestamp(10); timestamp < 10_000; timestamp += 10 {
+			require.Equal(t, kv.StatusOK, h.evaluate(newPrewrite(timestamp, kv.Mutation{Kind: kv.AddOrCreate, Key: key, Delta: 1, Bound: 1 << 40})).Status)
+			h.evaluate(newCommit(kv.OpCommitSecondary, key, timestamp, timestamp+1))
+			if timestamp == 10 && entryCount == 2 {
+				h.propose()
+			}
+		}
+		h.apply()
+		var actual []uint64
+		for cell := range h.state.BeginCheckpoint(10 + h.index).Cells {
+			actual = append(actual, cell.Version)
+		}
+		require.Equal(t, expected, actual)
 	}
 }
 
@@ -61,7 +119,6 @@ func BenchmarkReadIdleCounter(b *testing.B) {
 		b.Run(fmt.Sprint(deltaCount, " deltas"), func(b *testing.B) {
 			h, key := newHarnessOnEngine(b, newRunEngine(vfs.NewMem())), makeKey("item")
 			safePoint := commitDeltas(h, key, deltaCount)
-			collectGarbage(h, safePoint)
 			b.ReportAllocs()
 			for b.Loop() {
 				h.read(key, safePoint)

@@ -79,6 +79,7 @@ func (h *harness) propose() {
 func (h *harness) apply() {
 	h.propose()
 	for _, entry := range h.unapplied {
+		h.index++
 		h.state.Apply(entry)
 		h.evaluator.FinishEntry()
 	}
@@ -87,7 +88,6 @@ func (h *harness) apply() {
 
 // beginCheckpoint returns the function that finishes the checkpoint.
 func (h *harness) beginCheckpoint() (finish func()) {
-	h.index++
 	checkpoint := h.state.BeginCheckpoint(h.index)
 	return func() {
 		view, err := h.store.Commit(checkpoint)

@@ -9,35 +9,51 @@ import (
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
-const typicalRecordSize = 96
+const (
+	typicalRecordSize = 96
+	// maxUndividedCounterSize bounds the deltas that a read of a counter's latest value also reads.
+	maxUndividedCounterSize = 1 << 10
+)
 
-// sortCells returns the records in the store's order, with each counter's
-// records merged into one cell at counterVersion.
-func (r *records) sortCells(counterVersion uint64) storage.Cells {
-	return func(yield func(storage.Cell) bool) {
-		sorted := sortByHash(r.locators)
-		var group []storage.Cell
-		var scratch []byte
-		for i, location := range sorted {
-			if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
-				record := r.getRecord(sorted[ahead])
-				prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
-			}
-			group = append(group, r.getCell(location))
-			if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
-				continue
-			}
-			if !yieldGroup(group, counterVersion, &scratch, yield) {
-				return
-			}
-			group = group[:0]
+// cellSorter turns the records of one checkpoint into cells.
+type cellSorter struct {
+	records
+	// Counters are stored at index. If no earlier checkpoint can have had index - 1,
+	// hasSpareIndex is set, and a counter with many deltas stores them there.
+	index         uint64
+	hasSpareIndex bool
+
+	scratch []byte
+}
+
+// sortCells returns the records in the store's order, with each counter's records
+// merged, for the checkpoint at index.
+func (b *writeBuffer) sortCells(index uint64) storage.Cells {
+	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1}).generateCells
+}
+
+func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
+	sorted := sortByHash(s.locators)
+	var group []storage.Cell
+	for i, location := range sorted {
+		if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
+			record := s.getRecord(sorted[ahead])
+			prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
 		}
+		group = append(group, s.getCell(location))
+		if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
+			continue
+		}
+		if !s.yieldGroup(group, yield) {
+			return
+		}
+		group = group[:0]
 	}
 }
 
 // yieldGroup sorts and yields cells that share a sort key and are in
 // the order of their arrival.
-func yieldGroup(group []storage.Cell, counterVersion uint64, scratch *[]byte, yield func(storage.Cell) bool) bool {
+func (s *cellSorter) yieldGroup(group []storage.Cell, yield func(storage.Cell) bool) bool {
 	if len(group) > 1 {
 		slices.Reverse(group)
 		slices.SortStableFunc(group, compareCells)
@@ -49,10 +65,17 @@ func yieldGroup(group []storage.Cell, counterVersion uint64, scratch *[]byte, yi
 			count++
 		}
 		if cell.Value[0] == cellCounter {
-			cell.Version = counterVersion
+			cell.Version = s.index
 			if count > 1 {
-				*scratch = appendMergedCounter((*scratch)[:0], group[:count])
-				cell.Value = *scratch
+				s.scratch = appendMergedCounter(s.scratch[:0], group[:count])
+				cell.Value = s.scratch
+			}
+			if len(cell.Value) > maxUndividedCounterSize && s.hasSpareIndex {
+				_, deltas := decodeCounter(cell.Value)
+				if !yield(storage.Cell{Key: cell.Key, Version: s.index, Value: cell.Value[:len(cell.Value)-deltas.Len()]}) {
+					return false
+				}
+				cell.Version--
 			}
 		}
 		if !yield(cell) {

@@ -114,12 +114,11 @@ func (s *State) BufferedBytes() int { return s.active.size }
 // because a rare lookup would otherwise block its loop until it had indexed them all.
 func (s *State) UpdateIndex() { s.active.updateIndex() }
 
-// BeginCheckpoint freezes the write buffer as of the applied index.
+// BeginCheckpoint freezes the write buffer as of the applied index, which grows with every Apply.
 func (s *State) BeginCheckpoint(index uint64) storage.Checkpoint {
 	count := len(s.active.locators)
 	s.frozen, s.active = s.active, newWriteBuffer(count+count/8)
-	frozen := s.frozen.records
-	checkpoint := storage.Checkpoint{State: s.encodeRecord(), Cells: frozen.sortCells(index), CellCount: count}
+	checkpoint := storage.Checkpoint{State: s.encodeRecord(), Cells: s.frozen.sortCells(index), CellCount: count}
 	if collectPoint := s.collectPoint; collectPoint != 0 {
 		checkpoint.NewFilter = func() storage.Filter { return newGarbageFilter(collectPoint) }
 		checkpoint.FilterVersion = uint64(collectPoint)

@@ -37,13 +37,13 @@ var (
 // harness is one shard's Raft group, its only router, and every primary.
 type harness struct {
 	*simenv.Simulator
-	t               *testing.T
-	loop            loop.Loop
-	service         *shard.Service
-	keys            keyspace.Range
-	machine         replica.StateMachine
-	store           storage.Store
-	checkpointIndex uint64
+	t            *testing.T
+	loop         loop.Loop
+	service      *shard.Service
+	keys         keyspace.Range
+	machine      replica.StateMachine
+	store        storage.Store
+	appliedIndex uint64
 	// visitedCellCount counts the cells that lookups have read from the store.
 	visitedCellCount int
 
@@ -101,7 +101,10 @@ func (h *harness) Descriptor() keyspace.Descriptor {
 
 func (h *harness) Propose(data []byte) {
 	entry := bytes.Clone(data)
-	h.Confirm(func() { h.machine.Apply(entry) })
+	h.Confirm(func() {
+		h.appliedIndex++
+		h.machine.Apply(entry)
+	})
 }
 
 func (h *harness) Confirm(done func()) {
@@ -128,8 +131,7 @@ func (h *harness) changeLeader() {
 }
 
 func (h *harness) writeCheckpoint() {
-	h.checkpointIndex++
-	view, err := h.store.Commit(h.machine.BeginCheckpoint(h.checkpointIndex))
+	view, err := h.store.Commit(h.machine.BeginCheckpoint(h.appliedIndex))
 	require.NoError(h.t, err)
 	h.machine.FinishCheckpoint(countingView{view, &h.visitedCellCount})
 }
