@@ -39,7 +39,7 @@ func newSmallConfig(fileSystem vfs.FS, isSynchronous bool) Config {
 		FS: fileSystem, CacheBytes: 8 * indexPageSize, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
 		tuning: tuning{
 			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, sampleCellCount: 100, writeSize: 8000,
-			mergeFanIn: 3, minTierSize: 1, majorRunSize: 30_000, mergeRates: [mergeClassCount]float64{1e9, 1e9},
+			mergeFanIn: 3, pieceSize: 15_000, minTierSize: 1, majorRunSize: 30_000, mergeRates: [mergeClassCount]float64{1e9, 1e9},
 		},
 	}
 }

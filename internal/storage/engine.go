@@ -45,6 +45,8 @@ type tuning struct {
 	writeSize int
 	// mergeFanIn is the number of runs in one tier at which a merge is due.
 	mergeFanIn int
+	// pieceSize is the output after which a merge commits, and frees the input that it has passed.
+	pieceSize int64
 	// minTierSize is the size that smaller runs count as.
 	minTierSize int64
 	// majorRunSize is the input run size from which a merge is a majorMerge.
@@ -61,6 +63,7 @@ var defaultTuning = tuning{
 	sampleCellCount: 2048,
 	writeSize:       96 << 10,
 	mergeFanIn:      12,
+	pieceSize:       256 << 20,
 	minTierSize:     64 << 10,
 	majorRunSize:    128 << 20,
 	mergeRates:      [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},

@@ -133,7 +133,10 @@ func (l *lookup) findPartitions(runs []*run) {
 	for _, run := range runs {
 		for index := range l.keys {
 			key := &l.keys[index]
-			if partitionIndex := run.findPartition(key.key, key.position); partitionIndex < len(run.slots) && run.keys.Contains(key.position) {
+			if !run.keys.Contains(key.position) {
+				continue
+			}
+			if partitionIndex := run.findPartition(key.key, key.position); partitionIndex < len(run.slots) {
 				var line *filterLine
 				if page := run.slots[partitionIndex].page.Load(); page != nil {
 					line = page.getLine(&key.filterKey)

@@ -24,11 +24,11 @@ const (
 	mergeClassCount
 )
 
-// splitIdleRuns returns the maximal sequences of adjacent runs that no merge is reading.
-func splitIdleRuns(runs []*run, mergeInputs [mergeClassCount][]*run) (sequences [][]*run) {
+// splitIdleRuns returns the maximal sequences of adjacent runs that are not in merging.
+func splitIdleRuns(runs []*run, merging []*run) (sequences [][]*run) {
 	start := 0
 	for index := 0; index <= len(runs); index++ {
-		if index == len(runs) || slices.Contains(mergeInputs[minorMerge], runs[index]) || slices.Contains(mergeInputs[majorMerge], runs[index]) {
+		if index == len(runs) || slices.Contains(merging, runs[index]) {
 			if start < index {
 				sequences = append(sequences, runs[start:index])
 			}

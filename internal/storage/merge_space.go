@@ -5,9 +5,9 @@ import (
 	"math"
 )
 
-// maxMergeHeadroom bounds the space that a merge leaves for checkpoints and the
-// Raft log. A smaller merge leaves as much as it writes.
-const maxMergeHeadroom = 1 << 30
+// headroomPieceCount is the space, in pieces, that a merge leaves for checkpoints
+// and the Raft log. A small merge leaves as much as it writes.
+const headroomPieceCount = 4
 
 var errNoMergeSpace = errors.New("merge output does not fit on the disk")
 
@@ -19,7 +19,11 @@ func (e *runEngine) getMergeLimit(directory string) int64 {
 		return math.MaxInt64
 	}
 	available := int64(min(usage.AvailBytes, math.MaxInt64)) - e.reservedBytes.Load()
-	return available - min(available/2, maxMergeHeadroom)
+	if available >= (1+headroomPieceCount)*e.tuning.pieceSize {
+		// The merge asks again before each piece.
+		return math.MaxInt64
+	}
+	return available / 2
 }
 
 // spaceReservation is the part of a running merge's output that it has yet to write.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -67,7 +68,7 @@ const spaceTestFanIn = 12
 // merge due. The disk then has freeFraction times the store's size left.
 func openStoreBeforeMerge(t *testing.T, disk *limitedDisk, freeFraction float64) (Engine, Store) {
 	config := newSmallConfig(disk, true)
-	config.tuning.mergeFanIn, config.tuning.majorRunSize = spaceTestFanIn, 1<<30
+	config.tuning.mergeFanIn, config.tuning.majorRunSize, config.tuning.pieceSize = spaceTestFanIn, 1<<30, 1<<30
 	engine := NewEngine(config)
 	store := openTestStore(t, engine, "/store")
 	retireRows(t, engine, "/retired", 10)
@@ -137,11 +138,11 @@ func TestMergeThatExceedsAQuotaBacksOff(t *testing.T) {
 
 func TestMergeLimitExcludesRunningMerges(t *testing.T) {
 	disk := newLimitedDisk()
-	disk.setFreeBytes(10 << 30)
-	engine := newSynchronousEngine(disk).(*runEngine)
-	require.EqualValues(t, 9<<30, engine.getMergeLimit("/"))
-	reservation := engine.reserveSpace(9 << 30)
+	disk.setFreeBytes(1280 << 20)
+	engine := NewEngine(Config{FS: disk}).(*runEngine)
+	require.EqualValues(t, math.MaxInt64, engine.getMergeLimit("/"))
+	reservation := engine.reserveSpace(256 << 20)
 	require.EqualValues(t, 512<<20, engine.getMergeLimit("/"))
 	reservation.releaseBytes(20 << 30)
-	require.EqualValues(t, 9<<30, engine.getMergeLimit("/"))
+	require.EqualValues(t, math.MaxInt64, engine.getMergeLimit("/"))
 }

@@ -33,8 +33,8 @@ type runStore struct {
 	filterVersion uint64
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
 	mayHoldGarbage bool
-	// mergeInputs holds the runs that each class is working on.
-	mergeInputs   [mergeClassCount][]*run
+	// mergingRuns holds the runs that each class is working on.
+	mergingRuns   [mergeClassCount][]*run
 	mergeFinished sync.Cond
 	// After a failed merge, none starts for mergeDelay checkpoints. mergeBackoff is
 	// the delay that the last of consecutive failures set.
@@ -140,18 +140,22 @@ func (s *runStore) installRuns(state []byte, runs []*run) error {
 		return s.err
 	}
 	s.hasOwner = true
-	isLive := map[*segment]bool{}
-	for segment := range iterateSegments(runs) {
-		isLive[segment] = true
+	s.removeUnlistedSegments(s.view.runs, runs)
+	s.replaceView(state, runs)
+	return nil
+}
+
+// removeUnlistedSegments unlinks the files of runs that listed lacks. Older views still read the open files.
+func (s *runStore) removeUnlistedSegments(runs, listed []*run) {
+	isListed := map[uint64]bool{}
+	for segment := range iterateSegments(listed) {
+		isListed[segment.number] = true
 	}
-	for segment := range iterateSegments(s.view.runs) {
-		if !isLive[segment] {
-			// Older views still read the open file.
+	for segment := range iterateSegments(runs) {
+		if !isListed[segment.number] {
 			s.engine.reclaimer.removeFile(s.getSegmentPath(segment.number))
 		}
 	}
-	s.replaceView(state, runs)
-	return nil
 }
 
 func (s *runStore) replaceView(state []byte, runs []*run) {

@@ -138,7 +138,7 @@ func (p *partition) readRecord(reader *wire.Reader) {
 	}
 }
 
-// decodeFooter appends the segment's partitions, which alias footer.
+// decodeFooter appends the segment's partitions, which alias footer, to those that precede them in the run.
 func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partition, error) {
 	reader, firstIndex := wire.NewReader(footer), len(partitions)
 	s.isCompressed = s.format == 1 || reader.Byte() != 0
@@ -147,7 +147,11 @@ func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partiti
 	}
 	for reader.Len() > 0 {
 		partitions = append(partitions, partition{segment: s})
-		partitions[len(partitions)-1].readRecord(&reader)
+		last := len(partitions) - 1
+		partitions[last].readRecord(&reader)
+		if reader.Err() == nil && last > 0 && partitions[last].firstPosition < keyspace.GetPosition(partitions[last-1].lastKey) {
+			reader.Fail()
+		}
 	}
 	if size := s.computeOffsets(partitions[firstIndex:]); reader.Err() != nil || size == 0 || size != s.footerOffset {
 		return nil, s.newCorruptionError("malformed footer", s.footerOffset)
