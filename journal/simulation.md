@@ -86,7 +86,8 @@ And a log that stays unwritable in an existing directory is retried forever, as 
 
 ## Seeds that left a shard unavailable
 
-None gave a wrong answer. The first six are from 540,001 to 550,000 on commit 4b911b4, and the others from 800,001 to 810,000 on 93cd1ad.
+None gave a wrong answer. The first six are from 540,001 to 550,000 on commit 4b911b4, the next three from 800,001 to 810,000 on 93cd1ad,
+and the last two from 810,001 to 820,000 on cd81ed0.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -95,8 +96,10 @@ None gave a wrong answer. The first six are from 540,001 to 550,000 on commit 4b
 | 544275 | `declare-lost` refused two dead servers because only the directory, which waited for that command, knew one of them. | The command no longer needs it. |
 | 808070 | A server had a corrupt store and a gap in its log. The destroyed entries appeared as truncated, so an uncommitted one was reported as a commit that no one could copy. | Such a log is not readable, and its replica is lost. A checkpoint now logs the commit index, so that damage which it covers is not mistaken for that. |
 | 801117, 808413 | One store was corrupt, and the survivor's disk failed before its forced entry had a second copy. The protocol lists that wait, and its remedy is `--accept-loss`, which the simulated operator never used. | It now does in that case alone, and the checker still requires every commit. |
+| 828, 814317 (later commits) | A documented wait that the simulated operator did not recognize: two voters were still rejoining when the third was lost; or repaired replicas, which count as damaged, needed a survey of a lost server. | The operator knows both. |
+| 814608 | All three stores were corrupt, one of them unnoticed. It became the survivor, and then its log was damaged. No promise covers that, and the shard said so. | The operator can return a disk as it was before its damage, so the history is still checked. |
 
-For the last row, the forced membership could also name the entry before it, so that a voter with that entry recovers by itself. That is a further
+For seeds 801117 and 808413, the forced membership could also name the entry before it, so that a voter with that entry recovers by itself. That is a further
 special case in the plan, the model and the stored membership, for two faults within milliseconds. It was not built.
 
 The operator's first version surveyed every unavailable shard, which changed the schedule: all three seeds passed without reaching the new code.

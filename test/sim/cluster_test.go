@@ -43,7 +43,7 @@ type server struct {
 	version, processVersion keyspace.ClusterVersion
 	// oldDisks are earlier copies of the disk.
 	oldDisks []*simenv.Disk
-	// replacedDisks are the disks that faults have taken away, oldest first.
+	// replacedDisks are the disks that faults have taken away or damaged, oldest first.
 	replacedDisks []*simenv.Disk
 	// fault is nil unless R1 counts the disk as faulty.
 	fault *diskFault

@@ -38,6 +38,8 @@ func (f *injector) damageFilesOf(s *server) {
 	} else {
 		f.crashLater(s)
 	}
+	// Beside corrupt stores, this damage may destroy the last usable replica. The operator then needs the earlier files.
+	s.replacedDisks = append(s.replacedDisks, s.Disk().Clone())
 	for range drawElement(f.Random(), 1, 1, 1, 2, 5) {
 		name := f.drawPath(s.Disk())
 		if name == "" {
