@@ -152,17 +152,28 @@ func (g *generator) generate(index int64, o *order) {
 		o.coupon %= g.couponCount
 	}
 	minLines := int64(max(g.Spec.MinLines, 1))
-	for range minLines + source.nextBelow(max(int64(g.Spec.MaxLines)-minLines, 0)+1) {
+	lineCount := minLines + source.nextBelow(max(int64(g.Spec.MaxLines)-minLines, 0)+1)
+	var usedItems itemFilter
+	for range lineCount {
 		item := g.pickItem(&source, due, phase)
-		for o.findLine(item) >= 0 {
+		for usedItems.mayContain(item) && (g.Spec.Items <= itemFilterSize || o.hasItem(item)) {
 			item = (item + 1) % g.Spec.Items
 		}
+		usedItems.add(item)
 		o.lines = append(o.lines, orderLine{item: item, quantity: 1 + source.nextBelow(g.Spec.MaxQuantity)})
 	}
 }
 
-func (o *order) findLine(item int) int {
-	return slices.IndexFunc(o.lines, func(line orderLine) bool { return line.item == item })
+const itemFilterSize = 1024
+
+// itemFilter spares a large cart most searches of its lines. It is exact for up to itemFilterSize items.
+type itemFilter [itemFilterSize / 64]uint64
+
+func (f *itemFilter) add(item int)             { f[item%itemFilterSize/64] |= 1 << (item % 64) }
+func (f *itemFilter) mayContain(item int) bool { return f[item%itemFilterSize/64]&(1<<(item%64)) != 0 }
+
+func (o *order) hasItem(item int) bool {
+	return slices.ContainsFunc(o.lines, func(line orderLine) bool { return line.item == item })
 }
 
 func (g *generator) pickItem(source *random, due time.Duration, phase *scheduledPhase) int {
