@@ -110,7 +110,7 @@ func formatOutcome(orderID string, outcome *jorvikv1.Outcome) string {
 	text := fmt.Sprintf("order_id\t%s\noutcome\t%v", orderID, outcomeStatus)
 	switch outcomeStatus {
 	case client.StatusCommitted:
-		text += fmt.Sprintf("\ncommit_ts\t%d", outcome.CommitTs)
+		text += fmt.Sprintf("\ncommit_ts\t%d\nplaced_at\t%s", outcome.CommitTs, formatTimestamp(outcome.CommitTs))
 	case client.StatusRejected:
 		text += "\nreason\t" + strings.ToLower(strings.TrimPrefix(outcome.RejectReason.String(), "REJECT_REASON_"))
 	}

@@ -29,7 +29,7 @@ func newOrderListCommand() *cobra.Command {
 		}
 		result := &jorvikv1.ListOrdersResponse{SnapshotTs: snapshotTS}
 		var text strings.Builder
-		text.WriteString("ORDER\tSHOPPER\tSTATE\tITEMS\tAMOUNT\tCOUPON\tSALE")
+		text.WriteString("ORDER\tSHOPPER\tSTATE\tITEMS\tAMOUNT\tCOUPON\tSALE\tPLACED_AT")
 		for order, err := range store.ListOrders(cmd.Context(), snapshotTS, *filter) {
 			if err != nil {
 				return err
@@ -39,8 +39,8 @@ func newOrderListCommand() *cobra.Command {
 				break
 			}
 			result.Orders = append(result.Orders, order)
-			fmt.Fprintf(&text, "\n%s\t%s\t%s\t%s\t%d\t%s\t%s", order.OrderId, order.ShopperId, formatOrderState(order.State),
-				formatOrderLines(order.Lines), order.Amount, cmp.Or(order.CouponCode, "-"), cmp.Or(order.SaleId, "-"))
+			fmt.Fprintf(&text, "\n%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s", order.OrderId, order.ShopperId, formatOrderState(order.State),
+				formatOrderLines(order.Lines), order.Amount, cmp.Or(order.CouponCode, "-"), cmp.Or(order.SaleId, "-"), formatTimestamp(order.CommitTs))
 		}
 		return flags.writeResult(cmd, result, text.String())
 	})

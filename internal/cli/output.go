@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // protoJSON produces the same JSON as the HTTP interface.
@@ -30,4 +33,12 @@ func writeJSON(writer io.Writer, value any) error {
 // newTableWriter returns a writer that aligns tab-separated columns when it is flushed.
 func newTableWriter(writer io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+}
+
+// formatTime returns RFC 3339 in UTC with a fixed width, so that the texts sort as the times do.
+func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// formatTimestamp returns the physical part of an oracle timestamp.
+func formatTimestamp(timestamp uint64) string {
+	return formatTime(keyspace.Timestamp(timestamp).Time())
 }

@@ -10,8 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 func newRejection(reason jorvikv1.RejectReason, itemID string) *jorvikv1.Outcome {
@@ -43,8 +45,11 @@ func TestOrderHasAllEffectsExactlyFromItsCommitTimestamp(t *testing.T) {
 		Items:      []*jorvikv1.Item{{ItemId: "lamp", Stock: 4, TotalSupplied: 5}},
 		Accounts:   []*jorvikv1.Account{{ShopperId: "alice", Balance: 90, TotalFunded: 100}},
 		Coupons:    []*jorvikv1.Coupon{{CouponCode: "coupon", RedeemedByOrderId: "o"}},
-		Orders:     []*jorvikv1.Order{{OrderId: "o", ShopperId: "alice", Lines: request.Lines, CouponCode: "coupon", SaleId: "sale", Amount: 10, CommitTs: commitTS, State: held}},
-		Holds:      []*jorvikv1.Hold{{ShopperId: "alice", OrderId: "o", Amount: 10, State: held}},
+		Orders: []*jorvikv1.Order{{
+			OrderId: "o", ShopperId: "alice", Lines: request.Lines, CouponCode: "coupon", SaleId: "sale", Amount: 10, CommitTs: commitTS, State: held,
+			PlacedAt: timestamppb.New(keyspace.Timestamp(commitTS).Time()),
+		}},
+		Holds: []*jorvikv1.Hold{{ShopperId: "alice", OrderId: "o", Amount: 10, State: held}},
 	}, callOK(f, f.ReadSnapshot, read))
 
 	require.Greater(t, callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{}).SnapshotTs, commitTS)

@@ -81,7 +81,7 @@ func NewServer(config ServerConfig) *Server {
 	return s
 }
 
-// Start takes transport.ChannelMetaRequest and ChannelOracleRequest and begins to
+// Start takes the channels of the metadata group's requests, and of its clocks, and begins to
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
@@ -93,6 +93,14 @@ func (s *Server) Start(host *replica.Host) {
 	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
 		if oracle := s.oracle.Load(); oracle != nil {
 			oracle.HandleRequest(from, message)
+		}
+	})
+	s.config.Network.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
+		s.config.Network.Send(from, transport.ChannelClockReply, tso.BuildClockReply(message, s.config.Runtime.WallTime()))
+	})
+	s.config.Network.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) {
+		if oracle := s.oracle.Load(); oracle != nil {
+			oracle.HandleClockReply(from, message)
 		}
 	})
 	s.config.Network.OnDisconnect(func(peer keyspace.Address) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 	"pgregory.net/rapid"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -39,7 +40,7 @@ func TestRecordRoundTrip(t *testing.T) {
 		require.NoError(t, validatePlacement(request))
 		expected := &jorvikv1.Order{
 			OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
-			SaleId: request.SaleId, Amount: request.Amount, State: stateHeld, CommitTs: 5,
+			SaleId: request.SaleId, Amount: request.Amount, State: stateHeld, CommitTs: 5, PlacedAt: &timestamppb.Timestamp{},
 		}
 		row := kv.Row{Key: appendKey(nil, TableOrder, request.OrderId), Value: appendHeldRecord(nil, request), CommitTS: 5}
 		actual, err := decodeOrderRow(row)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -64,6 +65,7 @@ func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 	if order.State != stateHeld {
 		order.CommitTs, order.StateCommitTs = reader.Uint64(), uint64(versionTS)
 	}
+	order.PlacedAt = timestamppb.New(keyspace.Timestamp(order.CommitTs).Time())
 	order.ShopperId = string(reader.Bytes())
 	order.CouponCode = string(reader.Bytes())
 	order.SaleId = string(reader.Bytes())

@@ -65,8 +65,11 @@ func (p *Process) Now() time.Duration { return p.simulator.now + p.monotonicOffs
 
 // WallTime implements loop.Runtime.
 func (p *Process) WallTime() time.Time {
-	return wallClockOrigin.Add(p.simulator.now + p.host.clockOffset)
+	return p.simulator.GetTrueTime().Add(p.host.clockOffset)
 }
+
+// GetTrueTime returns the wall time of a host whose clock has not jumped.
+func (s *Simulator) GetTrueTime() time.Time { return wallClockOrigin.Add(s.now) }
 
 // Uint64 implements loop.Runtime.
 func (p *Process) Uint64() uint64 { return p.simulator.random.Uint64() }

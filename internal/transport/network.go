@@ -18,6 +18,8 @@ const (
 	ChannelMetaRequest                   // meta
 	ChannelMetaReply                     // meta
 	ChannelMonitor                       // monitor: probes and relayed messages, from cluster version 2 on
+	ChannelClockRequest                  // tso, from cluster version 2 on
+	ChannelClockReply                    // tso
 	ChannelCount
 )
 

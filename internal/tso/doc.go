@@ -12,5 +12,6 @@
 //     with it leaves only after the pair has committed (S17).
 //   - Exactly the IDs at or below the last committed expiry have expired (S25).
 //
-// The wall clock only makes timestamps readable. Order never depends on it.
+// A timestamp's physical part follows the highest time that a majority of the voters'
+// clocks have reached, so no single wrong clock can advance it. Order never depends on a clock.
 package tso

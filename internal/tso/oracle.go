@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/metrics"
@@ -19,15 +18,11 @@ const (
 	// more than a thousand years of timestamps before an overflow.
 	MaxTimestamp keyspace.Timestamp = 1 << 62
 
-	// clockWindow is the bound's lead over the clock. Requests wait for the fsync
-	// of each new bound, and a failover moves timestamps ahead by up to this much.
-	clockWindow = 6000 << keyspace.LogicalBits
+	// clockWindow is the bound's lead over the clock. A failover moves timestamps ahead by up to this much.
+	clockWindow = 250 << keyspace.LogicalBits
 	// countWindow is the bound's lead over timestamps that are ahead of the clock.
 	// It is small so that repeated failovers do not add up to a large lead.
-	countWindow = 200 << keyspace.LogicalBits
-	// maxClockRate limits the physical time to this multiple of monotonic time, so
-	// that a wall clock that is wrong for a while does little lasting damage.
-	maxClockRate = 2
+	countWindow = 10 << keyspace.LogicalBits
 
 	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
 	// follower, and one per request would saturate the leader's node.
@@ -36,17 +31,14 @@ const (
 	maxQueuedCount = 1 << 17
 )
 
-var (
-	pathClockJump = coverage.NewPath("oracle_clock_jump_limited")
-
-	issuedTimestamps = metrics.Server.NewCounter(prometheus.CounterOpts{
-		Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
-	})
-)
+var issuedTimestamps = metrics.Server.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
+})
 
 // Group is the part of replica.Group that the oracle uses.
 type Group interface {
 	Loop() loop.Loop
+	Descriptor() keyspace.Descriptor
 	Propose(data []byte)
 	Confirm(done func())
 }
@@ -69,16 +61,16 @@ type OracleConfig struct {
 	GetClusterVersion func() keyspace.ClusterVersion
 }
 
-// Oracle issues the timestamps of one leadership. Except for HandleRequest, its
+// Oracle issues the timestamps of one leadership. Except for the two handlers, its
 // methods run on the group's loop.
 type Oracle struct {
 	config    OracleConfig
 	isStopped bool
 	// next is the lowest unissued timestamp. It never exceeds proposedBound.
 	next, proposedBound keyspace.Timestamp
-	// physicalTime is the rate-limited wall clock at the monotonic time clockReadAt.
-	physicalTime time.Time
-	clockReadAt  time.Duration
+	clock               majorityClock
+	// clockSession tells this oracle's clock requests from those of an earlier process.
+	clockSession uint64
 	batches      batchLog
 
 	openRoundCount int
@@ -96,17 +88,17 @@ type queuedRequest struct {
 	from keyspace.Address
 }
 
-// NewOracle starts a leadership's oracle and proposes its first bound.
+// NewOracle starts a leadership's oracle. It answers once a majority of the voters' clocks are known.
 func NewOracle(config OracleConfig) *Oracle {
 	o := &Oracle{
 		config:        config,
 		next:          max(config.PreviousBound, 1),
 		proposedBound: config.PreviousBound,
-		physicalTime:  config.Runtime.WallTime().Round(0),
-		clockReadAt:   config.Runtime.Now(),
+		clock:         majorityClock{readings: map[keyspace.Address]clockReading{}},
+		clockSession:  config.Runtime.Uint64(),
 		batches:       batchLog{proposed: map[keyspace.Timestamp]keyspace.Timestamp{}, proposedExpiredID: config.Records.expiredID},
 	}
-	o.Advance()
+	o.pollClocks()
 	return o
 }
 
@@ -116,8 +108,7 @@ func (o *Oracle) Stop() {
 	batchRecordCount.Set(0)
 }
 
-// Advance follows the clock, extends the bound ahead of need, and returns a lower
-// bound of every timestamp that is issued later. Call it about once a second.
+// Advance follows the clock, and returns a lower bound of every timestamp that is issued later.
 func (o *Oracle) Advance() keyspace.Timestamp {
 	batchRecordCount.Set(float64(o.config.Records.count))
 	return o.allocate(0)
@@ -160,7 +151,7 @@ func (o *Oracle) scheduleRound() {
 	}
 	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
 		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
-	} else if !o.isStopped {
+	} else if !o.isStopped && o.clock.isKnown {
 		o.startRound()
 	}
 }
@@ -213,7 +204,7 @@ func (o *Oracle) sendReplies(round []queuedRequest, first keyspace.Timestamp, ba
 // allocate reserves count timestamps, and proposes a bound above them once half
 // of the previous bound's lead is used.
 func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
-	clock := o.readClock()
+	clock := o.clock.read(o.config.Runtime.Now())
 	first := max(o.next, clock)
 	o.next = first + keyspace.Timestamp(count)
 	if o.proposedBound < max(clock+clockWindow/2, o.next+countWindow/2) {
@@ -221,22 +212,4 @@ func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
 		o.config.ProposeBound(o.proposedBound)
 	}
 	return first
-}
-
-func (o *Oracle) readClock() keyspace.Timestamp {
-	// Round strips the monotonic reading, with which comparisons would hide a jump.
-	now, wallTime := o.config.Runtime.Now(), o.config.Runtime.WallTime().Round(0)
-	limit := o.physicalTime.Add(maxClockRate * (now - o.clockReadAt))
-	if wallTime.Sub(limit) > time.Second {
-		pathClockJump.Record()
-		wallTime = limit
-	}
-	if wallTime.After(o.physicalTime) {
-		o.physicalTime = wallTime
-	}
-	o.clockReadAt = now
-	if o.physicalTime.After(MaxTimestamp.Time()) {
-		return MaxTimestamp
-	}
-	return keyspace.NewTimestamp(o.physicalTime)
 }

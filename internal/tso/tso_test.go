@@ -21,11 +21,13 @@ const (
 // which a proposal commits with the next confirmation, and for the locator.
 type fixture struct {
 	*simenv.Simulator
-	t      *testing.T
-	host   *simenv.Host
-	loop   loop.Loop
-	oracle *Oracle
-	client *Client
+	t    *testing.T
+	host *simenv.Host
+	// followers are the other two voters, which only answer clock requests.
+	followers [2]*simenv.Host
+	loop      loop.Loop
+	oracle    *Oracle
+	client    *Client
 
 	hasQuorum                     bool
 	termCount                     int
@@ -48,6 +50,14 @@ func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) 
 	process := f.host.Start()
 	f.loop = process.NewLoop("group")
 	process.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) { f.oracle.HandleRequest(from, message) })
+	process.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) { f.oracle.HandleClockReply(from, message) })
+	for index, address := range []keyspace.Address{"follower-1", "follower-2"} {
+		f.followers[index] = f.AddHost(address)
+		follower := f.followers[index].Start()
+		follower.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
+			follower.Send(from, transport.ChannelClockReply, BuildClockReply(message, follower.WallTime()))
+		})
+	}
 	f.startTerm()
 	caller := f.AddHost("gateway").Start()
 	f.client = NewClient(ClientConfig{Runtime: caller, Network: caller, Locator: f})
@@ -69,6 +79,10 @@ func (f *fixture) startTerm() {
 }
 
 func (f *fixture) Loop() loop.Loop { return f.loop }
+
+func (f *fixture) Descriptor() keyspace.Descriptor {
+	return keyspace.Descriptor{Replicas: []keyspace.Replica{{Address: f.host.Address()}, {Address: f.followers[0].Address()}, {Address: f.followers[1].Address()}}}
+}
 
 func (f *fixture) Propose(entry []byte) { f.entries = append(f.entries, entry) }
 
@@ -126,7 +140,7 @@ func TestRangesAreDisjointAndOrderedThroughFaults(t *testing.T) {
 				ends[first] = end
 			})
 			if f.DrawBool(0.03) {
-				f.host.JumpClock(f.DrawDuration(-time.Hour, time.Hour))
+				f.listVoters()[f.Random().IntN(3)].JumpClock(f.DrawDuration(-time.Hour, time.Hour))
 			}
 			if f.DrawBool(0.03) {
 				f.startTerm()
@@ -170,37 +184,6 @@ func TestCallsShareRequests(t *testing.T) {
 	}
 	require.True(t, f.RunUntil(func() bool { return f.openCount == 0 }, time.Second))
 	require.Equal(t, maxInFlight+1, requestCount)
-}
-
-func TestBoundIsExtendedAheadOfRequests(t *testing.T) {
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	for range 30 {
-		f.RunFor(time.Second)
-		f.oracle.Advance()
-		proposalCount := f.proposalCount
-		require.WithinDuration(t, f.host.Process().WallTime(), f.getTimestamp().Time(), 10*time.Millisecond)
-		require.LessOrEqual(t, f.proposalCount-proposalCount, 1)
-	}
-	require.InDelta(t, 10, f.proposalCount, 2)
-}
-
-func TestTemporaryForwardJumpLeavesLittleLead(t *testing.T) {
-	const year = 365 * 24 * time.Hour
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	f.host.JumpClock(year)
-	f.RunFor(10 * time.Second)
-	f.getTimestamp()
-	f.host.JumpClock(-year)
-	f.RunFor(15 * time.Second)
-	require.WithinDuration(t, f.host.Process().WallTime(), f.getTimestamp().Time(), 10*time.Millisecond)
-}
-
-func TestOracleWorksAtTheLargestClock(t *testing.T) {
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	f.oracle.physicalTime = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
-	require.Equal(t, MaxTimestamp, f.getTimestamp())
-	f.startTerm()
-	f.getTimestamp()
 }
 
 func TestInvalidCountIsAnError(t *testing.T) {

@@ -76,7 +76,7 @@ func startCluster(s *simulation) *cluster {
 	c := &cluster{
 		simulation:     s,
 		replicaMonitor: &replicaMonitor{simulation: s, applied: make(map[logPosition]appliedProposal), shards: make(map[keyspace.ShardID]*shardHistory)},
-		oracleMonitor:  &oracleMonitor{simulation: s},
+		oracleMonitor:  &oracleMonitor{simulation: s, jumpedHosts: map[keyspace.Address]bool{}},
 	}
 	s.logState = c.logReplicas
 	for range s.scenario.serverCount {

@@ -277,6 +277,7 @@ func (f *injector) jumpClock() {
 	delta := f.DrawDuration(-magnitude, magnitude)
 	f.logFault("clock jump", "host", host.Address(), "delta", delta)
 	host.JumpClock(delta)
+	f.oracleMonitor.jumpedHosts[host.Address()] = true
 	if f.DrawBool(0.5) {
 		f.After(f.drawFaultDuration(), func() { host.JumpClock(-delta) })
 	}

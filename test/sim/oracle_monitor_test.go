@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -15,6 +16,8 @@ type oracleMonitor struct {
 	highest keyspace.Timestamp
 	// issued is sorted.
 	issued []timestampRange
+	// jumpedHosts have had a wrong clock.
+	jumpedHosts map[keyspace.Address]bool
 }
 
 type timestampRange struct{ first, last keyspace.Timestamp }
@@ -29,6 +32,7 @@ func (o monitoredOracle) GetTimestamps(count int, done func(keyspace.Timestamp, 
 	o.Oracle.GetTimestamps(count, func(first keyspace.Timestamp, err error) {
 		if err == nil {
 			o.monitor.checkTimestamps(first, count, floor)
+			o.monitor.checkPhysicalTime(first.Time())
 		}
 		done(first, err)
 	})
@@ -44,4 +48,16 @@ func (m *oracleMonitor) checkTimestamps(first keyspace.Timestamp, count int, flo
 		m.failf("oracle: issued %v, which overlaps %v", added, m.issued[index])
 	}
 	m.issued, m.highest = slices.Insert(m.issued, index, added), max(m.highest, added.last)
+}
+
+// checkPhysicalTime fails if one wrong clock has advanced the timestamps, which would expire holds early.
+func (m *oracleMonitor) checkPhysicalTime(physicalTime time.Time) {
+	// The lead is the bound's 250 ms, and 10 ms for each of a series of failovers.
+	const maxLead = 300 * time.Millisecond
+	if len(m.jumpedHosts) > 1 || len(m.jumpedHosts) == 1 && (m.scenario.serverCount < 3 || m.scenario.startsAtVersion1) {
+		return
+	}
+	if lead := physicalTime.Sub(m.GetTrueTime()); lead > maxLead {
+		m.failf("oracle: issued a timestamp that is %v ahead of real time; the wrong clocks are %v", lead, m.jumpedHosts)
+	}
 }

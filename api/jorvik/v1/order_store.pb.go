@@ -14,6 +14,7 @@ package jorvikv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -848,6 +849,7 @@ type Order struct {
 	State         OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
 	StateCommitTs uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture or cancellation, if any.
 	SaleId        string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
+	PlacedAt      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"` // The physical part of commit_ts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Order) GetSaleId() string {
 		return x.SaleId
 	}
 	return ""
+}
+
+func (x *Order) GetPlacedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PlacedAt
+	}
+	return nil
 }
 
 type Item struct {
@@ -2889,7 +2898,7 @@ var File_jorvik_v1_order_store_proto protoreflect.FileDescriptor
 
 const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bjorvik/v1/order_store.proto\x12\tjorvik.v1\"l\n" +
+	"\x1bjorvik/v1/order_store.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"l\n" +
 	"\tOrderLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12*\n" +
@@ -2933,7 +2942,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xb1\x02\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xea\x02\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -2945,7 +2954,9 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x06 \x01(\x04R\bcommitTs\x12+\n" +
 	"\x05state\x18\a \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\x12&\n" +
 	"\x0fstate_commit_ts\x18\b \x01(\x04R\rstateCommitTs\x12\x17\n" +
-	"\asale_id\x18\t \x01(\tR\x06saleId\"\\\n" +
+	"\asale_id\x18\t \x01(\tR\x06saleId\x127\n" +
+	"\tplaced_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\"\\\n" +
 	"\x04Item\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05stock\x18\x02 \x01(\x03R\x05stock\x12%\n" +
@@ -3208,6 +3219,7 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*AdjustStockResponse)(nil),    // 45: jorvik.v1.AdjustStockResponse
 	(*AdjustBalanceRequest)(nil),   // 46: jorvik.v1.AdjustBalanceRequest
 	(*AdjustBalanceResponse)(nil),  // 47: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),  // 48: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3225,67 +3237,68 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	2,  // 15: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 16: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 17: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 18: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	18, // 19: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 20: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 21: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 22: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 23: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 24: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	2,  // 25: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 26: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 27: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 28: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 29: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 30: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 31: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 32: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	4,  // 33: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 34: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 35: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 36: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 37: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 38: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 39: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 40: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	28, // 41: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	30, // 42: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	38, // 43: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	40, // 44: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	42, // 45: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	44, // 46: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	46, // 47: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	27, // 48: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	32, // 49: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	34, // 50: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	36, // 51: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 52: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 53: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 54: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 55: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 56: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 57: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 58: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 59: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	29, // 60: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	31, // 61: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	39, // 62: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	41, // 63: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	43, // 64: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	45, // 65: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	47, // 66: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	15, // 67: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	33, // 68: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	35, // 69: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	37, // 70: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	52, // [52:71] is the sub-list for method output_type
-	33, // [33:52] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	48, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	2,  // 16: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	14, // 17: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	14, // 18: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 19: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	18, // 20: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	15, // 21: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	16, // 22: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 23: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 24: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	19, // 25: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	2,  // 26: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 27: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 28: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 29: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 30: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 31: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 32: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 33: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	4,  // 34: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 35: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 36: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 37: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 38: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 39: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 40: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	26, // 41: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	28, // 42: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	30, // 43: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	38, // 44: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	40, // 45: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	42, // 46: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	44, // 47: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	46, // 48: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	27, // 49: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	32, // 50: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	34, // 51: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	36, // 52: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 53: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 54: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 55: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 56: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 57: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 58: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 59: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 60: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	29, // 61: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	31, // 62: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	39, // 63: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	41, // 64: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	43, // 65: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	45, // 66: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	47, // 67: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	15, // 68: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	33, // 69: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	35, // 70: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	37, // 71: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	53, // [53:72] is the sub-list for method output_type
+	34, // [34:53] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
