@@ -1,4 +1,4 @@
-# The HTTP route of each unary call.
+# The HTTP route of each call but PlaceOrders.
 type: google.api.Service
 config_version: 3
 
@@ -25,6 +25,8 @@ http:
       get: /v1/orders/{order_id}
     - selector: jorvik.v1.OrderService.ListOrders
       get: /v1/orders
+    - selector: jorvik.v1.OrderService.WatchOrders
+      get: /v1/orders:watch
     - selector: jorvik.v1.OrderService.ListHolds
       get: /v1/holds
     - selector: jorvik.v1.CatalogService.CreateItems

@@ -13,6 +13,9 @@ type OrderFilter struct {
 	ItemID    string
 	SaleID    string
 	State     jorvikv1.OrderState
+	// ChangedAfterTS selects the orders that were placed or changed after an earlier snapshot, at a cost
+	// that follows their number. The listing's snapshotTS is the next such cursor.
+	ChangedAfterTS uint64
 }
 
 // ListOrders iterates over the committed orders of one snapshot, in no particular order. A snapshotTS
@@ -25,7 +28,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 	return iteratePages(ctx, snapshotTS, partitionCount, func(ctx context.Context, r pageRequest) ([]*jorvikv1.Order, pageHeader, error) {
 		page, err := c.orderService.ListOrders(ctx, &jorvikv1.ListOrdersRequest{
 			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
-			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State,
+			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State, ChangedAfterTs: filter.ChangedAfterTS,
 		})
 		return page.GetOrders(), page, err
 	})

@@ -30,6 +30,8 @@ type exportTable[Message proto.Message] struct {
 	header     []string
 	list       func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[Message, error]
 	getRecords func(Message) [][]string
+	// follow, if not nil, replaces the export when --follow is set.
+	follow func(cmd *cobra.Command, store *client.Client, table exportTable[Message], asJSON bool) error
 }
 
 func newExportCommand() *cobra.Command {
@@ -68,9 +70,13 @@ func newExportOrdersCommand() *cobra.Command {
 			return store.ListOrders(ctx, snapshotTS, *filter)
 		},
 		getRecords: getOrderRecords,
+		follow: func(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], asJSON bool) error {
+			return followOrders(cmd, store, table, *filter, asJSON)
+		},
 	}.newCommand()
 	cmd.Long += "\nCSV has one row per order line. The order's amount is on line_number 1, and 0 on the others."
-	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json"
+	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json\n  jorvik export orders --changed-after-ts 471699918956003329 --follow"
+	cmd.Flags().Uint64Var(&filter.ChangedAfterTS, "changed-after-ts", 0, "only orders that were placed or changed after `TIMESTAMP`, which an earlier export printed")
 	addOrderFilterFlags(cmd, filter)
 	return cmd
 }
@@ -95,6 +101,7 @@ func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
 func (t exportTable[Message]) newCommand() *cobra.Command {
 	var outputPath string
 	var snapshotTS uint64
+	var isFollowing bool
 	cmd := newScanCommand(&cobra.Command{
 		Use:     t.name,
 		Short:   "Export " + t.name,
@@ -102,6 +109,9 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 		Example: fmt.Sprintf("  jorvik export %[1]s --output %[1]s.csv", t.name),
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) (err error) {
+		if isFollowing {
+			return t.follow(cmd, store, t, flags.outputJSON)
+		}
 		if snapshotTS == 0 {
 			if snapshotTS, err = store.GetSnapshotTimestamp(cmd.Context()); err != nil {
 				return err
@@ -128,6 +138,11 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&outputPath, "output", "", "write `FILE`, atomically, instead of standard output")
 	cmd.Flags().Uint64Var(&snapshotTS, "snapshot-ts", 0, "export the snapshot at `TIMESTAMP`, which an earlier export printed (default: now)")
+	if t.follow != nil {
+		cmd.Flags().BoolVar(&isFollowing, "follow", false, "keep writing changes until interrupted, and print the cursor to standard error")
+		cmd.MarkFlagsMutuallyExclusive("follow", "output")
+		cmd.MarkFlagsMutuallyExclusive("follow", "snapshot-ts")
+	}
 	cmd.Flags().Lookup("json").Usage = "write JSON Lines instead of CSV"
 	return cmd
 }

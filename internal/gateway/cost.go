@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 // These estimate live memory in bytes, from above. bench/memory checks their sum.
@@ -26,6 +27,8 @@ const (
 	// scanCost is a shard's largest answer to a scan, and maxPageCost a decoded page of the shortest lines.
 	scanCost    = 4 << 20
 	maxPageCost = 48 << 20
+	// watchResponseCost is maxPageCost for the shorter responses of WatchOrders.
+	watchResponseCost = 16 * order.MaxWatchResponseBytes
 	// reportCost is for the status, the metrics and the status page's files.
 	reportCost = 1 << 20
 )
@@ -62,6 +65,8 @@ func estimateReadCost[Request any](request Request) int64 {
 			return storedOrderCost * getPageSize(request)
 		}
 		return scanCost + min(storedOrderCost*getPageSize(request), maxPageCost)
+	case *jorvikv1.WatchOrdersRequest:
+		return scanCost + watchResponseCost
 	case interface{ GetPageSize() int32 }:
 		return scanCost + rowCost/2*getPageSize(request)
 	case *jorvikv1.GetStatusRequest:

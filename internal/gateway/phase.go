@@ -87,6 +87,17 @@ func (p *phaseGuard) checkSnapshot(message any) error {
 	return nil
 }
 
+// checkCursor fails during a restore, and for a cursor that one has invalidated.
+func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
+	switch phase, err := p.getPhase(ctx); {
+	case err != nil || phase == order.PhaseEmpty:
+		return err
+	case phase == order.PhaseRestoring:
+		return errReadDuringRestore
+	}
+	return p.openState.Load().CheckCursor(keyspace.Timestamp(cursor))
+}
+
 // guardRead returns the result of read, unless a restore may have overlapped it.
 func guardRead[Response any](ctx context.Context, p *phaseGuard, read func() (*Response, error)) (*Response, error) {
 	var response *Response

@@ -38,7 +38,7 @@ func getRequiredRole(method string) security.Role {
 		return security.RoleAdmin
 	}
 	for prefix, role := range map[string]security.Role{
-		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "ServerReflection": security.RoleRead,
+		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "Watch": security.RoleRead, "ServerReflection": security.RoleRead,
 		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder,
 	} {
 		if strings.HasPrefix(method, prefix) {
@@ -96,7 +96,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 		}
 		for path, operations := range document.Paths {
 			for httpMethod, operation := range operations {
-				code := f.sendHTTP(strings.ToUpper(httpMethod), path, "{}", "Authorization", "Bearer "+token).statusCode
+				code := f.sendHTTP(strings.ToUpper(httpMethod), path, "{}", "Authorization", "Bearer "+token, "Grpc-Timeout", "200m").statusCode
 				_, method, _ := strings.Cut(operation.OperationID, "_")
 				requireAccess(t, role, method, code == http.StatusUnauthorized, code == http.StatusForbidden)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -67,7 +68,11 @@ func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSna
 }
 
 func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
-	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
+	response, err := invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
+	if state := s.phase.openState.Load(); err == nil && state != nil {
+		err = state.CheckCursor(keyspace.Timestamp(request.ChangedAfterTs))
+	}
+	return response, err
 }
 
 func (s orderServer) ListHolds(ctx context.Context, request *jorvikv1.ListHoldsRequest) (*jorvikv1.ListHoldsResponse, error) {

@@ -91,11 +91,8 @@ type orderStream struct {
 }
 
 func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
-	if err := s.authorizeContext(stream.Context(), security.RoleOrder); err != nil {
+	if err := s.admitStream(stream.Context(), security.RoleOrder); err != nil {
 		return err
-	}
-	if !admitCall(&s.streamCount, s.limits.streamCount) {
-		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", s.limits.streamCount)
 	}
 	defer s.streamCount.Add(-1)
 	call := stream.(*grpc.GenericServerStream[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]).ServerStream.(*grpcCall)

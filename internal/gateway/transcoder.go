@@ -40,6 +40,7 @@ func (g *Gateway) newTranscoder() http.Handler {
 	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, orderServer{Gateway: g})
 	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
 	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
+	registerHTTPWatch(mux, "/v1/orders:watch", g.watchOrders)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:

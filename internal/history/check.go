@@ -31,6 +31,7 @@ var promises = []struct {
 	{"true_rejections", checkRejections},
 	{"resolution", checkResolution},
 	{"documented_replies", checkReplies},
+	{"change_feed", checkFeed},
 }
 
 // analysis is the input of every checker.
@@ -46,6 +47,8 @@ type Result struct {
 	CheckedCount   int      `json:"checked"` // A promise with nothing to check is not kept.
 	ViolationCount int      `json:"violations"`
 	Examples       []string `json:"examples,omitempty"`
+	// IsUnsupported excuses a feature that the cluster refused, because it had a gateway of version 1.
+	IsUnsupported bool `json:"unsupported,omitempty"`
 }
 
 // expect counts one check, and a violation unless condition holds.
@@ -78,7 +81,7 @@ func Check(h *History) *Report {
 		result := Result{Promise: promise.name}
 		promise.check(a, &result)
 		report.Promises = append(report.Promises, result)
-		report.Passed = report.Passed && result.ViolationCount == 0 && result.CheckedCount > 0
+		report.Passed = report.Passed && result.ViolationCount == 0 && (result.CheckedCount > 0 || result.IsUnsupported)
 	}
 	var previousCommit time.Duration
 	for _, call := range h.Calls {
@@ -112,6 +115,8 @@ func (r *Report) WriteText(writer io.Writer) error {
 		switch {
 		case result.ViolationCount > 0:
 			fmt.Fprintf(table, "%s\tVIOLATED in %d of %d checks\n", result.Promise, result.ViolationCount, result.CheckedCount)
+		case result.IsUnsupported:
+			fmt.Fprintf(table, "%s\tnot checked: the cluster's upgrade has not finished\n", result.Promise)
 		case result.CheckedCount == 0:
 			fmt.Fprintf(table, "%s\tNOT CHECKED: too little traffic\n", result.Promise)
 		default:

@@ -87,6 +87,8 @@ func isDocumented(call *Call) bool {
 		return hasOutcome && isCancelled == (call.getOutcome().CommitTs != 0) || call.Code == codes.FailedPrecondition
 	case *jorvikv1.GetOrderRequest, *jorvikv1.GetItemRequest:
 		return call.Code == codes.OK || call.Code == codes.NotFound
+	case *jorvikv1.WatchOrdersRequest:
+		return call.Code == codes.OK || call.isBeforeUpgrade()
 	case adjustmentRequest:
 		return call.getAdjustmentTS() != 0 || call.Code == codes.FailedPrecondition
 	case *jorvikv1.CreateItemsRequest: // Always of one existing row, as are the next two.

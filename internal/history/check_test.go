@@ -134,6 +134,7 @@ func recordScenario(t *testing.T) *scenario {
 	send("repeat cancelled d", newOrderRequest("d", "lamp", "two", 0))
 	send("abort h", &jorvikv1.ResolveOrderRequest{OrderId: "h"})
 	send("place aborted", newOrderRequest("h", "desk", "", 0))
+	s.named["watch"] = r.watchOnce(t.Context(), 0, 0)
 	send("list", &jorvikv1.ListOrdersRequest{ShopperId: "alice", PageSize: 2})
 	recorded, err := r.Finish(t.Context())
 	require.NoError(t, err)
@@ -143,6 +144,10 @@ func recordScenario(t *testing.T) *scenario {
 
 func (s *scenario) getRead(name string) *jorvikv1.ReadSnapshotResponse {
 	return s.named[name].Response.(*jorvikv1.ReadSnapshotResponse)
+}
+
+func (s *scenario) getWatch() *jorvikv1.WatchOrdersResponse {
+	return s.named["watch"].Response.(*jorvikv1.WatchOrdersResponse)
 }
 
 func (s *scenario) getFinalRecord(orderID string) *jorvikv1.Order {
@@ -226,6 +231,11 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 			s.named["sold out"].getOutcome().RejectReason = jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND
 		}},
 		{"resolution", "unknown stays unknown", func(s *scenario) { s.setError("place e", codes.Unavailable) }},
+		{"change_feed", "missing order", func(s *scenario) { s.getWatch().Orders = s.getWatch().Orders[1:] }},
+		{"change_feed", "state goes backward", func(s *scenario) {
+			s.getWatch().Orders = append(s.getWatch().Orders, s.getRead("read after").Orders...)
+		}},
+		{"change_feed", "wrong contents", func(s *scenario) { s.getWatch().Orders[0].Amount++ }},
 		{"documented_replies", "snapshot expires early", func(s *scenario) { s.setError("repeat read", codes.OutOfRange) }},
 		{"documented_replies", "internal error", func(s *scenario) { s.setError("repeat a", codes.Internal) }},
 		{"documented_replies", "commit without a timestamp", func(s *scenario) { s.named["repeat a"].getOutcome().CommitTs = 0 }},

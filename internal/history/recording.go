@@ -49,6 +49,8 @@ type Recording struct {
 	ctx          context.Context
 	stopSessions func() // Also waits for them. It is idempotent.
 	sessionCount atomic.Int64
+	// cursor is the feed's last resolved_ts.
+	cursor atomic.Uint64
 }
 
 // Start creates a catalog and starts the traffic. The caller must call Close.
@@ -73,6 +75,7 @@ func Start(ctx context.Context, config Config) (*Recording, error) {
 	scheduling, cancel := context.WithCancel(ctx)
 	var sessions sync.WaitGroup
 	sessions.Go(func() { r.scheduleSessions(scheduling, &sessions) })
+	sessions.Go(func() { r.followChanges(scheduling) })
 	r.stopSessions = func() {
 		cancel()
 		sessions.Wait()
@@ -179,6 +182,7 @@ func (r *Recording) Finish(ctx context.Context) (*History, error) {
 	x := newIndex(r.listCalls())
 	_, err := r.invokeAll(ctx, append(listResolutions(x), r.freshReads.listSample(finalRepeatCount)...))
 	if err == nil {
+		r.watchOnce(ctx, r.gateways.Pick().Index, 0)
 		err = r.readFinalSnapshot(ctx, x)
 	}
 	return &History{Catalog: r.catalog, Calls: r.listCalls()}, err

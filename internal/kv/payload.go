@@ -40,19 +40,33 @@ type ScanBounds struct {
 	End           []byte
 	Limit         int
 	IncludeFences bool
+	Filter        ScanFilter
 }
+
+// The flags of encoded ScanBounds.
+const (
+	flagIncludeFences byte = 1 << iota
+	flagHasFilter
+)
 
 // Encode returns the encoding of the bounds.
 func (b ScanBounds) Encode() []byte {
-	var fences byte
+	var flags byte
 	if b.IncludeFences {
-		fences = 1
+		flags = flagIncludeFences
 	}
-	return append(wire.AppendUvarint(wire.AppendBytes(nil, b.End), b.Limit), fences)
+	buffer := wire.AppendUvarint(wire.AppendBytes(nil, b.End), b.Limit)
+	if b.Filter == (ScanFilter{}) {
+		return append(buffer, flags)
+	}
+	return b.Filter.append(append(buffer, flags|flagHasFilter))
 }
 
-// maxScanLimit bounds the work of one OpScan.
-const maxScanLimit = 20_000
+// These bound the work and the reply of one OpScan.
+const (
+	maxScanLimit = 20_000
+	MaxPageBytes = 4 << 20
+)
 
 // AppendPushTS ends the Value of a read with the timestamp that later fast locks
 // must commit at or above (S18). Version 1 neither sends nor reads it.
@@ -65,7 +79,11 @@ func (c *Command) DecodeReadValue() (bounds ScanBounds, pushTS keyspace.Timestam
 	reader := wire.NewReader(c.Value)
 	if c.Op == OpScan {
 		bounds = ScanBounds{End: readKey(&reader), Limit: int(min(max(reader.Uvarint(), 1), maxScanLimit))}
-		if bounds.IncludeFences = reader.Byte() != 0; bytes.Compare(c.Key, bounds.End) >= 0 {
+		flags := reader.Byte()
+		if flags&flagHasFilter != 0 {
+			bounds.Filter = readScanFilter(&reader)
+		}
+		if bounds.IncludeFences = flags&flagIncludeFences != 0; bytes.Compare(c.Key, bounds.End) >= 0 {
 			reader.Fail()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,6 +26,8 @@ const (
 	recordHeaderSize = 14
 	// recordOverhead is a record's share of the locator list and the index.
 	recordOverhead = 28
+	// commitBoundSpacing is the most records that a scan for changes visits before the first one.
+	commitBoundSpacing = 256
 )
 
 // hashKey is unseeded because cache hits decide when the disk is read, and a
@@ -47,6 +50,8 @@ type records struct {
 	locators []locator
 	// previous links each indexed record to the previous record of its key.
 	previous []recordNumber
+	// commitBounds[i] is the highest commit time of the first (i+1) * commitBoundSpacing records.
+	commitBounds []uint64
 }
 
 // recordNumber is a record's index plus one; zero means none.
@@ -84,6 +89,8 @@ type writeBuffer struct {
 	records
 	chunkUsed int
 	size      int
+	// maxCommitTime is the next entry of commitBounds.
+	maxCommitTime uint64
 	// entryCount is the number of log entries that have been applied to the buffer.
 	entryCount int
 	// index is an open-addressing table of key hash (high half) and newest record.
@@ -116,6 +123,17 @@ func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
 	b.locators = append(b.locators, locator(computeSortKey(keyspace.GetPosition(key)))<<addressBits|address)
 	b.chunkUsed += size
 	b.size += size + recordOverhead
+	b.maxCommitTime = max(b.maxCommitTime, storage.GetCommitTime(version))
+	if len(b.locators)%commitBoundSpacing == 0 {
+		b.commitBounds = append(b.commitBounds, b.maxCommitTime)
+	}
+}
+
+// dropUnchanged drops leading records whose commit times are at most afterTS. The log has
+// commits nearly in timestamp order, so few such records remain. Chains become invalid.
+func (r *records) dropUnchanged(afterTS keyspace.Timestamp) {
+	boundCount := sort.Search(len(r.commitBounds), func(i int) bool { return r.commitBounds[i] > uint64(afterTS) })
+	r.locators = r.locators[boundCount*commitBoundSpacing:]
 }
 
 // findHeads returns the newest record of each key.

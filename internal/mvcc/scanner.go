@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxPageBytes = 4 << 20
 	// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
 	maxSkippedKeys = 50_000
 	// minWindowRecords is the least number of buffered records that a page covers.
@@ -35,10 +34,15 @@ func (s *State) NewScanner() *Scanner {
 // Scan returns the first rows from start on that exist at snapshotTS.
 func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.Timestamp) (kv.Page, error) {
 	defer s.view.Release()
+	changedAfter := bounds.Filter.ChangedAfter
+	if changedAfter != 0 {
+		s.buffers[0].dropUnchanged(changedAfter)
+		s.buffers[1].dropUnchanged(changedAfter)
+	}
 	end := s.chooseEnd(start, bounds)
-	buffered := s.sortBuffered(start, end)
+	buffered := s.sortBuffered(start, end, bounds.Filter)
 	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS}
-	err := s.view.Scan(start, end, func(cell storage.Cell) bool {
+	err := s.scanStored(start, end, bounds.Filter, func(cell storage.Cell) bool {
 		for len(buffered) > 0 && bytes.Compare(buffered[0].Key, cell.Key) <= 0 && builder.add(buffered[0]) {
 			buffered = buffered[1:]
 		}
@@ -57,6 +61,20 @@ func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.T
 	return builder.page, nil
 }
 
+// scanStored visits the stored cells that filter needs. Leaving out a key's older versions
+// does not change which one is the latest at a snapshot.
+func (s *Scanner) scanStored(start, end []byte, filter kv.ScanFilter, visit func(storage.Cell) bool) error {
+	if filter.ChangedAfter != 0 {
+		return s.view.ScanAfter(start, end, storage.CommitTime, uint64(filter.ChangedAfter), visit)
+	}
+	return s.view.Scan(start, end, visit)
+}
+
+// isNeeded is the selection of scanStored, for a buffered cell.
+func (s *Scanner) isNeeded(cell storage.Cell, filter kv.ScanFilter) bool {
+	return filter.ChangedAfter == 0 || storage.GetCommitTime(cell.Version) > uint64(filter.ChangedAfter)
+}
+
 // chooseEnd narrows the scan to a window that holds a few pages' worth of the
 // unsorted write buffers. Keys are hashed, so they are spread evenly.
 func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
@@ -70,7 +88,7 @@ func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
 }
 
 // sortBuffered returns the buffered cells in [start, end) by key, newest first.
-func (s *Scanner) sortBuffered(start, end []byte) []storage.Cell {
+func (s *Scanner) sortBuffered(start, end []byte, filter kv.ScanFilter) []storage.Cell {
 	first := computeSortKey(keyspace.GetPosition(start))
 	width := computeSortKey(keyspace.GetPosition(end)) - first
 	var cells []storage.Cell
@@ -80,7 +98,7 @@ func (s *Scanner) sortBuffered(start, end []byte) []storage.Cell {
 			if (location.getSortKey()-first)%(1<<sortKeyBits) > width {
 				continue
 			}
-			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 {
+			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 && s.isNeeded(cell, filter) {
 				cells = append(cells, cell)
 			}
 		}
@@ -109,7 +127,7 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 	if !bytes.Equal(cell.Key, b.row.Key) {
 		b.finishRow()
 		b.row, b.needsCells = kv.Row{Key: bytes.Clone(cell.Key)}, true
-		if len(b.page.Rows) >= b.bounds.Limit || b.size >= maxPageBytes || b.keyCount-len(b.page.Rows) > maxSkippedKeys {
+		if len(b.page.Rows) >= b.bounds.Limit || b.size >= cmp.Or(b.bounds.Filter.MaxBytes, kv.MaxPageBytes) || b.keyCount-len(b.page.Rows) > maxSkippedKeys {
 			b.page.Resume = b.row.Key
 			return false
 		}

@@ -48,16 +48,35 @@ func (s *Service) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jor
 		return
 	}
 	scope := fmt.Sprintf("orders %q %d %q %q", request.ShopperId, request.State, request.ItemId, request.SaleId)
+	changedAfter := keyspace.Timestamp(request.ChangedAfterTs)
+	if changedAfter != 0 {
+		if err := s.requireGatewayVersion2("changed_after_ts"); err != nil {
+			done(nil, err)
+			return
+		}
+		scope, done = fmt.Sprint(scope, " after ", changedAfter), refuseFutureCursor(changedAfter, done)
+	}
 	if request.ShopperId != "" {
 		s.listShopperOrders(request, scope, done)
 		return
 	}
 	orders := newValueListing(newTableRange(scope, TableOrder, TableOrder), tagNone, decodeOrderRow, func(order *jorvikv1.Order) bool {
-		return matchesFilters(order, request)
+		return MatchesFilters(order, request)
 	})
+	orders.changedAfter = changedAfter
 	respondWithPage(s, request, orders, done, func(p page[*jorvikv1.Order]) *jorvikv1.ListOrdersResponse {
 		return &jorvikv1.ListOrdersResponse{SnapshotTs: p.snapshotTS, Orders: p.elements, NextPageToken: p.nextPageToken}
 	})
+}
+
+// refuseFutureCursor keeps a listing from skipping the changes between its snapshot and cursor.
+func refuseFutureCursor(cursor keyspace.Timestamp, done func(*jorvikv1.ListOrdersResponse, error)) func(*jorvikv1.ListOrdersResponse, error) {
+	return func(response *jorvikv1.ListOrdersResponse, err error) {
+		if snapshotTS := keyspace.Timestamp(response.GetSnapshotTs()); err == nil && snapshotTS < cursor {
+			response, err = nil, newFutureCursorError("changed_after_ts", cursor, snapshotTS)
+		}
+		done(response, err)
+	}
 }
 
 // listShopperOrders lists a page of the shopper's holds, and reads their orders
@@ -104,7 +123,7 @@ func joinOrders(request *jorvikv1.ListOrdersRequest, holdRange keyRange, holds p
 		if err != nil {
 			return nil, err
 		}
-		if matchesFilters(order, request) {
+		if uint64(row.CommitTS) > request.ChangedAfterTs && MatchesFilters(order, request) {
 			response.Orders = append(response.Orders, order)
 			byteCount += estimateResponseSize(row)
 		}
@@ -129,8 +148,10 @@ func matchesState(state jorvikv1.OrderState, request *jorvikv1.ListOrdersRequest
 	return request.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED || request.State == state
 }
 
-func matchesFilters(order *jorvikv1.Order, request *jorvikv1.ListOrdersRequest) bool {
+// MatchesFilters applies the filters of request on an order's contents and state.
+func MatchesFilters(order *jorvikv1.Order, request *jorvikv1.ListOrdersRequest) bool {
 	return matchesState(order.State, request) &&
+		(request.ShopperId == "" || request.ShopperId == order.ShopperId) &&
 		(request.SaleId == "" || request.SaleId == order.SaleId) &&
 		(request.ItemId == "" || slices.ContainsFunc(order.Lines, func(line *jorvikv1.OrderLine) bool { return line.ItemId == request.ItemId }))
 }

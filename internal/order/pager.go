@@ -33,6 +33,10 @@ type pageRequest interface {
 	GetSnapshotTs() uint64
 	GetPageSize() int32
 	GetPageToken() string
+	partitionRequest
+}
+
+type partitionRequest interface {
 	GetPartitionIndex() uint32
 	GetPartitionCount() uint32
 }
@@ -41,6 +45,7 @@ type pageRequest interface {
 type listing[T any] struct {
 	keyRange
 	includeFences bool
+	changedAfter  keyspace.Timestamp
 	// decodeElement decodes the element that starts at rows[0]. It returns the
 	// number of rows that it consumed, or 0 if it needs more rows, and whether the
 	// element belongs to the listing.
@@ -131,19 +136,28 @@ func respondWithPage[T, Response any](s *Service, request pageRequest, l listing
 	})
 }
 
-func (p *pager[T]) applyRequest(request pageRequest) (err error) {
+// getPartitionHashes returns a partition as positions relative to the start of a table.
+func getPartitionHashes(request partitionRequest) (keyspace.Range, error) {
 	index, count := keyspace.Position(request.GetPartitionIndex()), keyspace.Position(max(request.GetPartitionCount(), 1))
 	switch {
-	case p.pageSize < 0:
-		return newInvalidError("page_size is %d; the minimum is 0", p.pageSize)
 	case count > jorvikv1.MaxPartitionCount:
-		return newInvalidError("partition_count is %d; the maximum is %d", count, jorvikv1.MaxPartitionCount)
+		return keyspace.Range{}, newInvalidError("partition_count is %d; the maximum is %d", count, jorvikv1.MaxPartitionCount)
 	case index >= count:
-		return newInvalidError("partition_index is %d; the maximum is %d", index, count-1)
-	case count > 1:
-		p.scope += fmt.Sprintf(" partition %d/%d", index, count)
+		return keyspace.Range{}, newInvalidError("partition_index is %d; the maximum is %d", index, count-1)
 	}
-	p.hashes = keyspace.Range{Start: index << 32 / count, End: (index + 1) << 32 / count}
+	return keyspace.Range{Start: index << 32 / count, End: (index + 1) << 32 / count}, nil
+}
+
+func (p *pager[T]) applyRequest(request pageRequest) (err error) {
+	if p.pageSize < 0 {
+		return newInvalidError("page_size is %d; the minimum is 0", p.pageSize)
+	}
+	if p.hashes, err = getPartitionHashes(request); err != nil {
+		return err
+	}
+	if request.GetPartitionCount() > 1 {
+		p.scope += fmt.Sprintf(" partition %d/%d", request.GetPartitionIndex(), request.GetPartitionCount())
+	}
 	if token := request.GetPageToken(); token != "" {
 		p.snapshotTS, p.cursor, err = p.decodePageToken(token)
 	}
@@ -166,6 +180,7 @@ func (p *pager[T]) scanRows() {
 	// The limit doubles while the rows scanned so far yield too few elements.
 	limit := min(max(p.pageSize-len(p.elements)+ledgerKeyCount, p.scannedRowCount), flow.MaxScanRows)
 	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: start, End: end, Limit: limit, IncludeFences: p.includeFences}
+	request.Filter.ChangedAfter = p.changedAfter
 	p.service.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {
 			p.done(page[T]{}, ConvertError(result.Err))

@@ -46,6 +46,16 @@ func (c ClusterState) CheckSnapshot(snapshotTS keyspace.Timestamp) error {
 	return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshotTS, c.MinSnapshotTS)
 }
 
+// CheckCursor returns an OUT_OF_RANGE error if a restore has invalidated cursor: its orders may
+// be gone, and restored ones may lie below it. Without a restore, a cursor of any age is valid.
+func (c ClusterState) CheckCursor(cursor keyspace.Timestamp) error {
+	if c.BackupTS == 0 || c.CheckSnapshot(cursor) == nil {
+		return nil
+	}
+	return status.Errorf(codes.OutOfRange, "the cursor %d precedes the restore of the backup of snapshot_ts %d, which ended at %d; "+
+		"discard what was read, and start again from 0", cursor, c.BackupTS, c.MinSnapshotTS)
+}
+
 // encodeOpenState returns the fence of a marker.
 func encodeOpenState(state ClusterState) []byte {
 	return wire.AppendUint64(wire.AppendUint64(nil, state.MinSnapshotTS), state.BackupTS)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type Metadata interface {
 	AdvanceTimestamps(above keyspace.Timestamp, done func(error))
 	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
 	IsForRestore() bool
+	GetGatewayVersion() keyspace.ClusterVersion
+	GetRoutes() (routes []keyspace.Route, version uint64)
 }
 
 // Config holds a Service's dependencies.
@@ -38,6 +41,8 @@ type Config struct {
 	Runtime     loop.Runtime
 	Coordinator Coordinator
 	Metadata    Metadata
+	// MaxScanRows, if positive, shortens the pages of scans for changes, so that a simulation reaches their ends.
+	MaxScanRows int
 }
 
 // Service implements the API's calls. It keeps no state that an answer depends on.
@@ -60,6 +65,10 @@ func NewService(config Config) *Service {
 
 // Close releases the service's loop. Unfinished calls may never be done.
 func (s *Service) Close() { s.loop.Close() }
+
+func (s *Service) limitScanRows(rowCount int) int {
+	return min(rowCount, cmp.Or(s.MaxScanRows, rowCount))
+}
 
 const (
 	// holdMinimumAge spares short reads a request to the metadata group.
@@ -85,6 +94,18 @@ func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
 		// A later read repeats a hold that failed.
 		s.Metadata.HoldSnapshot(snapshotTS, func(error) {})
 	}
+}
+
+// requireGatewayVersion2 refuses a feature that a server or a gateway of version 1 would misread.
+func (s *Service) requireGatewayVersion2(feature string) error {
+	routes, _ := s.Metadata.GetRoutes() // The version arrives before them.
+	if s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion2 {
+		return nil
+	}
+	if len(routes) == 0 {
+		return ErrOverloaded
+	}
+	return status.Errorf(codes.FailedPrecondition, "%s needs every server and gateway to be upgraded, and `jorvik status` names what is left; nothing was changed", feature)
 }
 
 // ErrOverloaded is the API's error for a request that was refused before it

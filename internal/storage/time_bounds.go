@@ -19,11 +19,19 @@ const (
 // ExpiryFunc returns the time at which a cell falls due, or zero if it never does.
 type ExpiryFunc func(Cell) uint64
 
+// GetCommitTime returns the CommitTime of a cell with the given Version.
+func GetCommitTime(version uint64) uint64 {
+	if version >= FirstUncommittedVersion {
+		return 0
+	}
+	return version
+}
+
 // getTime may be called on a nil function.
 func (getExpiry ExpiryFunc) getTime(cell *Cell, field TimeField) uint64 {
 	switch {
-	case field == CommitTime && cell.Version < FirstUncommittedVersion:
-		return cell.Version
+	case field == CommitTime:
+		return GetCommitTime(cell.Version)
 	case field == ExpiryTime && getExpiry != nil:
 		return getExpiry(*cell)
 	}

@@ -121,7 +121,7 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 		read.done(read.result)
 		return
 	}
-	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences}
+	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences, Filter: request.Filter}
 	w.send(&call{op: kv.OpScan, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {

@@ -77,6 +77,7 @@ type ScanRequest struct {
 	Start, End    []byte
 	Limit         int
 	IncludeFences bool
+	Filter        kv.ScanFilter
 }
 
 // ReadResult is the answer to a Read or a Scan.

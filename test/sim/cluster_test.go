@@ -229,7 +229,7 @@ func (c *cluster) startGateway(g *gateway) {
 		config.Network, config.Directory = old, old
 	}
 	g.coordinator = txn.NewCoordinator(config)
-	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient})
+	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient, MaxScanRows: c.scenario.maxScanRows})
 	g.requestLoop = process.NewLoop("requests")
 }
 

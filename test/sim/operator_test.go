@@ -132,7 +132,9 @@ func (o *operator) recordForcedTerm(shard *shardHistory) {
 // second server failed before the shard had committed without it, or if a replica is lost or damaged.
 func (o *operator) mayWaitFor(shard *shardHistory, gone *server) bool {
 	return shard != nil && (gone.hasSecondFailure[shard] || o.mayWaitFor(shard.parent, gone) || o.hasAbsentVoter(shard) ||
-		slices.ContainsFunc(o.servers, func(s *server) bool { return s.isFaultyFor(shard) || s.hasDamagedStore(shard) || s.hasCorruptReplica(shard) }))
+		slices.ContainsFunc(o.servers, func(s *server) bool {
+			return s.isFaultyFor(shard) || s.hasDamagedStore(shard) || s.hasCorruptReplica(shard)
+		}))
 }
 
 // hasCorruptReplica includes one whose files have been repaired, which still counts as damaged.

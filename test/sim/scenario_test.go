@@ -41,6 +41,7 @@ type scenario struct {
 	couponRate, limitRate                float64
 	readAfterCommitRate                  float64
 	operationCount, maxBurstSize         int
+	maxScanRows                          int
 
 	faultDuration time.Duration
 	faultCount    int
@@ -108,6 +109,7 @@ func drawScenario(seed uint64) scenario {
 		restartsAtEnd:          random.IntN(3) == 0,
 		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
 		startsAtVersion1:       random.IntN(4) == 0,
+		maxScanRows:            drawElement(random, 0, 1, 5),
 	}
 }
 

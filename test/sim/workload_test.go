@@ -43,7 +43,7 @@ type workload struct {
 
 func newWorkload(c *cluster) *workload {
 	w := &workload{simulation: c.simulation, cluster: c}
-	w.history.SnapshotsMayExpire = w.scenario.expiresSnapshots()
+	w.history.SnapshotsMayExpire, w.history.IsUpgrade = w.scenario.expiresSnapshots(), w.scenario.startsAtVersion1
 	w.mix = append(drawMix(w.Random(), []weightedAction{
 		{8, w.placeNewOrder},
 		{2, w.placeDuplicateOrder},
@@ -57,6 +57,7 @@ func newWorkload(c *cluster) *workload {
 		{1, w.createRows},
 		{4, w.readSnapshot},
 		{1, w.listRows},
+		{1, w.listChanges},
 	}), w.placeNewOrder, w.placeNewOrder, w.placeNewOrder, w.readSnapshot)
 	return w
 }
@@ -111,6 +112,9 @@ func (w *workload) startTraffic() {
 	isRunning := func() bool { return w.isRunning }
 	w.repeatWhile(isRunning, w.scenario.faultDuration/time.Duration(w.scenario.operationCount), w.startOperation)
 	w.repeatWhile(isRunning, w.scenario.faultDuration/4, w.startBurst)
+	for range w.Random().IntN(3) {
+		w.startConsumer()
+	}
 }
 
 func (w *workload) stopTraffic() { w.isRunning = false }
@@ -304,5 +308,7 @@ func (w *workload) resolveEverything() {
 	sendUntilFinal(w, (*order.Service).PlaceOrder, w.addProbeOrder(), ignoreAnswer)
 	w.waitForCalls()
 	w.listEverything()
+	// A consumer that was absent for all the faults.
+	w.resumeFrom(w.drawCursor())
 	w.waitForCalls()
 }

@@ -1721,6 +1721,9 @@ type ListOrdersRequest struct {
 	// snapshot_ts. At most 256 parts. Pass both fields, like the filters, with every page_token.
 	PartitionIndex uint32 `protobuf:"varint,8,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,9,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// Optional. Lists only the orders whose placement or latest change is after this cursor, at a cost
+	// that follows their number. After the last page, snapshot_ts is the next cursor.
+	ChangedAfterTs uint64 `protobuf:"varint,10,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1818,6 +1821,13 @@ func (x *ListOrdersRequest) GetPartitionCount() uint32 {
 	return 0
 }
 
+func (x *ListOrdersRequest) GetChangedAfterTs() uint64 {
+	if x != nil {
+		return x.ChangedAfterTs
+	}
+	return 0
+}
+
 type ListOrdersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
@@ -1878,6 +1888,120 @@ func (x *ListOrdersResponse) GetNextPageToken() string {
 	return ""
 }
 
+type WatchOrdersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A resolved_ts or a snapshot_ts of any age, or 0 for all orders. One that the oracle has not reached
+	// gives OUT_OF_RANGE. So does one before the end of a restore, except the backup's own.
+	AfterTs        uint64 `protobuf:"varint,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	PartitionIndex uint32 `protobuf:"varint,2,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest.
+	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchOrdersRequest) Reset() {
+	*x = WatchOrdersRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOrdersRequest) ProtoMessage() {}
+
+func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
+func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *WatchOrdersRequest) GetAfterTs() uint64 {
+	if x != nil {
+		return x.AfterTs
+	}
+	return 0
+}
+
+func (x *WatchOrdersRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *WatchOrdersRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+type WatchOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`                            // May be empty.
+	ResolvedTs    uint64                 `protobuf:"varint,2,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"` // Every change up to it is in this response or an earlier one.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchOrdersResponse) Reset() {
+	*x = WatchOrdersResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchOrdersResponse) ProtoMessage() {}
+
+func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
+func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WatchOrdersResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *WatchOrdersResponse) GetResolvedTs() uint64 {
+	if x != nil {
+		return x.ResolvedTs
+	}
+	return 0
+}
+
 type ListHoldsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs     uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
@@ -1891,7 +2015,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2027,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2040,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -1965,7 +2089,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2101,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2114,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2027,7 +2151,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2163,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2176,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -2101,7 +2225,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2237,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2250,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -2163,7 +2287,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2299,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2312,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -2237,7 +2361,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2373,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2386,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -2299,7 +2423,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2435,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2448,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -2373,7 +2497,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2509,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2522,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -2431,7 +2555,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2567,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2580,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -2475,7 +2599,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2611,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2624,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -2519,7 +2643,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2655,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2668,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -2563,7 +2687,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2699,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2712,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -2607,7 +2731,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2743,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2756,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -2651,7 +2775,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2787,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2800,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -2697,7 +2821,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2833,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2846,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -2755,7 +2879,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2891,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2904,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -2801,7 +2925,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2937,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2950,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -2859,7 +2983,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2995,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3008,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3013,7 +3137,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0eGetItemRequest\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
-	"snapshotTs\"\xc0\x02\n" +
+	"snapshotTs\"\xea\x02\n" +
 	"\x11ListOrdersRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1d\n" +
@@ -3026,12 +3150,22 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\aitem_id\x18\x06 \x01(\tR\x06itemId\x12\x17\n" +
 	"\asale_id\x18\a \x01(\tR\x06saleId\x12'\n" +
 	"\x0fpartition_index\x18\b \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\"\x87\x01\n" +
+	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\x12(\n" +
+	"\x10changed_after_ts\x18\n" +
+	" \x01(\x04R\x0echangedAfterTs\"\x87\x01\n" +
 	"\x12ListOrdersResponse\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12(\n" +
 	"\x06orders\x18\x02 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc1\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x81\x01\n" +
+	"\x12WatchOrdersRequest\x12\x19\n" +
+	"\bafter_ts\x18\x01 \x01(\x04R\aafterTs\x12'\n" +
+	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"`\n" +
+	"\x13WatchOrdersResponse\x12(\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12\x1f\n" +
+	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
+	"resolvedTs\"\xc1\x01\n" +
 	"\x10ListHoldsRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1b\n" +
@@ -3130,7 +3264,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
-	"\x15ORDER_STATE_CANCELLED\x10\x032\x84\x06\n" +
+	"\x15ORDER_STATE_CANCELLED\x10\x032\xd4\x06\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -3143,7 +3277,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\fReadSnapshot\x12\x1e.jorvik.v1.ReadSnapshotRequest\x1a\x1f.jorvik.v1.ReadSnapshotResponse\x128\n" +
 	"\bGetOrder\x12\x1a.jorvik.v1.GetOrderRequest\x1a\x10.jorvik.v1.Order\x12I\n" +
 	"\n" +
-	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12F\n" +
+	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
+	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
 	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xc9\x05\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
@@ -3169,7 +3304,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),             // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),              // 1: jorvik.v1.RejectReason
@@ -3201,25 +3336,27 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*GetItemRequest)(nil),         // 27: jorvik.v1.GetItemRequest
 	(*ListOrdersRequest)(nil),      // 28: jorvik.v1.ListOrdersRequest
 	(*ListOrdersResponse)(nil),     // 29: jorvik.v1.ListOrdersResponse
-	(*ListHoldsRequest)(nil),       // 30: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 31: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),       // 32: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),      // 33: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),    // 34: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 35: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),     // 36: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),    // 37: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),     // 38: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),    // 39: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),  // 40: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil), // 41: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),   // 42: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),  // 43: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),     // 44: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),    // 45: jorvik.v1.AdjustStockResponse
-	(*AdjustBalanceRequest)(nil),   // 46: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),  // 47: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),  // 48: google.protobuf.Timestamp
+	(*WatchOrdersRequest)(nil),     // 30: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),    // 31: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),       // 32: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),      // 33: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),       // 34: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),      // 35: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),    // 36: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 37: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),     // 38: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),    // 39: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),     // 40: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),    // 41: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),  // 42: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil), // 43: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),   // 44: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),  // 45: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),     // 46: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),    // 47: jorvik.v1.AdjustStockResponse
+	(*AdjustBalanceRequest)(nil),   // 48: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),  // 49: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3237,7 +3374,7 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	48, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	50, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
 	2,  // 16: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
 	14, // 17: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
 	14, // 18: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
@@ -3250,55 +3387,58 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	19, // 25: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
 	2,  // 26: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
 	14, // 27: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 28: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 29: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 30: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 31: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 32: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 33: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	4,  // 34: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 35: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 36: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 37: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 38: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 39: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 40: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 41: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	28, // 42: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	30, // 43: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	38, // 44: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	40, // 45: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	42, // 46: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	44, // 47: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	46, // 48: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	27, // 49: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	32, // 50: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	34, // 51: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	36, // 52: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 53: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 54: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 55: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 56: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 57: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 58: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 59: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 60: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	29, // 61: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	31, // 62: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	39, // 63: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	41, // 64: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	43, // 65: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	45, // 66: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	47, // 67: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	15, // 68: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	33, // 69: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	35, // 70: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	37, // 71: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 28: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 29: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 30: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 31: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 32: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 33: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 34: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	4,  // 35: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 36: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 37: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 38: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 39: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 40: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 41: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	26, // 42: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	28, // 43: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	30, // 44: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	32, // 45: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	40, // 46: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	42, // 47: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	44, // 48: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	46, // 49: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	48, // 50: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	27, // 51: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	34, // 52: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	36, // 53: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	38, // 54: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 55: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 56: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 57: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 58: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 59: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 60: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 61: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 62: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	29, // 63: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	31, // 64: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	33, // 65: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	41, // 66: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	43, // 67: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	45, // 68: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	47, // 69: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	49, // 70: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	15, // 71: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	35, // 72: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	37, // 73: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	39, // 74: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -3312,7 +3452,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,6 +19,7 @@ const (
 	NoOverselling      Promise = "no overselling, overdraft or exceeded limit"
 	SingleRedemption   Promise = "a coupon is redeemed at most once"
 	ConsistentSnapshot Promise = "a snapshot holds exactly the commits at or below it"
+	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
 	RequestedEffect    Promise = "every effect was requested"
@@ -73,6 +74,8 @@ func (c *checker) collectCalls() {
 			c.collectAdjustment(call, request.RequestId, entityKey{kindAccount, request.ShopperId}, request.Delta)
 		case *jorvikv1.CreateItemsRequest, *jorvikv1.CreateAccountsRequest, *jorvikv1.CreateCouponsRequest:
 			c.collectCreation(call)
+		case *jorvikv1.WatchOrdersRequest:
+			c.collectWatch(call, request)
 		case readRequest:
 			c.collectRead(call, request)
 		case orderRequest:
@@ -104,7 +107,10 @@ func (c *checker) checkReplay() {
 
 func (c *checker) checkAnswers() {
 	for _, call := range c.history.Calls {
-		if request, isRead := call.Request.(readRequest); isRead {
+		switch request := call.Request.(type) {
+		case *jorvikv1.WatchOrdersRequest:
+			c.checkWatch(call, request)
+		case readRequest:
 			c.checkRead(call, request)
 		}
 	}

@@ -154,6 +154,16 @@ var invalidHistories = []struct {
 	{"cancelled twice", OneOutcome, func(f *fixture) { f.cancelOrder(newOrder("a", 10), 20); f.cancelOrder(newOrder("a", 10), 30) }},
 	{"adjustment applied twice", OneOutcome, func(f *fixture) { f.adjustStock("x", 1, 20); f.adjustStock("x", 1, 30) }},
 	{"created twice", OneOutcome, func(f *fixture) { f.addCall(f.Calls[0].Request, f.Calls[0].Response) }},
+	{"feed without an order", CompleteFeed, func(f *fixture) {
+		f.addCall(&jorvikv1.WatchOrdersRequest{AfterTs: 9}, &jorvikv1.WatchOrdersResponse{ResolvedTs: 20})
+	}},
+	{"feed without a cancellation", CompleteFeed, func(f *fixture) {
+		f.cancelOrder(newOrder("a", 10), 20)
+		f.addCall(&jorvikv1.WatchOrdersRequest{}, &jorvikv1.WatchOrdersResponse{ResolvedTs: 30, Orders: []*jorvikv1.Order{newOrder("a", 10)}})
+	}},
+	{"listing of an unchanged order", ConsistentSnapshot, func(f *fixture) {
+		f.addCall(&jorvikv1.ListOrdersRequest{ChangedAfterTs: 10}, &jorvikv1.ListOrdersResponse{SnapshotTs: 20, Orders: []*jorvikv1.Order{newOrder("a", 10)}})
+	}},
 	{"missing decrement", ConsistentSnapshot, func(f *fixture) { f.readStock(0, 20, 2, 2) }},
 	{"duplicate decrement", ConsistentSnapshot, func(f *fixture) { f.readStock(0, 20, 0, 2) }},
 	{"wrong total", ConsistentSnapshot, func(f *fixture) { f.readStock(0, 20, 1, 3) }},

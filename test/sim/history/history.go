@@ -58,8 +58,10 @@ func IsRetryable(err error) bool {
 type History struct {
 	// SnapshotsMayExpire permits OUT_OF_RANGE for a past snapshot.
 	SnapshotsMayExpire bool
-	Calls              []*Call
-	now                Instant
+	// IsUpgrade permits FAILED_PRECONDITION for the features of gateway version 2.
+	IsUpgrade bool
+	Calls     []*Call
+	now       Instant
 }
 
 // StartCall records that request is being sent.

@@ -65,9 +65,9 @@ func (c *checker) collectRead(call *Call, request readRequest) {
 
 func (c *checker) checkRead(call *Call, request readRequest) {
 	switch {
-	case call.isInconclusive():
+	case call.isInconclusive(), getCursor(request) != 0 && c.isVersionRefusal(call):
 	case call.hasCode(codes.OutOfRange):
-		isFuture := request.GetSnapshotTs() > c.timeline.findFloor(call.Start).timestamp
+		isFuture := max(request.GetSnapshotTs(), getCursor(request)) > c.timeline.findFloor(call.Start).timestamp
 		if !isFuture && !c.history.SnapshotsMayExpire {
 			c.report(DocumentedError, "the snapshot was reached and is retained: %v", call)
 		}
@@ -122,7 +122,8 @@ func (c *checker) getEntityIDs(kind entityKind) []string {
 
 func matchesFilters(record *jorvikv1.Order, filters *jorvikv1.ListOrdersRequest) bool {
 	hasItem := func(line *jorvikv1.OrderLine) bool { return line.ItemId == filters.ItemId }
-	return (filters.ShopperId == "" || filters.ShopperId == record.ShopperId) &&
+	return getChangeTS(record) > filters.ChangedAfterTs &&
+		(filters.ShopperId == "" || filters.ShopperId == record.ShopperId) &&
 		(filters.SaleId == "" || filters.SaleId == record.SaleId) &&
 		(filters.State == 0 || filters.State == record.State) &&
 		(filters.ItemId == "" || slices.ContainsFunc(record.Lines, hasItem))

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// WatchOrders yields the orders that change after request.AfterTs, until ctx ends. Every change up to a
+// response's ResolvedTs has been yielded, so store it with the response's effects and resume from it. An
+// order may come again, but never in an earlier state.
+//
+// It continues on another gateway after a failure. It ends with an error once no gateway has responded for
+// Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor.
+func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest) iter.Seq2[*jorvikv1.WatchOrdersResponse, error] {
+	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
+		resumed := proto.CloneOf(request)
+		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchOrdersResponse, error), error) {
+			stream, err := jorvikv1.NewOrderServiceClient(g.connection).WatchOrders(ctx, resumed)
+			if err != nil {
+				return nil, err
+			}
+			return stream.Recv, nil
+		}
+		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
+			resumed.AfterTs = response.ResolvedTs
+			return yield(response, nil)
+		}); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// watchOpener starts a stream of responses on one gateway.
+type watchOpener[Response any] func(context.Context, *gateway) (receive func() (*Response, error), err error)
+
+// runWatch opens a new stream after each failure. It returns nil once consume has returned false.
+func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Response], consume func(*Response) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	var gateway *gateway
+	for failureCount, deadline := 0, time.Now().Add(c.config.Timeout); ; {
+		gateway = c.selectGateway(gateway)
+		err := receiveResponses(ctx, gateway, open, func(response *Response) bool {
+			needsMore := consume(response)
+			failureCount, deadline = 0, time.Now().Add(c.config.Timeout)
+			return needsMore
+		})
+		if err == nil || ctx.Err() == nil && (!c.canRetry(status.Code(err), 1) || time.Now().After(deadline)) {
+			return err
+		}
+		failureCount++
+		isActive := sleep(ctx, getBackoff(status.Code(err), failureCount))
+		if c.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if !isActive {
+			return ctx.Err()
+		}
+	}
+}
+
+func receiveResponses[Response any](ctx context.Context, g *gateway, open watchOpener[Response], consume func(*Response) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.getSession(), cancel)()
+	g.requestCount.Add(1)
+	defer g.requestCount.Add(-1)
+	receive, err := open(ctx, g)
+	for err == nil {
+		var response *Response
+		if response, err = receive(); err == nil {
+			if g.hasResponded.Store(true); !consume(response) {
+				return nil
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return status.Errorf(codes.Unavailable, "the gateway at %s ended the stream", g.address)
+	}
+	return err
+}

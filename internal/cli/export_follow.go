@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/order"
+)
+
+// cursorReportInterval spaces the cursors that --follow prints.
+const cursorReportInterval = time.Second
+
+// followOrders writes changed orders until the command is interrupted. A cursor is printed only after its orders.
+func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], filter client.OrderFilter, asJSON bool) error {
+	if !asJSON {
+		if err := csv.NewWriter(cmd.OutOrStdout()).WriteAll([][]string{table.header}); err != nil {
+			return err
+		}
+	}
+	filters := &jorvikv1.ListOrdersRequest{ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State}
+	cursor, reportedAt := filter.ChangedAfterTS, time.Now()
+	reportCursor := func() {
+		reportedAt = time.Now()
+		fmt.Fprintf(cmd.ErrOrStderr(), "resolved_ts %d\n", cursor)
+	}
+	defer reportCursor()
+	for response, err := range store.WatchOrders(cmd.Context(), &jorvikv1.WatchOrdersRequest{AfterTs: cursor}) {
+		if err != nil {
+			if cmd.Context().Err() != nil {
+				break
+			}
+			return err
+		}
+		orders := slices.DeleteFunc(response.Orders, func(changed *jorvikv1.Order) bool { return !order.MatchesFilters(changed, filters) })
+		encoded, err := table.encodeMessages(orders, asJSON)
+		if err != nil {
+			return err
+		}
+		if _, err := cmd.OutOrStdout().Write(encoded); err != nil {
+			return err
+		}
+		if cursor = response.ResolvedTs; time.Since(reportedAt) >= cursorReportInterval {
+			reportCursor()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+func (h *harness) putValue(key []byte, value string, commitTS keyspace.Timestamp) {
+	require.Equal(h.t, kv.StatusOK, h.evaluate(newPrewrite(commitTS-1, kv.Mutation{Kind: kv.Put, Key: key, Value: []byte(value)})).Status)
+	require.Equal(h.t, kv.StatusCommitted, h.evaluate(newCommit(kv.OpCommitPrimary, key, commitTS-1, commitTS)).Status)
+}
+
+func (h *harness) scanFiltered(snapshotTS keyspace.Timestamp, filter kv.ScanFilter) (pages []kv.Page) {
+	h.apply()
+	end := testTable.Range().End.Key()
+	for start := testTable.Range().Start.Key(); string(start) < string(end); start = pages[len(pages)-1].Resume {
+		page, err := h.state.NewScanner().Scan(start, kv.ScanBounds{End: end, Limit: 50, Filter: filter}, snapshotTS)
+		require.NoError(h.t, err)
+		pages = append(pages, page)
+	}
+	return pages
+}
+
+func concatenateRows(pages []kv.Page) []kv.Row {
+	rows := []kv.Row{}
+	for _, page := range pages {
+		rows = append(rows, page.Rows...)
+	}
+	return rows
+}
+
+func TestScanForChangesEqualsAFilteredScan(t *testing.T) {
+	const keyCount, spacing = 3 * commitBoundSpacing, 2000
+	h := newHarnessOnEngine(t, newRunEngine(vfs.NewMem()))
+	// Two rounds are stored, one is frozen and one is active. Within each, commits apply out of timestamp order.
+	for round := range 4 {
+		for index := round; index < keyCount; index += 1 + round%2 {
+			h.putValue(makeKey(fmt.Sprint(index)), fmt.Sprint(round), keyspace.Timestamp(2+round*spacing+index+index*7919%200))
+		}
+		fence := newCommand(kv.OpFence, makeKey(fmt.Sprint("fenced", round)), 0)
+		fence.Value = []byte("fence")
+		h.evaluate(fence)
+		if h.apply(); round < 2 {
+			h.checkpoint()
+		} else if round == 2 {
+			h.beginCheckpoint()
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		timestamps := rapid.Uint64Range(1, 4*spacing)
+		snapshotTS, afterTS := keyspace.Timestamp(timestamps.Draw(t, "snapshot")), keyspace.Timestamp(timestamps.Draw(t, "after"))
+		expected := slices.DeleteFunc(concatenateRows(h.scanFiltered(snapshotTS, kv.ScanFilter{})), func(row kv.Row) bool { return row.CommitTS <= afterTS })
+		filter := kv.ScanFilter{ChangedAfter: afterTS, MaxBytes: rapid.SampledFrom([]int{0, 100}).Draw(t, "max_bytes")}
+		require.Equal(t, expected, concatenateRows(h.scanFiltered(snapshotTS, filter)))
+	})
+}
+
+func TestScanForChangesVisitsOnlyTheEndOfTheBuffer(t *testing.T) {
+	const keyCount = 20 * commitBoundSpacing
+	h := newHarness(t)
+	for index := range keyCount {
+		h.putValue(makeKey(fmt.Sprint(index)), "", keyspace.Timestamp(2+index))
+	}
+	// A page covers a window of the visited records.
+	pages := h.scanFiltered(2*keyCount, kv.ScanFilter{ChangedAfter: keyCount})
+	require.Len(t, pages, 1)
+	require.Len(t, pages[0].Rows, 1)
+}

@@ -1,0 +1,28 @@
+package referencestore
+
+import (
+	"time"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// WatchOrders implements OrderService, without partitions.
+func (s *Store) WatchOrders(request *jorvikv1.WatchOrdersRequest, stream jorvikv1.OrderService_WatchOrdersServer) error {
+	for response := s.listChanges(request.AfterTs); ; response = s.listChanges(response.ResolvedTs) {
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (s *Store) listChanges(afterTS uint64) *jorvikv1.WatchOrdersResponse {
+	defer s.lock()()
+	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: s.clock}
+	for _, versions := range s.orders {
+		if latest := versions[len(versions)-1]; latest.commitTS > afterTS {
+			response.Orders = append(response.Orders, latest.row)
+		}
+	}
+	return response
+}
