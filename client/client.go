@@ -107,6 +107,9 @@ func New(config Config) (*Client, error) {
 		c.goroutines.Go(gateway.monitorHealth)
 		c.goroutines.Go(gateway.sender.run)
 	}
+	if len(c.gateways) > 1 {
+		c.goroutines.Go(c.compareGateways)
+	}
 	c.goroutines.Go(c.retries.run)
 	c.goroutines.Go(c.runExpiry)
 	return c, nil
@@ -125,13 +128,17 @@ func (c *Client) Close() {
 }
 
 // selectGateway returns the less loaded of two available gateways. It returns previous, which may be
-// nil, only if no other is available, and an unavailable gateway only if all are.
+// nil, or a slow gateway only if no other is available, and an unavailable gateway only if all are.
 func (c *Client) selectGateway(previous *gateway) *gateway {
 	startIndex := rand.IntN(len(c.gateways))
-	var selected *gateway
+	var selected, slow *gateway
 	for offset := range c.gateways {
 		candidate := c.gateways[(startIndex+offset)%len(c.gateways)]
 		if candidate == previous || !candidate.isAvailable.Load() {
+			continue
+		}
+		if candidate.isSlow.Load() {
+			slow = candidate
 			continue
 		}
 		if selected == nil {
@@ -143,10 +150,20 @@ func (c *Client) selectGateway(previous *gateway) *gateway {
 		}
 		break
 	}
-	if selected == nil && previous != nil && previous.isAvailable.Load() {
+	if selected == nil && slow == nil && previous != nil && previous.isAvailable.Load() {
 		return previous
 	}
-	return cmp.Or(selected, c.gateways[startIndex])
+	return cmp.Or(selected, slow, c.gateways[startIndex])
+}
+
+// selectOrderGateway is selectGateway, except that a few first sends try a slow gateway.
+func (c *Client) selectOrderGateway(previous *gateway) *gateway {
+	if index := rand.IntN(trialSpacing * len(c.gateways)); previous == nil && index < len(c.gateways) {
+		if trial := c.gateways[index]; trial.needsTrials.Load() && trial.isAvailable.Load() {
+			return trial
+		}
+	}
+	return c.selectGateway(previous)
 }
 
 // runExpiry enforces the deadlines of all orders with one ticker.

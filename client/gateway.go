@@ -33,8 +33,12 @@ type gateway struct {
 	sender     *orderSender
 
 	isAvailable  atomic.Bool  // A preference in selectGateway, never a requirement.
+	isSlow       atomic.Bool  // Likewise. compareGateways sets it.
+	needsTrials  atomic.Bool  // The gateway is slow, and may have recovered.
 	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
 	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
+
+	latencies latencyMeter
 
 	sessionMutex  sync.Mutex
 	session       context.Context // Bounds every request. Cancelled and replaced on failover.
@@ -102,12 +106,12 @@ func (g *gateway) cancelRequests() {
 }
 
 // monitorHealth distinguishes an unresponsive gateway from a slow order, which may wait many seconds
-// for a shard. It sends no health check to a gateway that is idle or responding.
+// for a shard. It sends no health check to a gateway that is idle or responding, unless it is slow.
 func (g *gateway) monitorHealth() {
 	interval := g.client.config.FailoverTimeout / 8
 	for sleep(g.client.lifetime, interval) {
 		hasResponded := g.hasResponded.Swap(false)
-		if !g.isAvailable.Load() || (!hasResponded && g.requestCount.Load() > 0) {
+		if !g.isAvailable.Load() || g.isSlow.Load() || (!hasResponded && g.requestCount.Load() > 0) {
 			g.checkHealth(g.client.config.FailoverTimeout - 2*interval)
 		}
 	}

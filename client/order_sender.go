@@ -27,6 +27,8 @@ type orderSender struct {
 	mutex    sync.Mutex
 	queue    []*pendingOrder
 	isClosed bool
+	// retiredStreams are draining. They still have orders in flight.
+	retiredStreams []*orderStream
 }
 
 func newOrderSender(gateway *gateway) *orderSender {
@@ -73,7 +75,8 @@ func (s *orderSender) sendQueuedOrders() {
 		isOpen := stream != nil && stream.isOpen()
 		if isOpen && stream.isDraining.Load() {
 			_ = stream.stream.CloseSend() // It is idempotent, and receiveResults gets any error.
-			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down", s.gateway.address))
+			s.retireStream(stream)
+			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
 		}
 		if !isOpen {
@@ -89,6 +92,24 @@ func (s *orderSender) sendQueuedOrders() {
 		orders, hasMore = s.removeBatch()
 		stream.send(orders)
 	}
+}
+
+// retireStream lets the next order open a new stream, without waiting for this one's slowest order.
+func (s *orderSender) retireStream(stream *orderStream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retiredStreams = append(s.retiredStreams, stream)
+	s.stream.Store(nil)
+}
+
+func (s *orderSender) listStreams() []*orderStream {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retiredStreams = slices.DeleteFunc(s.retiredStreams, func(stream *orderStream) bool { return !stream.isOpen() })
+	if stream := s.stream.Load(); stream != nil {
+		return append(slices.Clone(s.retiredStreams), stream)
+	}
+	return slices.Clone(s.retiredStreams)
 }
 
 func (s *orderSender) removeBatch() (orders []*pendingOrder, hasMore bool) {
@@ -113,7 +134,7 @@ func (s *orderSender) retryQueuedOrders(cause error) {
 // expireOrders fails the queued and in-flight orders whose deadline has passed.
 func (s *orderSender) expireOrders(now time.Time) {
 	orders := s.removeQueuedOrders(func(order *pendingOrder) bool { return now.After(order.deadline) })
-	if stream := s.stream.Load(); stream != nil {
+	for _, stream := range s.listStreams() {
 		orders = append(orders, stream.removeExpiredOrders(now)...)
 	}
 	for _, order := range orders {

@@ -41,6 +41,7 @@ type sentBatch struct {
 	orders           []*pendingOrder // An element is nil once its order has been removed.
 	pendingCount     int
 	earliestDeadline time.Time
+	sentAt           time.Time
 }
 
 func (b *sentBatch) removeOrder(index int) *pendingOrder {
@@ -72,7 +73,7 @@ func (s *orderStream) isOpen() bool {
 
 // send takes ownership of orders and sends them as one message. It blocks under flow control.
 func (s *orderStream) send(orders []*pendingOrder) {
-	batch := &sentBatch{orders: orders[:0]}
+	batch := &sentBatch{orders: orders[:0], sentAt: time.Now()}
 	s.message = s.message[:0]
 	for _, order := range orders {
 		if !order.beginSend() {
@@ -142,28 +143,42 @@ func (s *orderStream) receiveResults() {
 func (s *orderStream) removeAnsweredOrders(results []*jorvikv1.PlaceOrderResult, orders []*pendingOrder) []*pendingOrder {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	removedCount := 0
+	var removedCount, outcomeCount int
+	var totalLatency time.Duration
+	now := time.Now()
 	for _, result := range results {
-		order := s.removeOrder(result.GetSequence())
-		if order != nil {
-			removedCount++
+		order, batch := s.removeOrder(result.GetSequence())
+		if orders = append(orders, order); order == nil {
+			continue
 		}
-		orders = append(orders, order)
+		if removedCount++; result.GetErrorCode() == 0 {
+			outcomeCount, totalLatency = outcomeCount+1, totalLatency+now.Sub(batch.sentAt)
+		}
 	}
+	s.gateway.latencies.add(totalLatency, outcomeCount, removedCount-outcomeCount)
 	s.releaseOrders(removedCount)
 	return orders
 }
 
-func (s *orderStream) removeOrder(sequence uint64) *pendingOrder {
+func (s *orderStream) removeOrder(sequence uint64) (*pendingOrder, *sentBatch) {
 	nextIndex := sort.Search(len(s.batches), func(index int) bool { return s.batches[index].firstSequence > sequence })
 	if nextIndex == 0 {
-		return nil
+		return nil, nil
 	}
 	batch := s.batches[nextIndex-1]
 	if offset := sequence - batch.firstSequence; offset < uint64(len(batch.orders)) {
-		return batch.removeOrder(int(offset))
+		return batch.removeOrder(int(offset)), batch
 	}
-	return nil
+	return nil, nil
+}
+
+func (s *orderStream) getOldestWait() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.batches) == 0 {
+		return 0
+	}
+	return time.Since(s.batches[0].sentAt)
 }
 
 func (s *orderStream) removeExpiredOrders(now time.Time) (expired []*pendingOrder) {

@@ -101,7 +101,7 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 }
 
 func (c *Client) dispatchOrder(order *pendingOrder) {
-	order.lastGateway = c.selectGateway(order.lastGateway)
+	order.lastGateway = c.selectOrderGateway(order.lastGateway)
 	if !order.lastGateway.sender.enqueue(order) {
 		c.failOrder(order, ErrClosed)
 	}

@@ -59,7 +59,7 @@ The rows that it creates are permanent, so do not run it on a production cluster
 	flags.Float64Var(&o.rate, "rate", 0, "`ORDERS` per second in the fastest phase, over all workers (default: the workload's, or 5000)")
 	flags.DurationVar(&o.duration, "duration", 0, "duration of all phases (default: the workload's, or 30s)")
 	flags.Int64Var(&o.accountCount, "accounts", 0, "`COUNT` of accounts (default: the workload's, or 1000000)")
-	flags.StringVar(&o.interfaceName, "interface", "stream", "how orders are sent, `stream|unary|stub|http`")
+	flags.StringVar(&o.interfaceName, "interface", "stream", "how orders are sent, `stream|unary|stub|http|client`")
 	flags.StringSliceVar(&o.config.HTTPAddresses, "http-address", nil, "HTTP addresses of gateways for --interface http, `HOST:PORT[,...]`")
 	flags.IntVar(&o.config.SenderCount, "streams", 0, "`COUNT` of streams or connections (default: derived from the rate)")
 	flags.StringVar(&o.config.Prefix, "prefix", "", "`PREFIX` of identifiers (default: random)")

@@ -26,6 +26,7 @@ const (
 	InterfaceUnary  Interface = "unary"
 	InterfaceStub   Interface = "stub" // Unary calls through the generated grpc-go stub.
 	InterfaceHTTP   Interface = "http"
+	InterfaceClient Interface = "client" // Streams through package client.
 )
 
 // Config describes one worker's part of a run.
@@ -65,8 +66,8 @@ func (c Config) Validate() error {
 		return err
 	}
 	switch {
-	case c.Interface != InterfaceStream && c.Interface != InterfaceUnary && c.Interface != InterfaceStub && c.Interface != InterfaceHTTP:
-		return fmt.Errorf("interface is %q, expected stream, unary, stub or http", c.Interface)
+	case !slices.Contains([]Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceClient}, c.Interface):
+		return fmt.Errorf("interface is %q, expected stream, unary, stub, http or client", c.Interface)
 	case c.Interface == InterfaceHTTP && len(c.HTTPAddresses) == 0:
 		return errors.New("the http interface needs the HTTP address of a gateway")
 	case len(c.Connection.Addresses) == 0:

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
@@ -34,7 +35,8 @@ type run struct {
 	ctx        context.Context // Cancelled when the measurement ends.
 	start      time.Time
 	gateways   *gatewaypool.Pool
-	httpPool   *httpPool // For InterfaceHTTP.
+	httpPool   *httpPool      // For InterfaceHTTP.
+	client     *client.Client // For InterfaceClient.
 	senders    []*sender
 	ledger     *ledger
 	copies     *copyTable // Nil unless the workload repeats orders.
@@ -120,6 +122,9 @@ func (r *run) open(ctx context.Context) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
+	if r.Interface == InterfaceClient {
+		return r.openClient()
+	}
 	if r.Interface == InterfaceHTTP {
 		r.httpPool = openHTTPPool(ctx, r.Config, r.getPeakRate())
 	}
@@ -127,6 +132,9 @@ func (r *run) open(ctx context.Context) (err error) {
 }
 
 func (r *run) close() {
+	if r.client != nil {
+		r.client.Close()
+	}
 	if r.httpPool != nil {
 		r.httpPool.close()
 	}
@@ -150,7 +158,7 @@ func (r *run) chooseSenderCount() int {
 		return r.SenderCount
 	}
 	senderRate := float64(callSenderRate)
-	if r.Interface == InterfaceStream {
+	if r.Interface == InterfaceStream || r.Interface == InterfaceClient {
 		senderRate = streamSenderRate
 	}
 	senderRate /= max(1, float64(r.Spec.MinLines+max(r.Spec.MinLines, r.Spec.MaxLines))/2/linesPerOrderCost)

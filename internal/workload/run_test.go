@@ -73,7 +73,7 @@ func TestRunEndsWhenNoGatewayIsLeft(t *testing.T) {
 }
 
 func TestRunAcceptsCorrectStore(t *testing.T) {
-	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP} {
+	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceClient} {
 		t.Run(string(name), func(t *testing.T) {
 			config := newTestConfig(t, everyFeature, nil)
 			config.Interface, config.HTTPAddresses = name, []string{startTranscoder(t, config.Connection)}

@@ -58,6 +58,8 @@ func (s *sender) newTransport(gatewayIndex int) transport {
 	switch s.Interface {
 	case InterfaceHTTP:
 		return newCallTransport(s, s.httpPool.placeOrder)
+	case InterfaceClient:
+		return &clientTransport{sender: s}
 	case InterfaceUnary:
 		return &unaryTransport{sender: s, gatewayIndex: gatewayIndex}
 	case InterfaceStub:
