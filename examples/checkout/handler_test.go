@@ -20,7 +20,7 @@ import (
 func TestCheckout(t *testing.T) {
 	binary, err := localcluster.BuildBinary(t.TempDir())
 	require.NoError(t, err)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary, GatewayFlags: []string{"--drain-delay=0"}})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
 	newClient := func(timeout time.Duration) *client.Client {

@@ -77,7 +77,7 @@ func TestBackupDuringSaleRestoresIntoLargerCluster(t *testing.T) {
 
 	binary, err := buildBinary()
 	require.NoError(t, err)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary, NodeCount: 4})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary, GatewayFlags: []string{"--drain-delay=0"}, NodeCount: 4})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
 	target := source

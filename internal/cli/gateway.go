@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,13 +14,14 @@ import (
 )
 
 type gatewayFlags struct {
-	listenAddress, httpAddress string
-	joinAddresses              []string
-	tokenFile                  string
-	usesFastCommit             bool
-	abandonRate                float64
-	process                    process.Options
-	security                   security.Options
+	listenAddress, httpAddress   string
+	joinAddresses                []string
+	tokenFile                    string
+	usesFastCommit               bool
+	abandonRate                  float64
+	drainDelay, maxConnectionAge time.Duration
+	process                      process.Options
+	security                     security.Options
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -29,7 +31,8 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Run a stateless gateway that serves gRPC, HTTP/JSON and the status page",
 		Long: `Run a stateless gateway that serves gRPC, HTTP/JSON and the status page.
 
-On SIGTERM or SIGINT it closes its listeners, answers the calls in progress, and exits.`,
+On SIGTERM or SIGINT it fails its readiness checks, but serves calls, for --drain-delay.
+Then it closes its listeners, answers the calls in progress, and exits.`,
 		Example: `  jorvik gateway --join 127.0.0.1:7402
   jorvik gateway --listen :7400 --http-listen :7401 --join db1:7402,db2:7402,db3:7402 \
       --cert-dir /etc/jorvik/certs --token-file /etc/jorvik/tokens`,
@@ -56,6 +59,8 @@ On SIGTERM or SIGINT it closes its listeners, answers the calls in progress, and
 	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; callers then need a token")
 	set.BoolVar(&flags.usesFastCommit, "fast-commit", true, "answer an order once its locks are durable; with false, once its record is")
+	set.DurationVar(&flags.drainDelay, "drain-delay", 5*time.Second, "how long to serve calls after SIGTERM while /readyz and the gRPC health check fail")
+	set.DurationVar(&flags.maxConnectionAge, "max-connection-age", 0, "end older connections gracefully, so that a load balancer spreads them again; 0 keeps them")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
@@ -66,6 +71,12 @@ On SIGTERM or SIGINT it closes its listeners, answers the calls in progress, and
 func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
 		return config, err
+	}
+	if config.DrainDelay = f.drainDelay; f.drainDelay < 0 {
+		return config, newUsageError("--drain-delay is %v; it must not be negative", f.drainDelay)
+	}
+	if config.MaxConnectionAge = f.maxConnectionAge; f.maxConnectionAge != 0 && f.maxConnectionAge < time.Second {
+		return config, newUsageError("--max-connection-age is %v; it must be 0 or at least 1s", f.maxConnectionAge)
 	}
 	config.IsFastCommitDisabled = !f.usesFastCommit
 	if config.AbandonRate = f.abandonRate; !(0 <= f.abandonRate && f.abandonRate <= 1) {

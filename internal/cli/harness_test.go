@@ -26,7 +26,7 @@ var (
 	startSharedCluster = sync.OnceValue(func() error {
 		binary, err := buildBinary()
 		if err == nil {
-			sharedCluster, err = localcluster.Start(context.Background(), localcluster.Config{Directory: filepath.Join(suiteDirectory, "cluster"), Binary: binary})
+			sharedCluster, err = localcluster.Start(context.Background(), localcluster.Config{Directory: filepath.Join(suiteDirectory, "cluster"), Binary: binary, GatewayFlags: []string{"--drain-delay=0"}})
 		}
 		return err
 	})

@@ -56,7 +56,13 @@ type Config struct {
 	AbandonRate float64
 	// IsFastCommitDisabled is that of txn.Config.
 	IsFastCommitDisabled bool
-	Logger               *slog.Logger
+	// DrainDelay is how long Close serves calls while the gateway is not ready, so that a load balancer notices first.
+	DrainDelay time.Duration
+	// MaxConnectionAge ends older connections gracefully, so that load reaches an added gateway. Zero, the
+	// default, keeps them: an end costs a handshake, and a stream's client must obey the drain notice.
+	// Set it behind a load balancer (journal/degraded-servers.md).
+	MaxConnectionAge time.Duration
+	Logger           *slog.Logger
 }
 
 // Gateway is a running gateway.
@@ -85,7 +91,8 @@ type Gateway struct {
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
 	decoderSlots           *semaphore.Weighted
-	// draining is done once Close has been called.
+	// isClosing is set by Close, and draining is done Config.DrainDelay later.
+	isClosing   atomic.Bool
 	draining    context.Context
 	gracePeriod time.Duration
 	startDrain  context.CancelFunc
@@ -148,9 +155,11 @@ func (g *Gateway) runPeriodicTasks() {
 	}
 }
 
-// Close closes the listeners, answers the calls and orders that arrive on open
-// connections within the grace period, and stops the gateway.
+// Close makes the gateway unready for Config.DrainDelay. Then it closes the listeners, answers the
+// calls and orders that arrive on open connections within the grace period, and stops the gateway.
 func (g *Gateway) Close() error {
+	g.isClosing.Store(true)
+	time.Sleep(g.config.DrainDelay)
 	g.startDrain()
 	flushing, endFlush := context.WithCancel(context.Background())
 	defer endFlush()

@@ -50,7 +50,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(g.limits.callCount)/8))),
 		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout, MaxConnectionAge: g.config.MaxConnectionAge}),
 	}
 	if g.config.Authenticator.IsEnabled() {
 		options = append(options, grpc.InTapHandle(g.authenticateStream))

@@ -40,7 +40,7 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 
 	api := g.requireToken(g.newTranscoder())
 	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.draining.Err() != nil {
+		if g.draining.Err() != nil || g.isOldConnection(r) {
 			w.Header().Set("Connection", "close")
 		}
 		// ServeMux would redirect the paths of identifiers such as "..".

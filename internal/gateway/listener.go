@@ -55,7 +55,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConnection{Conn: socket, listener: l}
+	c := &limitedConnection{Conn: socket, listener: l, acceptedAt: time.Now()}
 	c.account = l.memory.openAccount(func() { _ = socket.Close() })
 	c.buffers, c.input = reservation{account: c.account}, reservation{account: c.account, needsFullMargin: true}
 	cost := int64(httpConnectionCost)
@@ -74,6 +74,7 @@ type limitedConnection struct {
 	net.Conn
 	listener     *limitedListener
 	account      *account
+	acceptedAt   time.Time
 	isHealthOnly atomic.Bool
 	expiry       *time.Timer
 	buffers      reservation

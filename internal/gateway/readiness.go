@@ -20,7 +20,7 @@ var errUnreachable = fmt.Errorf("the cluster has not answered in the last %s; ch
 // CheckReady returns nil if the gateway can reach the cluster and is not draining.
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
-	if g.draining.Err() != nil {
+	if g.isClosing.Load() || g.draining.Err() != nil {
 		return errDraining
 	}
 	if err := g.metadata.CheckReady(); err != nil {

@@ -99,6 +99,9 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 	call.memory.endClientWait() // A stream may be idle.
 	orders := newOrderStream(s.Gateway, call, call.memory.account)
 	defer context.AfterFunc(s.draining, orders.startDrain)()
+	if s.config.MaxConnectionAge > 0 {
+		defer time.AfterFunc(s.getStreamLifetime(stream.Context()), orders.startDrain).Stop()
+	}
 	return orders.serve()
 }
 

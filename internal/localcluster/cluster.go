@@ -119,6 +119,8 @@ func resolveConfig(config Config) (_ Config, err error) {
 		config.Progress = io.Discard
 	}
 	if config.Binary == "" {
+		// No load balancer watches local gateways. Another binary may predate the flag.
+		config.GatewayFlags = append([]string{"--drain-delay", "0"}, config.GatewayFlags...)
 		if config.Binary, err = os.Executable(); err != nil {
 			return config, err
 		}

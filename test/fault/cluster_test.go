@@ -56,6 +56,9 @@ func startAnotherCluster(t *testing.T, config localcluster.Config) *testCluster 
 		}
 		assert.NoError(t, os.RemoveAll(directory))
 	})
+	if config.Binary == "" { // The released binary lacks the flag.
+		config.GatewayFlags = append([]string{"--drain-delay=0"}, config.GatewayFlags...)
+	}
 	config.Directory, config.Binary, config.GatewayCount = directory, cmp.Or(config.Binary, *binaryPath), 2
 	if config.NodeCount == 0 {
 		config.NodeCount = selectBySize(4, 6)
