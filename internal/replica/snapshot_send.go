@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
 const (
-	// snapshotWindow is the number of chunks that may be unacknowledged.
-	snapshotWindow = 8
+	snapshotWindow = flow.MaxTransferWindow
 	// maxOutgoingSnapshots lets each transfer finish before the log outgrows it.
 	maxOutgoingSnapshots = 3
 )
@@ -61,10 +61,16 @@ type outgoingSnapshot struct {
 	isReading, isFullyRead bool
 	// unacknowledged holds the chunks from acknowledgedCount on. The last chunk
 	// is never acknowledged, so repeating it repeats the Raft acknowledgement.
-	unacknowledged    []snapshotChunk
+	unacknowledged    []sentChunk
 	acknowledgedCount uint64
-	progressTime      time.Duration
-	sendTime          time.Duration
+	window            flow.TransferWindow
+	// progressTime is that of the last read or acknowledgement, and repeatTime that of the last repeated chunk.
+	progressTime, repeatTime time.Duration
+}
+
+type sentChunk struct {
+	snapshotChunk
+	sendTime time.Duration
 }
 
 // superviseSnapshot starts, retransmits, abandons or ends the snapshot of f.
@@ -78,12 +84,15 @@ func (r *replica) superviseSnapshot(f *follower) {
 		}
 	case f.match >= s.index:
 		r.cancelSnapshot(f)
-	case !r.isAwaited(f) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
+	// Heartbeats are late on a saturated link, so silence alone does not discard the progress.
+	case r.isLost(f.Replica) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
 		pathSnapshotAbandoned.Record()
 		r.cancelSnapshot(f)
-	case now-s.sendTime > r.config.HeartbeatInterval+(now-s.progressTime)/2:
+	case len(s.unacknowledged) > 0 && now-max(s.progressTime, s.repeatTime) > s.window.GetTimeout():
+		s.window.RecordTimeout()
+		s.repeatTime = now
 		for _, chunk := range s.unacknowledged {
-			r.sendChunk(f, chunk)
+			r.sendChunk(f, chunk.snapshotChunk)
 		}
 	}
 }
@@ -145,7 +154,7 @@ func (r *replica) runSnapshotStep(f *follower, s *outgoingSnapshot, prepare func
 }
 
 func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
-	if s.isReading || s.isFullyRead || len(s.unacknowledged) == snapshotWindow {
+	if s.isReading || s.isFullyRead || len(s.unacknowledged) >= s.window.GetSize() {
 		return
 	}
 	s.isReading = true
@@ -156,7 +165,7 @@ func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
 	}
 	start := func() {
 		r.runSnapshotStep(f, s, func() func() error { return read }, func() {
-			s.unacknowledged, s.isFullyRead = append(s.unacknowledged, chunk), chunk.isLast
+			s.unacknowledged, s.isFullyRead = append(s.unacknowledged, sentChunk{chunk, r.config.Runtime.Now()}), chunk.isLast
 			r.sendChunk(f, chunk)
 		})
 	}
@@ -178,7 +187,6 @@ func readUpTo(stream io.Reader, size int) (data []byte, isLast bool, err error) 
 }
 
 func (r *replica) sendChunk(f *follower, chunk snapshotChunk) {
-	f.snapshot.sendTime = r.config.Runtime.Now()
 	snapshotSentBytes.Add(float64(len(chunk.data)))
 	r.host.send(f.Replica, appendChunk(r.newMessage(kindChunk, f.ID, maxRaftHeaderSize+len(chunk.data)), chunk))
 }
@@ -195,9 +203,12 @@ func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshotAck) {
 		return
 	}
 	for len(s.unacknowledged) > 0 && s.acknowledgedCount < ack.chunkCount && !s.unacknowledged[0].isLast {
-		s.unacknowledged[0], s.unacknowledged = snapshotChunk{}, s.unacknowledged[1:]
-		s.acknowledgedCount++
 		s.progressTime = r.config.Runtime.Now()
+		if sendTime := s.unacknowledged[0].sendTime; sendTime > s.repeatTime {
+			s.window.RecordRoundTrip(s.progressTime - sendTime)
+		}
+		s.unacknowledged[0], s.unacknowledged = sentChunk{}, s.unacknowledged[1:]
+		s.acknowledgedCount++
 	}
 	r.readNextChunk(f, s)
 }
