@@ -28,6 +28,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards have fewer than three live voters. Restart or replace the missing nodes, and stop no other."
+      - alert: JorvikServerDegraded
+        expr: jorvik_degraded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers much later than the other servers, and has handed over its leaderships. Check its network and its disk."
+      - alert: JorvikLinkDegraded
+        expr: jorvik_relayed_link == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.server }} is slow or broken, so its requests go through another server."
+      - alert: JorvikMajorityInOneZone
+        expr: max(jorvik_meta_single_zone_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone would stop {{ $value }} shards. jorvik status names the zone; keep live servers in three zones."
       - alert: JorvikForcedRecovery
         expr: increase(jorvik_rare_path_total{path="recovery_membership_forced"}[10m]) > 0
         labels: {severity: warning}

@@ -62,6 +62,7 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 		}
 	}
 	response.Warnings = append(listRepairWarnings(cluster), listWarnings(response)...)
+	response.Warnings = slices.Concat(response.Warnings, listDegradationWarnings(cluster, g.monitor.ListSuspects()), listZoneWarnings(cluster))
 	if <-isRestoring {
 		response.Warnings = append(response.Warnings, restoreNotice)
 	}

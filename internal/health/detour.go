@@ -7,7 +7,11 @@ import (
 )
 
 // A relay is used after detourTicks consecutive timely ticks, and replaced after as many late ones.
-const detourTicks = 3
+// Beside a direct path that answers it needs slowDetourTicks, since a slow server is timely now and then.
+const (
+	detourTicks     = 3
+	slowDetourTicks = 10
+)
 
 // detour is the path to a suspect through another server. It is timely only if the
 // fault is in the link, so probing it tells a bad link from a bad server.
@@ -32,17 +36,18 @@ func (o *Observer) updateDetour(now time.Duration, l *link, baseline time.Durati
 		*d = detour{}
 		return
 	case d.relay == "":
-	// The detour has two hops, each of which may take twice the baseline.
-	case d.isAnswering(now) && d.getDelay(now) <= 4*baseline+lateMargin:
+	// The detour has one hop more than the direct path.
+	case d.isAnswering(now) && d.getDelay(now) <= 3*baseline+lateMargin:
 		d.timelyTicks, d.lateTicks = d.timelyTicks+1, 0
 	default:
 		d.timelyTicks, d.lateTicks = 0, d.lateTicks+1
 	}
-	if !d.isInUse && d.timelyTicks >= detourTicks && l.timelyTicks == 0 {
+	switch {
+	case d.isInUse:
+	case l.direct.isSilent(now) && d.timelyTicks >= detourTicks:
+		d.isInUse, actions.Reroutes = true, append(actions.Reroutes, l.address)
+	case l.timelyTicks == 0 && d.timelyTicks >= slowDetourTicks:
 		d.isInUse = true
-		if l.direct.isSilent(now) {
-			actions.Reroutes = append(actions.Reroutes, l.address)
-		}
 	}
 	if d.relay == "" || d.lateTicks >= detourTicks {
 		*d = detour{relay: o.chooseRelay(now)}

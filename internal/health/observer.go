@@ -23,11 +23,14 @@ const (
 	// A delay is late above twice the baseline plus lateMargin.
 	lateMargin = 10 * time.Millisecond
 	// A late tick adds lateScore to a link and a timely one subtracts 1, so a link that is
-	// late a fifth of the time never reaches suspectScore, and one stall of 600 ms does not either.
-	lateScore    = 4
+	// late a seventh of the time hardly reaches suspectScore, and one stall of 500 ms does not.
+	lateScore    = 6
 	suspectScore = 7 * lateScore
-	// recoveryTicks consecutive timely ticks end a suspicion.
-	recoveryTicks = 20
+	// recoveryTicks consecutive timely ticks end a suspicion. A lossy link without load has
+	// about one late tick in ten, which 20 did not tell from a recovery.
+	recoveryTicks = 50
+	// brokenTimeout is the silence that is reported. It exceeds two of TCP's retransmissions.
+	brokenTimeout = time.Second
 	// resetTimeout is the silence after which a suspect's connection is replaced.
 	resetTimeout = 3 * time.Second
 )
@@ -39,6 +42,8 @@ type Reply struct {
 	DiskDelay time.Duration
 	// Incarnation identifies the server's process, and is not zero.
 	Incarnation uint64
+	// These describe each end's first hop. The observer adds its own on arrival.
+	ServerSegments, ObserverSegments Segments
 }
 
 // Probe is a probe to send. Relay is empty for the direct path.
@@ -203,7 +208,7 @@ func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
 	}
 	slices.SortStableFunc(suspects, func(a, b *link) int { return cmp.Compare(a.suspectTick, b.suspectTick) })
 	for _, l := range suspects[:min(len(suspects), getMinority(len(o.links)))] {
-		complaints = append(complaints, Complaint{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.isSilent(now)})
+		complaints = append(complaints, Complaint{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.getWait(now) >= brokenTimeout})
 	}
 	return complaints
 }

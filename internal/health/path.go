@@ -7,13 +7,14 @@ const silenceTimeout = 300 * time.Millisecond
 
 // path times the probes to one server, directly or through one relay.
 type path struct {
-	// delay is the last reply's round trip plus the server's disk delay.
+	// delay is the last reply's round trip, plus the server's disk delay and the cost of lost packets.
 	delay time.Duration
 	// probedAt is the time of the last probe, and echoedAt that of the last one with a reply.
 	probedAt, echoedAt time.Duration
 	// awaitedSince is the start of the wait for the next reply, if isAwaited.
-	awaitedSince        time.Duration
-	isAwaited, hasReply bool
+	awaitedSince           time.Duration
+	isAwaited, hasReply    bool
+	requestLoss, replyLoss lossRate
 }
 
 func (p *path) recordProbe(now time.Duration) {
@@ -27,7 +28,10 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	if !p.isAwaited || reply.SentAt > p.probedAt || p.hasReply && reply.SentAt <= p.echoedAt {
 		return false
 	}
-	p.delay, p.echoedAt, p.hasReply = now-reply.SentAt+reply.DiskDelay, reply.SentAt, true
+	p.requestLoss.update(reply.ObserverSegments)
+	p.replyLoss.update(reply.ServerSegments)
+	p.delay = now - reply.SentAt + reply.DiskDelay + p.requestLoss.getDelay() + p.replyLoss.getDelay()
+	p.echoedAt, p.hasReply = reply.SentAt, true
 	p.isAwaited, p.awaitedSince = reply.SentAt < p.probedAt, now
 	return true
 }

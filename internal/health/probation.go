@@ -3,7 +3,7 @@ package health
 import "time"
 
 const (
-	minProbation = 10 * time.Second
+	minProbation = 5 * time.Second
 	maxProbation = 10 * time.Minute
 )
 

@@ -66,6 +66,7 @@ func (l *leader) describeCluster() placement.Cluster {
 	for i, node := range l.state.Nodes {
 		cluster.Nodes[i] = node.toPlacement()
 		cluster.Nodes[i].Health = l.getHealth(node)
+		cluster.Nodes[i].IsOnProbation = l.isOnProbation(node.Address)
 		cluster.Nodes[i].IsRateLimited = now < l.getSession(node.Address).nextBalancingAt
 	}
 	for i := range l.state.Shards {

@@ -17,6 +17,7 @@ var (
 	downNodes             = newLeaderGauge("down_nodes", "Nodes that send no heartbeats and are not decommissioned.")
 	leaderlessShards      = newLeaderGauge("leaderless_shards", "Shards without a live leader.")
 	underReplicatedShards = newLeaderGauge("under_replicated_shards", "Shards with fewer than three live voters.")
+	singleZoneShards      = newLeaderGauge("single_zone_shards", "Shards whose majority is in one of several zones.")
 	safePointSeconds      = newLeaderGauge("safe_point_timestamp_seconds", "Unix time of the garbage collection safe point.")
 
 	placementSteps = metrics.Server.NewCounterVec(prometheus.CounterOpts{
@@ -58,7 +59,7 @@ func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp
 }
 
 func clearLeaderMetrics() {
-	for _, gauge := range []prometheus.Gauge{isLeaderGauge, downNodes, leaderlessShards, underReplicatedShards, safePointSeconds} {
+	for _, gauge := range []prometheus.Gauge{isLeaderGauge, downNodes, leaderlessShards, underReplicatedShards, singleZoneShards, safePointSeconds} {
 		gauge.Set(0)
 	}
 }

@@ -149,7 +149,7 @@ func (l *leader) getHealth(node nodeRecord) placement.Health {
 	s, now := l.getSession(node.Address), l.runtime.Now()
 	switch {
 	case l.isLive(s) && s.proposedNode.ID == node.ID:
-		if s.report.IsReady && !s.report.Health.IsOnProbation && now-s.readySince >= l.config.StableNodeDelay {
+		if s.report.IsReady && now-s.readySince >= l.config.StableNodeDelay {
 			return placement.Stable
 		}
 		return placement.Live

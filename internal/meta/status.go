@@ -35,8 +35,8 @@ type NodeStatus struct {
 	ReplicaCount, LeaderCount int
 	// Awaited lists the nodes that this node's replicas wait for (S15).
 	Awaited []keyspace.Address
-	// IsDegraded reports a node that answers later than the others. IsOnProbation lasts until it gets leaderships back.
-	IsDegraded, IsOnProbation bool `json:",omitzero"`
+	// IsDegraded reports a node that answers much later than the others.
+	IsDegraded bool `json:",omitzero"`
 	// Suspects are the servers that answer this node late or not at all.
 	Suspects []keyspace.Address `json:",omitzero"`
 	// CorruptShards lists the shards whose replica on this node has unusable data.
@@ -100,7 +100,7 @@ func (l *leader) getStatus() Status {
 			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
 		}
 		if node.IsLive {
-			node.IsDegraded, node.IsOnProbation, node.Suspects = l.isDegraded(record.Address), s.report.Health.IsOnProbation, s.report.Health.Suspects
+			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects
 			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
 			for _, hosted := range s.report.Replicas {
 				if hosted.IsCorrupt {

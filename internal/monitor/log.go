@@ -15,8 +15,11 @@ var (
 	pathRelayedRequest = coverage.NewPath("monitor_request_relayed")
 	pathDegraded       = coverage.NewPath("monitor_server_degraded")
 
-	suspectCount = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "jorvik_suspect_servers", Help: "Servers that answer this process much later than the others, or not at all.",
+	relayedLinks = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "jorvik_relayed_link", Help: "One for each server that this process reaches through another.",
+	}, []string{"server"})
+	isDegradedGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_degraded", Help: "One while gateways or peers find this server much slower than the others.",
 	})
 	forwardedMessages = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_relayed_messages_total", Help: "Messages passed on between two processes whose own link is slow or broken.",
@@ -26,9 +29,23 @@ var (
 	})
 )
 
+func init() { resetRelayedLinks() }
+
+// resetRelayedLinks leaves one series without a server, so that the metric always exists.
+func resetRelayedLinks() {
+	relayedLinks.Reset()
+	relayedLinks.WithLabelValues("").Set(0)
+}
+
 func (m *Monitor) logSuspects(former, current []health.Suspect) {
-	suspectCount.Set(float64(len(current)))
+	if slices.Equal(former, current) {
+		return
+	}
+	resetRelayedLinks()
 	for _, suspect := range current {
+		if suspect.Relay != "" {
+			relayedLinks.WithLabelValues(string(suspect.Address)).Set(1)
+		}
 		if !slices.Contains(former, suspect) {
 			m.config.Logger.Warn("a server answers late or not at all", "server", suspect.Address, "relay", suspect.Relay)
 		}
@@ -45,8 +62,10 @@ func (m *Monitor) logVerdicts(former, current health.View) {
 	case isDegraded && !wasDegraded:
 		pathDegraded.Record()
 		degradations.Inc()
+		isDegradedGauge.Set(1)
 		m.config.Logger.Warn("this server answers later than the others; handing over leadership", "disk_delay", m.server.GetDiskDelay())
 	case wasDegraded && !isDegraded:
+		isDegradedGauge.Set(0)
 		m.config.Logger.Info("this server is no longer degraded")
 	}
 }

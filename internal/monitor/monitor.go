@@ -46,7 +46,7 @@ type Cluster interface {
 
 // Server is the storage node of a Monitor. Its functions must not block.
 type Server struct {
-	// GetDiskDelay returns how long the slowest disk operation in progress is overdue.
+	// GetDiskDelay returns the delay of the slowest recent disk operation.
 	GetDiskDelay func() time.Duration
 	// OnViewChange is called on the monitor's loop.
 	OnViewChange func(health.View)
@@ -203,8 +203,8 @@ func (m *Monitor) listServers() []keyspace.Address {
 
 func (m *Monitor) executeActions(actions health.Actions, probe []byte) {
 	for _, address := range actions.Resets {
-		if resetter, canReset := m.Network.(transport.ConnectionResetter); canReset {
-			resetter.ResetConnection(address)
+		if inspector, hasConnections := m.Network.(transport.ConnectionInspector); hasConnections {
+			inspector.ResetConnection(address)
 		}
 	}
 	for _, each := range actions.Probes {
@@ -240,12 +240,13 @@ func (m *Monitor) handleMessage(from, relay keyspace.Address, message []byte) {
 	switch kind {
 	case kindProbe:
 		if sentAt, report := readProbe(&reader); reader.Err() == nil && !m.config.IsGateway {
-			reply := health.Reply{SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), Incarnation: m.incarnation}
+			reply := health.Reply{SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), Incarnation: m.incarnation, ServerSegments: m.countSegments(cmp.Or(relay, from))}
 			m.sendThrough(relay, from, transport.ChannelMonitor, encodeReply(clusterID, reply))
 			m.recordReport(from, report)
 		}
 	case kindReply:
 		if reply := readReply(&reader); reader.Err() == nil {
+			reply.ObserverSegments = m.countSegments(cmp.Or(relay, from))
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.observer.RecordReply(m.config.Runtime.Now(), health.Probe{To: from, Relay: relay}, reply)
@@ -255,6 +256,13 @@ func (m *Monitor) handleMessage(from, relay keyspace.Address, message []byte) {
 			m.handleEnvelope(kind, from, e)
 		}
 	}
+}
+
+func (m *Monitor) countSegments(peer keyspace.Address) health.Segments {
+	if inspector, hasConnections := m.Network.(transport.ConnectionInspector); hasConnections {
+		return health.Segments(inspector.CountSegments(peer))
+	}
+	return health.Segments{}
 }
 
 func (m *Monitor) recordReport(from keyspace.Address, report *health.Report) {

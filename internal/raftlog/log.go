@@ -91,9 +91,9 @@ type Log struct {
 	// isScheduled is true while a call of flush is queued, running or awaiting a retry.
 	isScheduled bool
 	// writing describes the round in progress. Its buffer belongs to the writer.
-	writing    batch
-	lastSyncAt time.Duration
-	lastError  error
+	writing                     batch
+	lastSyncAt, lastSyncLatency time.Duration
+	lastError                   error
 	// summaryDueAt is the time from which a frame ends with a summary.
 	summaryDueAt time.Duration
 	// groupListError is constant after Open. See CheckGroupList.
@@ -211,6 +211,16 @@ func (l *Log) GetHealth() Health {
 		health.PendingAge = max(0, now-l.pending.waitingSince)
 	}
 	return health
+}
+
+// GetRecentLatency returns the wait of the last round's oldest write, or zero if that round ended before maxAge.
+func (l *Log) GetRecentLatency(maxAge time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.config.Runtime.Now()-l.lastSyncAt > maxAge {
+		return 0
+	}
+	return l.lastSyncLatency
 }
 
 // Probe starts a synced write if none has finished within idleTime, so that

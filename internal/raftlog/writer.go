@@ -185,6 +185,7 @@ func (l *Log) finishRound(r round, target *segment, now time.Duration) {
 		l.appendSegment(target)
 	}
 	l.cache.evict(l.config.CacheSize, l.pending.start)
+	l.lastSyncLatency = now - l.writing.waitingSince
 	l.writing, l.lastSyncAt, l.lastError = batch{}, now, nil
 	l.mutex.Unlock()
 

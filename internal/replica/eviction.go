@@ -28,8 +28,10 @@ func (h *Host) SetHealthView(view health.View) {
 	h.notifyReplicas((*replica).checkLeaderHealth)
 }
 
-// GetLogDelay returns the age of the oldest write to the Raft log that is not durable.
-func (h *Host) GetLogDelay() time.Duration { return h.log.GetHealth().PendingAge }
+// GetLogDelay returns how long a write to the Raft log takes now.
+func (h *Host) GetLogDelay() time.Duration {
+	return max(h.log.GetHealth().PendingAge, h.log.GetRecentLatency(health.TickInterval))
+}
 
 // superviseHealth has the peers watched while a group commits or something is wrong.
 // It must precede checkApplyBacklog.
@@ -63,6 +65,12 @@ func (h *Host) isDegraded() bool {
 func (r *replica) isPoorLeader(address keyspace.Address) bool {
 	view := r.host.healthView.Load()
 	return view.HasFaults() && view.IsPoorLeader(address, r.appliedMembership.Replicas)
+}
+
+// shouldHandOver is false in a term's first second. Two servers' views may differ for
+// a while, and each would return the leadership at once.
+func (r *replica) shouldHandOver() bool {
+	return r.isPoorLeader(r.config.Network.LocalAddress()) && r.host.hasTimedOut(r.leadership.startTick)
 }
 
 // checkLeaderHealth makes a leader look for a successor, and a follower evict a degraded leader.

@@ -191,7 +191,7 @@ func (r *replica) sendTransferRequest() {
 func (r *replica) advanceTransfer() {
 	l := r.leadership
 	canLead := r.host.getCondition().canLead()
-	if l.transferTarget == 0 && canLead && !r.isPoorLeader(r.config.Network.LocalAddress()) {
+	if l.transferTarget == 0 && canLead && !r.shouldHandOver() {
 		return
 	}
 	switch now := r.config.Runtime.Now(); {

@@ -37,7 +37,8 @@ var (
 // the first cause says why.
 type connection struct {
 	network *TCP
-	stream  net.Conn
+	// stream is socket, or TLS over it.
+	socket, stream net.Conn
 	// reader buffers stream. The handshake sets it.
 	reader  *bufio.Reader
 	context context.Context
@@ -52,7 +53,7 @@ type connection struct {
 
 // newConnection takes over socket.
 func (t *TCP) newConnection(socket net.Conn) *connection {
-	c := &connection{network: t, stream: socket}
+	c := &connection{network: t, socket: socket, stream: socket}
 	c.context, c.close = context.WithCancelCause(t.context)
 	openConnections.Inc()
 	t.goroutines.Add(1)

@@ -20,3 +20,19 @@ func SetUserTimeout(socket *net.TCPConn, timeout time.Duration) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+// countSegments returns zero for a socket that is closed or is not TCP.
+func countSegments(socket net.Conn) (counts SegmentCounts) {
+	tcpSocket, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return counts
+	}
+	if raw, err := tcpSocket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				counts = SegmentCounts{Sent: info.Data_segs_out, Retransmitted: info.Total_retrans}
+			}
+		})
+	}
+	return counts
+}

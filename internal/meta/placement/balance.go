@@ -16,8 +16,10 @@ const (
 )
 
 // canBalance reports whether optional work on the shard may start now.
-func (s *shardState) canBalance() bool {
-	return !slices.ContainsFunc(s.voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
+func (s *shardState) canBalance() bool { return canBalanceOn(s.voters) }
+
+func canBalanceOn(voters []member) bool {
+	return !slices.ContainsFunc(voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
 }
 
 // isImprovement reports whether moving shard from source to target evens out the load.
@@ -83,10 +85,15 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 // stays, because a new one postpones garbage collection.
 func (p *planner) planTransfer(shard *shardState) {
 	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
-	if shard.ID == keyspace.MetaShardID || index < 0 || !shard.canBalance() {
+	if shard.ID == keyspace.MetaShardID || index < 0 || shard.voters[index].node.IsOnProbation {
 		return
 	}
-	target := slices.MinFunc(shard.voters, func(a, b member) int {
+	// The other voters share the leaderships that a degraded one has lost.
+	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsOnProbation })
+	if !canBalanceOn(candidates) {
+		return
+	}
+	target := slices.MinFunc(candidates, func(a, b member) int {
 		return cmp.Or(compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
 	})
 	if isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {

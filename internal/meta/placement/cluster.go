@@ -78,6 +78,8 @@ type Node struct {
 	IsDecommissioning bool
 	// IsRateLimited excludes a node from balancing because it recently took part.
 	IsRateLimited bool
+	// IsOnProbation excludes a node from balancing because it is degraded, or recently was.
+	IsOnProbation bool
 }
 
 // Shard is a descriptor with its leader's report.

@@ -99,7 +99,7 @@ func (n *nodeState) canReceiveReplica() bool { return n.Health >= Live && !n.IsD
 func (n *nodeState) mustBeReplaced() bool    { return n.Health == Dead || n.IsDecommissioning }
 
 func (n *nodeState) canBalance() bool {
-	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.isBusy
+	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.IsOnProbation && !n.isBusy
 }
 
 func newPlanner(cluster Cluster) *planner {
