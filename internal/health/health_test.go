@@ -38,7 +38,7 @@ func newObservation(serverCount int) *observation {
 func (o *observation) run(duration time.Duration, getDelay func(Probe) time.Duration) {
 	for end := o.now + duration; o.now < end; o.now += TickInterval {
 		for _, server := range o.servers {
-			o.Watch(o.now, server)
+			o.Watch(o.now, server, true)
 		}
 		actions := o.Tick(o.now)
 		o.actions = Actions{actions.Probes, append(o.actions.Resets, actions.Resets...), append(o.actions.Reroutes, actions.Reroutes...)}

@@ -72,11 +72,11 @@ type Observer struct {
 }
 
 type link struct {
-	address            keyspace.Address
-	incarnation        uint64
-	watchedAt, resetAt time.Duration
-	direct             path
-	score, timelyTicks int
+	address                           keyspace.Address
+	incarnation                       uint64
+	watchedAt, reportedUntil, resetAt time.Duration
+	direct                            path
+	score, timelyTicks                int
 	// suspectTick is the tick at which the suspicion began, or zero.
 	suspectTick int
 	detour      detour
@@ -100,13 +100,16 @@ func (o *Observer) findLink(address keyspace.Address) *link {
 	return nil
 }
 
-// Watch has the server at address probed for the next few seconds.
-func (o *Observer) Watch(now time.Duration, address keyspace.Address) {
+// Watch has the server at address probed for the next few seconds. Unless isReported, it is only given
+// a relay: a server that rarely calls another has no say in where that one's leaderships go.
+func (o *Observer) Watch(now time.Duration, address keyspace.Address, isReported bool) {
 	index, isFound := o.searchLink(address)
 	if !isFound {
 		o.links = slices.Insert(o.links, index, &link{address: address})
 	}
-	o.links[index].watchedAt = now
+	if o.links[index].watchedAt = now; isReported {
+		o.links[index].reportedUntil = now + watchDuration
+	}
 }
 
 // IsIdle reports that Tick has nothing to do until the next Watch.
@@ -202,7 +205,7 @@ func (l *link) updateScore(tick int, isLate bool) {
 func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
 	var suspects []*link
 	for _, l := range o.links {
-		if l.isSuspect() {
+		if l.isSuspect() && now <= l.reportedUntil {
 			suspects = append(suspects, l)
 		}
 	}

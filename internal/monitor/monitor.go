@@ -114,17 +114,17 @@ func (m *Monitor) Close() { m.loop.Close() }
 func (m *Monitor) Watch(addresses []keyspace.Address) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.watchLocked(addresses...)
+	m.watchLocked(true, addresses...)
 }
 
-func (m *Monitor) watchLocked(addresses ...keyspace.Address) {
+func (m *Monitor) watchLocked(isReported bool, addresses ...keyspace.Address) {
 	if m.cluster == nil || m.cluster.GetClusterVersion() < keyspace.ClusterVersion2 {
 		return
 	}
 	now := m.config.Runtime.Now()
 	for _, address := range addresses {
 		if address != m.LocalAddress() {
-			m.observer.Watch(now, address)
+			m.observer.Watch(now, address, isReported)
 		}
 	}
 	m.startTickingLocked()
@@ -167,7 +167,7 @@ func (m *Monitor) tick() {
 	now := m.config.Runtime.Now()
 	isActive := now < m.activeUntil
 	if isActive {
-		m.watchLocked(m.listServers()...)
+		m.watchLocked(true, m.listServers()...)
 	}
 	actions := m.observer.Tick(now)
 	suspects, report := m.observer.ListSuspects(), new(m.observer.BuildReport(now))

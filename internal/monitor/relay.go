@@ -69,7 +69,7 @@ func (m *Monitor) recordRequest(to keyspace.Address, channel transport.Channel, 
 		}
 		if m.shardRequests.count++; m.shardRequests.count >= minActiveCount {
 			m.activeUntil = now + activeDuration
-			m.watchLocked()
+			m.watchLocked(true)
 		}
 		return
 	}
@@ -82,11 +82,11 @@ func (m *Monitor) recordRequest(to keyspace.Address, channel transport.Channel, 
 		return
 	}
 	delete(m.unanswered, to)
-	m.watchLocked(to)
+	m.watchLocked(false, to)
 	members, addedCount := m.cluster.ListMetaMembers(), 0
 	for i := 0; i < len(members) && addedCount < 2; i++ {
 		if member := members[(m.incarnation>>1+uint64(i))%uint64(len(members))]; member != to && member != m.LocalAddress() {
-			m.watchLocked(member)
+			m.watchLocked(false, member)
 			addedCount++
 		}
 	}

@@ -36,9 +36,6 @@ func (h *Host) GetLogDelay() time.Duration {
 // superviseHealth has the peers watched while a group commits or something is wrong.
 // It must precede checkApplyBacklog.
 func (h *Host) superviseHealth() {
-	if h.config.WatchPeers == nil {
-		return
-	}
 	hasFaults := h.healthView.Load().HasFaults()
 	if hasFaults {
 		h.notifyReplicas((*replica).checkLeaderHealth)
@@ -53,7 +50,7 @@ func (h *Host) superviseHealth() {
 			addresses = append(addresses, keyspace.ListAddresses(state.membership.Replicas)...)
 		}
 	}
-	if len(addresses) > 0 {
+	if len(addresses) > 0 && h.config.WatchPeers != nil {
 		h.config.WatchPeers(addresses)
 	}
 }
