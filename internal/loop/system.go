@@ -35,8 +35,10 @@ func (s *System) WallTime() time.Time { return time.Now() }
 func (s *System) Uint64() uint64 { return rand.Uint64() }
 
 // NewLoop implements Runtime.
-func (s *System) NewLoop(name string) Loop {
-	l := &systemLoop{system: s, wake: make(chan struct{}, 1)}
+func (s *System) NewLoop(name string) Loop { return s.startLoop(name, nil) }
+
+func (s *System) startLoop(name string, group *Group) Loop {
+	l := &systemLoop{system: s, group: group, wake: make(chan struct{}, 1)}
 	s.active.Go(func() {
 		pprof.Do(context.Background(), pprof.Labels("loop", name), func(context.Context) { l.run() })
 	})
@@ -72,49 +74,61 @@ func (s *System) runJobs(job func()) {
 
 type systemLoop struct {
 	system *System
+	// group may be nil.
+	group  *Group
 	wake   chan struct{}
 	closed atomic.Bool
 
 	mutex sync.Mutex
 	queue []func()
+	// isBusy is set while a task is queued or running, and stays set after Close.
+	isBusy bool
 }
 
 func (l *systemLoop) run() {
+	defer l.group.addBusyCount(-1)
 	var tasks []func()
 	for range l.wake {
-		l.mutex.Lock()
-		tasks, l.queue = l.queue, tasks[:0]
-		l.mutex.Unlock()
-		for i, task := range tasks {
-			if l.closed.Load() {
-				return
+		for tasks = l.takeTasks(tasks); len(tasks) > 0; tasks = l.takeTasks(tasks) {
+			for i, task := range tasks {
+				if l.closed.Load() {
+					return
+				}
+				tasks[i] = nil
+				task()
 			}
-			tasks[i] = nil
-			task()
-		}
-		if l.closed.Load() {
-			return
 		}
 	}
 }
 
-func (l *systemLoop) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+// takeTasks empties the queue, which reuses the memory of spare. If it was empty, the loop is idle.
+func (l *systemLoop) takeTasks(spare []func()) []func() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tasks := l.queue
+	l.queue = spare[:0]
+	if l.isBusy = len(tasks) > 0; !l.isBusy {
+		l.group.addBusyCount(-1)
 	}
+	return tasks
 }
 
 func (l *systemLoop) Post(task func()) {
-	if l.closed.Load() {
-		return
+	if !l.closed.Load() {
+		l.enqueue(task)
 	}
+}
+
+func (l *systemLoop) enqueue(task func()) {
 	l.mutex.Lock()
 	l.queue = append(l.queue, task)
-	wasEmpty := len(l.queue) == 1
+	wasIdle := !l.isBusy
+	if l.isBusy = true; wasIdle {
+		l.group.addBusyCount(1)
+	}
 	l.mutex.Unlock()
-	if wasEmpty {
-		l.signal()
+	if wasIdle {
+		l.wake <- struct{}{}
 	}
 }
 
@@ -139,7 +153,7 @@ func (l *systemLoop) Background(work, done func()) {
 
 func (l *systemLoop) Close() {
 	l.closed.Store(true)
-	l.signal()
+	l.enqueue(nil) // It only wakes the loop.
 }
 
 type systemTimer struct {

@@ -42,6 +42,8 @@ type Config struct {
 	// OnUnwritable, if not nil, is called after each failed write once Directory is missing,
 	// or writes have failed for 10 s for another reason than a shortage such as a full disk.
 	OnUnwritable func(error)
+	// BeforeWrite, if not nil, may block briefly so that more records share the fsync.
+	BeforeWrite func()
 	// SegmentSize is the size that segments grow to under load. Default 32 MiB.
 	SegmentSize int64
 	// SizeBudget is the size above which ListPins asks for truncation. Default 1 GiB.

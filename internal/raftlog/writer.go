@@ -50,6 +50,9 @@ func (l *Log) schedule(needsSync bool, done func()) {
 
 // flush runs one round and its callbacks.
 func (l *Log) flush() {
+	if l.config.BeforeWrite != nil {
+		l.config.BeforeWrite()
+	}
 	var callbacks []func()
 	err := l.runIO(func() (err error) {
 		callbacks, err = l.writeRound(false)

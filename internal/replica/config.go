@@ -43,7 +43,7 @@ type Config struct {
 	// IdleCheckpointDelay is how long a replica is idle before it checkpoints, and the
 	// interval of the metadata group's checkpoints. Default 10 s.
 	IdleCheckpointDelay time.Duration
-	// Log sets the Raft log's limits; Open fills in its other fields. Above
+	// Log sets the Raft log's limits and hooks; Open fills in its other fields. Above
 	// SizeBudget (default 3*WriteBufferBytes) replicas checkpoint and truncate,
 	// even if a follower then needs a snapshot.
 	Log raftlog.Config
@@ -73,7 +73,7 @@ func (c *Config) setDefaults() {
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)
 	c.IdleCheckpointDelay = cmp.Or(c.IdleCheckpointDelay, 10*time.Second)
-	c.Log.Runtime, c.Log.FS, c.Log.Logger, c.Log.Directory = c.Runtime, c.FS, c.Logger, c.FS.PathJoin(c.Directory, "log")
+	c.Log.Runtime, c.Log.FS, c.Log.Logger, c.Log.Directory = cmp.Or(c.Log.Runtime, c.Runtime), c.FS, c.Logger, c.FS.PathJoin(c.Directory, "log")
 	c.Log.Owner, c.Log.Verify = c.NodeID, c.verifyLog
 	c.Log.SizeBudget = cmp.Or(c.Log.SizeBudget, 3*int64(c.WriteBufferBytes))
 	c.Log.ReplayCacheSize = cmp.Or(c.Log.ReplayCacheSize, c.getReplaySize())

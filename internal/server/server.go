@@ -22,6 +22,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/node"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/security"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/transport"
@@ -32,6 +33,9 @@ const (
 	drainTimeout = 5 * time.Second
 	closeTimeout = 5 * time.Second
 )
+
+// maxWriteDelay bounds how long a packet or an fsync waits for the loops that are busy (journal/round-trips.md).
+const maxWriteDelay = 500 * time.Microsecond
 
 // Config configures a server process.
 type Config struct {
@@ -74,12 +78,13 @@ func Run(ctx context.Context, config Config) error {
 	serving, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	memory := node.PlanMemory(int64(config.MemoryBudget))
+	runtime := loop.NewSystem().NewGroup(maxWriteDelay)
 	network := transport.NewTCP(transport.Config{
 		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
 		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, Dial: config.Dial, OnAddressInUse: fail,
+		BeforeWrite: runtime.WaitUntilIdle,
 	})
 	defer network.Close()
-	runtime := loop.NewSystem()
 	storeFS := monitor.NewTimedFS(vfs.Default, runtime.Now)
 	engine := storage.NewEngine(storage.Config{FS: storeFS, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
 
@@ -88,6 +93,10 @@ func Run(ctx context.Context, config Config) error {
 		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
+		// The log's loop blocks in fsync, so it stays outside the group.
+		TuneHost: func(host *replica.Config) {
+			host.Log.Runtime, host.Log.BeforeWrite = runtime.System, runtime.WaitUntilIdle
+		},
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },
 	})
 	if err != nil {

@@ -133,6 +133,9 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 		}
 		select {
 		case <-queue.wake:
+			if beforeWrite := c.network.config.BeforeWrite; beforeWrite != nil {
+				beforeWrite()
+			}
 		case <-c.context.Done():
 			return
 		case <-idleChecks:

@@ -43,6 +43,8 @@ type Config struct {
 	Logger *slog.Logger
 	// QueueSize bounds the bytes that wait for one connection. Default 32 MiB.
 	QueueSize int
+	// BeforeWrite, if not nil, may block briefly so that more messages share the write.
+	BeforeWrite func()
 	// IdleTimeout closes a connection after between one and two such periods
 	// without a message. Default 60 s.
 	IdleTimeout time.Duration
