@@ -39,10 +39,16 @@ func UpdateReplyLatency(average, sample time.Duration) time.Duration {
 	return average + (min(sample, 2*average+time.Millisecond)-average)/64
 }
 
-// GetPipelineDelay returns how long after its last round a leader with lockCount
-// locks may start another beside it. A busy shard thus makes larger, cheaper entries.
-func GetPipelineDelay(lockCount int) time.Duration {
-	return min(time.Duration(lockCount)*pipelineDelayPerLock, maxPipelineDelay)
+// GetNextRoundTime returns when a leader with lockCount locks, whose last round started at
+// startedAt, may start another beside it. A busy shard thus makes larger, cheaper entries.
+// The times are multiples of a period, so that a node's shards share packets and fsyncs.
+func GetNextRoundTime(startedAt time.Duration, lockCount int) time.Duration {
+	for period := maxPipelineDelay; period >= MinGatherTime; period /= 2 {
+		if period <= time.Duration(lockCount)*pipelineDelayPerLock {
+			return startedAt - startedAt%period + period
+		}
+	}
+	return startedAt
 }
 
 // GetClientGatherTime returns a client's pause after each message while it has

@@ -9,8 +9,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// maxRoundsInFlight makes reads share heartbeat rounds under load.
-const maxRoundsInFlight = 4
+// maxRoundsInFlight bounds the heartbeat rounds while a quorum is slow. A healthy group must not
+// reach it, or a request would wait for an earlier round's round trip.
+const maxRoundsInFlight = 64
 
 // leadership is a replica's state during one term as the leader.
 type leadership struct {

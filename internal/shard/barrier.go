@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -13,6 +14,9 @@ import (
 const (
 	// maxDeferral is how long a round that no caller waits for stays open.
 	maxDeferral = 10 * time.Millisecond
+	// maxLoadWait is how long a round waits for rows that are being loaded. Their commands
+	// usually came in the same messages, and would need a second round and second replies.
+	maxLoadWait = time.Millisecond
 	// targetEntrySize starts a round at once.
 	targetEntrySize = 512 << 10
 )
@@ -32,6 +36,7 @@ type barrier struct {
 	// sampledArrivals are the times of receipt of some prewrites of the open round.
 	sampledArrivals    []time.Duration
 	compressed         []byte
+	isFlushTimerSet    bool
 	isFlushPosted      bool
 	isDeferralTimerSet bool
 }
@@ -40,6 +45,8 @@ type round struct {
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
+	// loadDeadline is maxLoadWait after a caller began to wait for the round.
+	loadDeadline time.Duration
 	// isUrgent is set if a caller waits for one of the replies.
 	isUrgent bool
 }
@@ -59,20 +66,34 @@ func (l *leader) isBackedUp() bool {
 // scheduleFlush ends the open round after the batches already queued on the loop.
 func (l *leader) scheduleFlush() {
 	entrySize := l.evaluator.EntrySize()
-	pipelineDelay := flow.GetPipelineDelay(l.evaluator.LockCount())
 	switch {
 	case entrySize >= targetEntrySize:
 		l.flush()
 	case l.isFlushPosted || l.isRoundEmpty():
 	case !l.open.isUrgent && len(l.open.reads) == 0 && (entrySize == 0 || len(l.blockedReads) == 0):
 		l.setTimer(&l.isDeferralTimerSet, maxDeferral, func(l *leader) { l.open.isUrgent = !l.isRoundEmpty() })
-	case l.inFlightCount == 0 || l.now-l.flushedAt >= pipelineDelay:
-		l.isFlushPosted = true
-		l.machine.loop.Post(func() {
-			l.isFlushPosted = false
-			l.run(l.flush)
-		})
+	default:
+		l.scheduleUrgentFlush()
 	}
+}
+
+func (l *leader) scheduleUrgentFlush() {
+	var flushTime time.Duration
+	if l.inFlightCount > 0 {
+		flushTime = flow.GetNextRoundTime(l.flushedAt, l.evaluator.LockCount())
+	}
+	if l.open.loadDeadline = cmp.Or(l.open.loadDeadline, l.now+maxLoadWait); l.isLoading {
+		flushTime = max(flushTime, l.open.loadDeadline)
+	}
+	if l.now < flushTime {
+		l.setTimer(&l.isFlushTimerSet, flushTime-l.now, func(*leader) {})
+		return
+	}
+	l.isFlushPosted = true
+	l.machine.loop.Post(func() {
+		l.isFlushPosted = false
+		l.run(l.flush)
+	})
 }
 
 func (l *leader) isRoundEmpty() bool {
