@@ -2,35 +2,42 @@ package flow
 
 import "time"
 
-// Every batching delay grows with the load, so an idle cluster adds none.
+// Every batching delay grows with the rate, so a lightly loaded cluster adds none. The number of
+// requests in flight would also grow with the network's latency (journal/round-trips.md).
 const (
 	minBatchedRequestCount = 16
 	clientGatherTime       = 500 * time.Microsecond
 
-	gatherTimePerTransaction = 15 * time.Microsecond
-	maxLoadGatherTime        = 2 * time.Millisecond
-	// MinGatherTime is the shortest delay that is worth a timer.
-	MinGatherTime = 300 * time.Microsecond
+	// gatherTimePerRate is the gather time for each transaction per second.
+	gatherTimePerRate = 150 * time.Nanosecond
+	maxLoadGatherTime = 2 * time.Millisecond
+	// MinGatherTime is the shortest delay that is worth a timer, which may fire 1 ms late.
+	MinGatherTime = 500 * time.Microsecond
 
 	// For wideFanOut nodes, commands gather for one reply latency (journal/scale.md).
+	// Below narrowFanOut nodes, the time falls with the square of their number.
 	wideFanOut          = 96
+	narrowFanOut        = 12
 	maxFanOutGatherTime = 150 * time.Millisecond
 
-	pipelineDelayPerLock = 20 * time.Microsecond
-	maxPipelineDelay     = 3 * time.Millisecond
+	// From pacedCommandRate on, a node's rounds overlap only at intervals of roundPeriod,
+	// and from half of that rate at half of that interval.
+	pacedCommandRate = 10_000
+	roundPeriod      = 3 * time.Millisecond
 )
 
 // GetLoadGatherTime returns the time between the flushes of a coordinator loop
-// with activeCount transactions in flight.
-func GetLoadGatherTime(activeCount int) time.Duration {
-	return min(time.Duration(activeCount)*gatherTimePerTransaction, maxLoadGatherTime)
+// that starts transactionRate transactions per second.
+func GetLoadGatherTime(transactionRate int) time.Duration {
+	return min(time.Duration(transactionRate)*gatherTimePerRate, maxLoadGatherTime)
 }
 
 // GetFanOutGatherTime returns the time between flushes to nodeCount nodes. A flush
 // costs a packet per node and a Raft round per shard whatever it carries, so a wide
 // fan-out flushes less often, and still less when the cluster answers slowly.
 func GetFanOutGatherTime(replyLatency time.Duration, nodeCount int) time.Duration {
-	return min(replyLatency*time.Duration(nodeCount)/wideFanOut, maxFanOutGatherTime)
+	weight := nodeCount * min(nodeCount, narrowFanOut)
+	return min(replyLatency*time.Duration(weight)/(wideFanOut*narrowFanOut), maxFanOutGatherTime)
 }
 
 // UpdateReplyLatency returns the moving average after sample. It limits sample, so
@@ -39,16 +46,18 @@ func UpdateReplyLatency(average, sample time.Duration) time.Duration {
 	return average + (min(sample, 2*average+time.Millisecond)-average)/64
 }
 
-// GetNextRoundTime returns when a leader with lockCount locks, whose last round started at
-// startedAt, may start another beside it. A busy shard thus makes larger, cheaper entries.
+// GetNextRoundTime returns when a leader whose last round started at startedAt may start
+// another beside it. commandRate counts the node's commands per second that a caller waits for.
 // The times are multiples of a period, so that a node's shards share packets and fsyncs.
-func GetNextRoundTime(startedAt time.Duration, lockCount int) time.Duration {
-	for period := maxPipelineDelay; period >= MinGatherTime; period /= 2 {
-		if period <= time.Duration(lockCount)*pipelineDelayPerLock {
-			return startedAt - startedAt%period + period
-		}
+func GetNextRoundTime(startedAt time.Duration, commandRate int) time.Duration {
+	period := roundPeriod
+	switch {
+	case commandRate < pacedCommandRate/2:
+		return startedAt
+	case commandRate < pacedCommandRate:
+		period /= 2
 	}
-	return startedAt
+	return startedAt - startedAt%period + period
 }
 
 // GetClientGatherTime returns a client's pause after each message while it has

@@ -219,7 +219,7 @@ func newWideHarness(t *testing.T, shardCount int) (h *harness, requests []*reque
 
 func TestGatherTimeFollowsFanOutAndLatency(t *testing.T) {
 	const latency = 8 * time.Millisecond
-	for shardCount, expected := range map[int]time.Duration{6: latency / 16, 96: latency} {
+	for shardCount, expected := range map[int]time.Duration{6: latency / 32, 12: latency / 8, 96: latency} {
 		h, requests := newWideHarness(t, shardCount)
 		for range 1000 / shardCount {
 			h.sendRequests(defaultTimeout, requests...)

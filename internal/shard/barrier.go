@@ -32,7 +32,9 @@ type barrier struct {
 	inFlightCount  int
 	unappliedBytes int
 	flushedAt      time.Duration
-	sampler        metrics.Sampler
+	// nodeCommandRate is the result of the last Service.countCommands.
+	nodeCommandRate int
+	sampler         metrics.Sampler
 	// sampledArrivals are the times of receipt of some prewrites of the open round.
 	sampledArrivals    []time.Duration
 	compressed         []byte
@@ -80,7 +82,7 @@ func (l *leader) scheduleFlush() {
 func (l *leader) scheduleUrgentFlush() {
 	var flushTime time.Duration
 	if l.inFlightCount > 0 {
-		flushTime = flow.GetNextRoundTime(l.flushedAt, l.evaluator.LockCount())
+		flushTime = flow.GetNextRoundTime(l.flushedAt, l.nodeCommandRate)
 	}
 	if l.open.loadDeadline = cmp.Or(l.open.loadDeadline, l.now+maxLoadWait); l.isLoading {
 		flushTime = max(flushTime, l.open.loadDeadline)

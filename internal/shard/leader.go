@@ -105,14 +105,17 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		// a quorum attracts no traffic.
 		l.open.replies.getMessage(l, from)
 		l.open.isUrgent = l.open.isUrgent || len(commands) == 0
+		urgentCount := 0
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
-			l.handleGroup(from, &reader)
+			urgentCount += l.handleGroup(from, &reader)
 		}
+		l.nodeCommandRate = l.machine.service.countCommands(l.now, urgentCount)
 	})
 }
 
 // handleGroup handles the next few commands, whose cache misses then overlap.
-func (l *leader) handleGroup(from client, reader *wire.Reader) {
+// It returns the number that a caller waits for.
+func (l *leader) handleGroup(from client, reader *wire.Reader) (urgentCount int) {
 	var commands [prefetch.GroupSize]*kv.Command
 	count := 0
 	for count < len(commands) && reader.Len() > 0 {
@@ -130,8 +133,12 @@ func (l *leader) handleGroup(from client, reader *wire.Reader) {
 	}
 	l.evaluator.Prefetch(commands[:count])
 	for i := range count {
+		if !l.group[i].Op.IsBackground() {
+			urgentCount++
+		}
 		l.handleRequest(&l.group[i])
 	}
+	return urgentCount
 }
 
 // refuseInvalid answers, so that the router does not repeat the command until its deadline.

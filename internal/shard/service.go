@@ -3,7 +3,9 @@ package shard
 import (
 	"cmp"
 	"sync"
+	"time"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
@@ -46,6 +48,9 @@ type Service struct {
 
 	mutex    sync.RWMutex
 	machines map[keyspace.ShardID]*machine
+
+	commandsMutex sync.Mutex
+	commands      flow.RateMeter
 }
 
 // NewService returns a Service that handles transport.ChannelShardRequest.
@@ -76,6 +81,14 @@ func (s *Service) removeMachine(m *machine) {
 	if s.machines[m.id] == m {
 		delete(s.machines, m.id)
 	}
+}
+
+// countCommands records commands that a caller waits for, and returns their rate on this node.
+func (s *Service) countCommands(now time.Duration, commandCount int) (commandRate int) {
+	s.commandsMutex.Lock()
+	defer s.commandsMutex.Unlock()
+	s.commands.Add(now, commandCount)
+	return s.commands.GetRate(now)
 }
 
 // client is the router that sent a command. The zero client is the shard itself.

@@ -132,6 +132,7 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
 func (t *transaction) Start() {
 	w := t.worker
 	w.activeCount++
+	w.starts.Add(w.now, 1)
 	if t.keyWindow != nil {
 		t.keyWindow.Acquire()
 	}

@@ -30,6 +30,7 @@ type worker struct {
 	openBatch *batch
 	exhausted exhaustedKeys
 
+	starts           flow.RateMeter
 	flushedAt        time.Duration
 	isFlushScheduled bool
 }
@@ -62,7 +63,7 @@ func (w *worker) scheduleFlush() {
 	if !w.router.HasQueuedCommands() {
 		return
 	}
-	gatherTime := max(flow.GetLoadGatherTime(w.activeCount), w.router.GetGatherTime())
+	gatherTime := max(flow.GetLoadGatherTime(w.starts.GetRate(w.now)), w.router.GetGatherTime())
 	remaining := w.flushedAt + gatherTime - w.now
 	switch {
 	case gatherTime >= flow.MinGatherTime && remaining <= 0:

@@ -61,9 +61,9 @@ var flowRules = []struct {
 	{"few probes in all", "internal/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"flow/retry.go", "*probeIntervalPerShard", "*0"}},
 	{"unapplied bytes", "internal/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"flow/leader.go", "> MaxUnappliedBytes", "< 0"}},
 	{"queued loads", "internal/shard/TestLeaderDropsPrewritesAtItsLimitOfLoads", edit{"flow/leader.go", "> MaxQueuedLoads", "< 0"}},
-	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerTransaction = 15", "gatherTimePerTransaction = 0"}},
+	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerRate = 150", "gatherTimePerRate = 0"}},
 	{"gathering by fan-out", "test/sim/TestWideFanOutFlushesLessOften", edit{"flow/batching.go", "maxFanOutGatherTime = 150", "maxFanOutGatherTime = 0"}},
-	{"pipeline delay", batchingTrace, edit{"flow/batching.go", "pipelineDelayPerLock = 20", "pipelineDelayPerLock = 0"}},
+	{"pipeline delay", batchingTrace, edit{"flow/batching.go", "pacedCommandRate = 10_000", "pacedCommandRate = 1 << 30"}},
 	{"clients back off", "internal/flow/TestRefusedClientsResendLittle", edit{"flow/retry.go", "if wasRefused", "if false"}},
 }
 
