@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/metrics"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
@@ -36,7 +37,7 @@ var (
 
 	requestSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_oracle_request_seconds", Help: "Time from the first call of a timestamp request to its reply.",
-		Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
+		Buckets: metrics.LatencyBuckets,
 	})
 )
 
