@@ -12,9 +12,10 @@ const (
 	MaxReadKeys = 1 << 18
 	// maxRunningScans of MaxScanRows leave half of MaxReadKeys to other reads.
 	maxRunningScans = 32
-	// A period is slow if over an eighth of its transactions took slowLatency.
+	// A period is slow if over an eighth of its transactions took slowLatency. Scans that meet
+	// on one server make the slowest take three times as long.
 	scanPeriod  = 50 * time.Millisecond
-	slowLatency = 25 * time.Millisecond
+	slowLatency = 16 * time.Millisecond
 	// idleTimeout after the last transaction, only maxRunningScans limits scans.
 	idleTimeout = time.Second
 )
