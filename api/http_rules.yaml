@@ -41,6 +41,9 @@ http:
     - selector: jorvik.v1.CatalogService.AdjustStock
       post: /v1/items:adjust
       body: "*"
+    - selector: jorvik.v1.CatalogService.SetAvailability
+      post: /v1/items:setAvailability
+      body: "*"
     - selector: jorvik.v1.CatalogService.AdjustBalance
       post: /v1/accounts:adjust
       body: "*"

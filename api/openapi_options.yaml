@@ -28,5 +28,7 @@ openapiOptions:
       option: {jsonSchema: {required: [shopper_id, balance]}}
     - message: jorvik.v1.AdjustStockRequest
       option: {jsonSchema: {required: [request_id, item_id, delta]}}
+    - message: jorvik.v1.SetAvailabilityRequest
+      option: {jsonSchema: {required: [request_id, item_ids]}}
     - message: jorvik.v1.AdjustBalanceRequest
       option: {jsonSchema: {required: [request_id, shopper_id, delta]}}

@@ -32,6 +32,13 @@ func (c *Client) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockR
 	return response.GetCommitTs(), err
 }
 
+// SetAvailability replaces the window and the pause of items, atomically and once per request ID.
+// An absent item gives codes.NotFound, which is final for that request ID.
+func (c *Client) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (commitTS uint64, err error) {
+	response, err := c.catalogService.SetAvailability(ctx, request, writeCall{})
+	return response.GetCommitTs(), err
+}
+
 // AdjustBalance is AdjustStock for an account's balance.
 func (c *Client) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (commitTS uint64, err error) {
 	response, err := c.catalogService.AdjustBalance(ctx, request, writeCall{})

@@ -19,11 +19,11 @@ type catalogTable struct {
 
 func newItemCommand() *cobra.Command {
 	table := catalogTable{name: "item", idFlag: "item-id", exampleID: "lamp"}
-	return newGroupCommand("item", "Read and adjust an item's stock",
+	return newGroupCommand("item", "Read an item, adjust its stock, or set when it is on sale",
 		table.newGetCommand(func(id string) *jorvikv1.ReadSnapshotRequest {
 			return &jorvikv1.ReadSnapshotRequest{ItemIds: []string{id}}
 		}),
-		table.newAdjustCommand("stock", csvimport.StockAdjustments))
+		table.newAdjustCommand("stock", csvimport.StockAdjustments), newSetAvailabilityCommand())
 }
 
 func newAccountCommand() *cobra.Command {
@@ -71,7 +71,7 @@ func formatCatalogRow(snapshot *jorvikv1.ReadSnapshotResponse) (proto.Message, s
 	switch {
 	case len(snapshot.Items) > 0:
 		item := snapshot.Items[0]
-		return item, fmt.Sprintf("item_id\t%s\nstock\t%d\ntotal_supplied\t%d", item.ItemId, item.Stock, item.TotalSupplied)
+		return item, fmt.Sprintf("item_id\t%s\nstock\t%d\ntotal_supplied\t%d%s", item.ItemId, item.Stock, item.TotalSupplied, formatAvailability(item))
 	case len(snapshot.Accounts) > 0:
 		account := snapshot.Accounts[0]
 		return account, fmt.Sprintf("shopper_id\t%s\nbalance\t%d\ntotal_funded\t%d", account.ShopperId, account.Balance, account.TotalFunded)
@@ -95,12 +95,15 @@ func (t catalogTable) newAdjustCommand(counterName string, schema csvimport.Sche
 		if err != nil {
 			return fmt.Errorf("request %q: %w", adjustment.ID, err)
 		}
-		return flags.writeResult(cmd, &jorvikv1.AdjustStockResponse{CommitTs: commitTS},
-			fmt.Sprintf("request_id\t%s\noutcome\tcommitted\ncommit_ts\t%d", adjustment.ID, commitTS))
+		return flags.writeResult(cmd, &jorvikv1.AdjustStockResponse{CommitTs: commitTS}, formatCommittedRequest(adjustment.ID, commitTS))
 	})
 	cmd.Flags().StringVar(&adjustment.ID, "request-id", "", "unique `ID` of the adjustment, which makes repeating it safe")
 	cmd.Flags().StringVar(&adjustment.Target, t.idFlag, "", "`ID` of the "+t.name)
 	cmd.Flags().Int64Var(&adjustment.Value, "delta", 0, "add `N`, which may be negative, to the "+counterName)
 	requireFlags(cmd, "request-id", t.idFlag, "delta")
 	return cmd
+}
+
+func formatCommittedRequest(requestID string, commitTS uint64) string {
+	return fmt.Sprintf("request_id\t%s\noutcome\tcommitted\ncommit_ts\t%d", requestID, commitTS)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/jorvik-market/jorvik/internal/cli"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
@@ -103,5 +104,10 @@ func decodeJSON[Value any](t *testing.T, result commandResult) (value Value) {
 // getField returns one field of a command's JSON output.
 func (s shell) getField(commandLine, name string) string {
 	s.t.Helper()
-	return decodeJSON[map[string]string](s.t, s.run(0, commandLine+" --json"))[name]
+	return getStringField(s.t, s.run(0, commandLine+" --json"), name)
+}
+
+func getStringField(t *testing.T, result commandResult, name string) string {
+	t.Helper()
+	return decodeJSON[*structpb.Struct](t, result).GetFields()[name].GetStringValue()
 }

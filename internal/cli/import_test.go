@@ -98,7 +98,7 @@ func TestImportAppliesAdjustmentsInFileOrder(t *testing.T) {
 func TestExportHasNoFormulaAndImportsToTheSameIDs(t *testing.T) {
 	s := newShell(t)
 	s.runWithInput(0, "item_id,stock\n=@1+1,1\n-@,2\n''=@,3\n\"@a,\"\"b\"\"\",4\n' @ ',5\n", "import items -")
-	assert.Equal(t, "5", decodeJSON[map[string]string](t, s.run(0, "item get --json --item-id", s.expand(" @ ")))["stock"])
+	assert.Equal(t, "5", getStringField(t, s.run(0, "item get --json --item-id", s.expand(" @ ")), "stock"))
 
 	path := filepath.Join(t.TempDir(), "items.csv")
 	s.run(0, "export items --output", path)

@@ -70,6 +70,18 @@ func TestAdjustIsAppliedOncePerRequestID(t *testing.T) {
 	assert.Contains(t, s.run(1, "item get --item-id @missing").stderr, "does not exist")
 }
 
+func TestSetAvailabilityRejectsOrdersUntilItIsRemoved(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	const place = "order place --shopper-id @alice --item @lamp --amount 1 --json --order-id "
+	assert.Contains(t, s.run(2, "item set-availability --request-id @1 --item-id @lamp --opens-at 2130-11-11").stderr, "--opens-at")
+	s.run(0, "item set-availability --request-id @1 --item-id @lamp --item-id @rug --opens-at 2130-11-11T01:00:00+01:00")
+	assert.Regexp(t, `opens_at +2130-11-11T00:00:00.000Z`, s.run(0, "item get --item-id @rug").stdout)
+	assert.Contains(t, s.run(1, place+"@early").stdout, "NOT_ON_SALE")
+	s.run(0, "item set-availability --request-id @2 --item-id @lamp")
+	s.run(0, place+"@later")
+}
+
 func TestStatusListsTheProcessesOfTheCluster(t *testing.T) {
 	s := newShell(t)
 	type clusterStatus struct {

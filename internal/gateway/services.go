@@ -95,6 +95,10 @@ func (s catalogServer) AdjustStock(ctx context.Context, request *jorvikv1.Adjust
 	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustStock, request)
 }
 
+func (s catalogServer) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (*jorvikv1.SetAvailabilityResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.SetAvailability, request)
+}
+
 func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (*jorvikv1.AdjustBalanceResponse, error) {
 	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
 }

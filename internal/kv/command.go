@@ -112,6 +112,8 @@ type Command struct {
 	CommitTS keyspace.Timestamp
 	// HasWaited is set if one of the attempt's prewrites waited for a lock.
 	HasWaited bool
+	// IsPushed is set by the leader once its commit floor is from after the command's arrival.
+	IsPushed bool
 	// EncodedLock is set by Decode for a prewrite.
 	EncodedLock []byte
 }

@@ -47,7 +47,7 @@ func (l *Lock) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(l.Kind), l.RetryCount)
 	buffer = wire.AppendUvarint(buffer, l.StartTS-l.Priority)
 	buffer = wire.AppendBytes(buffer, l.Primary)
-	if l.Kind.IsCounter() {
+	if l.Kind.IsCounter() && l.Kind != SetGate {
 		buffer = wire.AppendVarint(wire.AppendVarint(buffer, l.Delta), l.Bound)
 	} else {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, l.Value), l.Expected)
@@ -75,7 +75,7 @@ func (l *Lock) Decode(encoded []byte) error {
 	l.RetryCount = reader.Byte()
 	l.Priority = l.StartTS - keyspace.Timestamp(reader.Uvarint())
 	l.Primary = reader.Bytes()
-	if l.Kind.IsCounter() {
+	if l.Kind.IsCounter() && l.Kind != SetGate {
 		l.Delta, l.Bound, l.Value, l.Expected = reader.Varint(), reader.Varint(), nil, nil
 	} else {
 		l.Delta, l.Bound, l.Value, l.Expected = 0, 0, readValue(&reader), reader.Bytes()
@@ -87,7 +87,12 @@ func (l *Lock) Decode(encoded []byte) error {
 	if reader.Len() > 0 {
 		l.MinCommitTS = l.StartTS + keyspace.Timestamp(reader.Uvarint())
 	}
-	if l.Kind < Insert || l.Kind > AddOrCreate || !IsValidKey(l.GetPrimary()) {
+	if l.Kind == SetGate {
+		if _, err := DecodeGate(l.Value); err != nil {
+			reader.Fail()
+		}
+	}
+	if l.Kind < Insert || l.Kind > SetGate || !IsValidKey(l.GetPrimary()) {
 		reader.Fail()
 	}
 	return reader.Err()

@@ -16,17 +16,19 @@ const (
 	Put
 	// CreateCounter creates a counter with the value Delta if there is none.
 	CreateCounter
-	// Add adds Delta to an existing counter, within Bound.
+	// Add adds Delta to an existing counter, within Bound. A decrement needs the counter's Gate to be open.
 	Add
-	// AddOrCreate is Add on a counter that counts as 0 while it is absent.
+	// AddOrCreate is Add on a counter that counts as 0 while it is absent. It ignores the Gate.
 	AddOrCreate
+	// SetGate replaces an existing counter's Gate with the encoded one in Value. It needs keyspace.ClusterVersion2.
+	SetGate
 )
 
 // IsCounter reports whether the kind applies to counters.
 func (k MutationKind) IsCounter() bool { return k >= CreateCounter }
 
 // IsEscrow reports whether the kind takes a shared escrow lock.
-func (k MutationKind) IsEscrow() bool { return k >= Add }
+func (k MutationKind) IsEscrow() bool { return k == Add || k == AddOrCreate }
 
 // Mutation is one key's part of a transaction.
 type Mutation struct {

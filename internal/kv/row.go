@@ -19,7 +19,7 @@ type Row struct {
 	Kind RowKind
 	// CommitTS is that of the version of a RowValue.
 	CommitTS keyspace.Timestamp
-	// Value is the content of a RowValue or a RowFence.
+	// Value is the content of a RowValue or a RowFence, or the encoded Gate of a RowCounter, if it has had one.
 	Value   []byte
 	Counter int64
 }

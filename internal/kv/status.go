@@ -37,4 +37,6 @@ const (
 	// StatusInvalid means that a field of the command is outside its limits. The
 	// command had no effect, and repeating it will not help.
 	StatusInvalid
+	// StatusClosed means that the counter's Gate refuses the decrement.
+	StatusClosed
 )

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -20,6 +21,9 @@ const (
 	// cellCounter is a run of deltas, stored at the index of its checkpoint or one below.
 	cellCounter
 )
+
+// cellHasGate is set in the kind of a counter that has ever had a gate.
+const cellHasGate byte = 0x80
 
 // undatedFenceVersion is that of every fence of format version 1.
 const undatedFenceVersion = math.MaxUint64
@@ -39,7 +43,7 @@ func getCellKind(cell storage.Cell) byte {
 	if len(cell.Value) == 0 {
 		return 0
 	}
-	return cell.Value[0]
+	return cell.Value[0] &^ cellHasGate
 }
 
 func newMalformedCellError(cell storage.Cell) error {
@@ -65,6 +69,8 @@ type counterState struct {
 	// maxCommitTS is the highest commit_ts of that delta and all before it. It is
 	// zero if the counter does not exist.
 	maxCommitTS keyspace.Timestamp
+	// gate is an encoded kv.Gate, or nil if there has never been one.
+	gate []byte
 }
 
 // delta is the sum of the changes to a counter at one commit_ts (S10).
@@ -73,11 +79,13 @@ type delta struct {
 	amount   int64
 	// creates is set if the counter does not exist below commitTS.
 	creates bool
+	// formerGate is set if the gate has changed at commitTS.
+	formerGate []byte
 }
 
 // merge adds other to the delta if they share a commit_ts.
 func (d *delta) merge(other delta) bool {
-	if d.commitTS != other.commitTS {
+	if d.commitTS != other.commitTS || d.formerGate != nil || other.formerGate != nil {
 		return false
 	}
 	d.amount += other.amount
@@ -86,7 +94,10 @@ func (d *delta) merge(other delta) bool {
 }
 
 func (c counterState) appendHeader(buffer []byte) []byte {
-	return wire.AppendUint64(wire.AppendVarint(append(buffer, cellCounter), c.value), c.maxCommitTS)
+	if c.gate == nil {
+		return wire.AppendUint64(wire.AppendVarint(append(buffer, cellCounter), c.value), c.maxCommitTS)
+	}
+	return wire.AppendBytes(wire.AppendUint64(wire.AppendVarint(append(buffer, cellCounter|cellHasGate), c.value), c.maxCommitTS), c.gate)
 }
 
 func (c counterState) appendDelta(buffer []byte, d delta) []byte {
@@ -94,7 +105,11 @@ func (c counterState) appendDelta(buffer []byte, d delta) []byte {
 	if d.creates {
 		age |= 1
 	}
-	return wire.AppendVarint(wire.AppendUvarint(buffer, age), d.amount)
+	buffer = wire.AppendVarint(wire.AppendUvarint(buffer, age), d.amount)
+	if c.gate != nil && d.amount == 0 {
+		buffer = wire.AppendBytes(buffer, d.formerGate)
+	}
+	return buffer
 }
 
 // decodeCounter returns a counter cell's header and a reader of its deltas, which
@@ -102,7 +117,24 @@ func (c counterState) appendDelta(buffer []byte, d delta) []byte {
 func decodeCounter(value []byte) (counterState, wire.Reader) {
 	reader := wire.NewReader(value[1:])
 	state := counterState{value: reader.Varint(), maxCommitTS: keyspace.Timestamp(reader.Uint64())}
+	if value[0]&cellHasGate != 0 {
+		if state.gate = readGate(&reader); state.gate == nil {
+			reader.Fail()
+		}
+	}
 	return state, reader
+}
+
+// readGate returns nil for an empty field.
+func readGate(reader *wire.Reader) []byte {
+	encoded := reader.Bytes()
+	if len(encoded) == 0 {
+		return nil
+	}
+	if _, err := kv.DecodeGate(encoded); err != nil {
+		reader.Fail()
+	}
+	return encoded
 }
 
 func (c counterState) readDelta(reader *wire.Reader) delta {
@@ -110,7 +142,11 @@ func (c counterState) readDelta(reader *wire.Reader) delta {
 	if age>>1 > uint64(c.maxCommitTS) {
 		reader.Fail()
 	}
-	return delta{commitTS: c.maxCommitTS - keyspace.Timestamp(age>>1), creates: age&1 != 0, amount: reader.Varint()}
+	change := delta{commitTS: c.maxCommitTS - keyspace.Timestamp(age>>1), creates: age&1 != 0, amount: reader.Varint()}
+	if c.gate != nil && change.amount == 0 {
+		change.formerGate = readGate(reader)
+	}
+	return change
 }
 
 // appendMergedCounter appends one cell value with the deltas of cells, which

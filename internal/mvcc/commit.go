@@ -45,7 +45,11 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 		}
 		e.commits.add(row, lock.StartTS, commitTS, now)
 	}
-	e.effects.addCommit(lock, commitTS, row.counter)
+	if lock.Kind == kv.SetGate {
+		e.commitGate(lock, commitTS, now)
+	} else {
+		e.effects.addCommit(lock, commitTS, &row.counter)
+	}
 	e.pinUntilApplied(row)
 	e.removeLock(lock)
 }

@@ -1,13 +1,18 @@
 package mvcc
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
 
 const (
 	cacheSegmentCount = 256
 	cacheWayCount     = 4
 	// maxCachedKeySize makes a cachedCounter one cache line. Longer keys are read
 	// from the write buffer or the store.
-	maxCachedKeySize = 47
+	maxCachedKeySize = 46
+	maxCachedGates   = 1 << 16
 )
 
 // counterCache remembers the counters of rows that are no longer pinned. It has
@@ -16,14 +21,18 @@ const (
 type counterCache struct {
 	segments       [][]cacheSet
 	maxSegmentSets int
+	// gates completes the entries with hasGate. One that it lacks is a miss.
+	gates map[string][]byte
 }
 
 type cacheSet [cacheWayCount]cachedCounter
 
 type cachedCounter struct {
-	state   counterState
-	keySize uint8
-	key     [maxCachedKeySize]byte
+	value       int64
+	maxCommitTS keyspace.Timestamp
+	hasGate     bool
+	keySize     uint8
+	key         [maxCachedKeySize]byte
 }
 
 func (c *cachedCounter) getKey() []byte { return c.key[:c.keySize] }
@@ -57,7 +66,13 @@ func (c *counterCache) findSet(hash uint64) *cacheSet {
 func (c *counterCache) get(key []byte, hash uint64) (counterState, bool) {
 	if set := c.findSet(hash); set != nil {
 		if entry := set.find(key); entry != nil {
-			return entry.state, entry.keySize != 0
+			state := counterState{value: entry.value, maxCommitTS: entry.maxCommitTS}
+			if entry.hasGate {
+				state.gate = c.gates[string(key)]
+			}
+			if entry.keySize != 0 && entry.hasGate == (state.gate != nil) {
+				return state, true
+			}
 		}
 	}
 	return counterState{}, false
@@ -82,13 +97,19 @@ func (c *counterCache) put(key []byte, hash uint64, state counterState) {
 	if entry == nil {
 		entry = getSet(*segment, hash).findLeastRecent()
 	}
-	entry.state, entry.keySize = state, uint8(copy(entry.key[:], key))
+	entry.value, entry.maxCommitTS, entry.keySize = state.value, state.maxCommitTS, uint8(copy(entry.key[:], key))
+	if entry.hasGate = state.gate != nil; entry.hasGate && !bytes.Equal(c.gates[string(key)], state.gate) {
+		if c.gates == nil || len(c.gates) >= maxCachedGates {
+			c.gates = map[string][]byte{}
+		}
+		c.gates[string(key)] = state.gate
+	}
 }
 
 func (s *cacheSet) findLeastRecent() *cachedCounter {
 	oldest := &s[0]
 	for i := range s {
-		if s[i].state.maxCommitTS < oldest.state.maxCommitTS {
+		if s[i].maxCommitTS < oldest.maxCommitTS {
 			oldest = &s[i]
 		}
 	}

@@ -135,7 +135,7 @@ func FuzzEffect(f *testing.F) {
 	seed.evaluator.CollectGarbage(5)
 	entry := effects(seed.evaluator.TakeEntry())
 	entry.addUnlock(3)
-	entry.addCommit(&Lock{slot: 4}, 9, counterState{})
+	entry.addCommit(&Lock{slot: 4}, 9, &counterState{})
 	entry.addCell(ruleKey, undatedFenceVersion, []byte{cellFence})
 	f.Add([]byte(entry))
 	f.Add([]byte{0})

@@ -21,6 +21,7 @@ const (
 	effectWriteCell                     // key, version, value
 	effectSetSafePoint                  // timestamp
 	effectCollect                       // timestamp
+	effectCommitGated                   // as effectCommitCounter, then the gate before the commit
 )
 
 // slotIndex is a lock's index in State.locks. The leader chooses it.
@@ -41,14 +42,20 @@ func (e *effects) addUnlock(slot slotIndex) {
 	*e = wire.AppendUvarint(append(*e, effectUnlock), slot)
 }
 
-func (e *effects) addCommit(lock *Lock, commitTS keyspace.Timestamp, after counterState) {
+// addCommit takes the counter after the commit, except that it has its former gate.
+func (e *effects) addCommit(lock *Lock, commitTS keyspace.Timestamp, after *counterState) {
 	kind := effectCommitValue
-	if lock.Kind.IsCounter() {
+	if after.gate != nil {
+		kind = effectCommitGated
+	} else if lock.Kind.IsCounter() {
 		kind = effectCommitCounter
 	}
 	*e = wire.AppendUvarint(wire.AppendUvarint(append(*e, kind), lock.slot), commitTS-lock.StartTS)
-	if kind == effectCommitCounter {
+	if kind != effectCommitValue {
 		*e = wire.AppendUvarint(wire.AppendVarint(*e, after.value), after.maxCommitTS-commitTS)
+	}
+	if kind == effectCommitGated {
+		*e = wire.AppendBytes(*e, after.gate)
 	}
 }
 
@@ -80,9 +87,12 @@ func (e *effect) decode(reader *wire.Reader) {
 		e.slot = slotIndex(reader.Uvarint())
 	case effectCommitValue:
 		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
-	case effectCommitCounter:
+	case effectCommitCounter, effectCommitGated:
 		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
-		e.counterValue, e.commitAge = reader.Varint(), reader.Uvarint()
+		e.counterValue, e.commitAge, e.value = reader.Varint(), reader.Uvarint(), nil
+		if e.kind == effectCommitGated {
+			e.value = reader.Bytes()
+		}
 	case effectWriteCell:
 		e.key, e.number, e.value = reader.Bytes(), reader.Uint64(), reader.Bytes()
 	case effectSetSafePoint, effectCollect:
@@ -131,7 +141,7 @@ func (s *State) applyEffect(e *effect) {
 		s.setLock(e.slot, e.value)
 	case effectUnlock:
 		s.takeLock(e.slot)
-	case effectCommitValue, effectCommitCounter:
+	case effectCommitValue, effectCommitCounter, effectCommitGated:
 		s.applyCommit(e)
 	case effectWriteCell:
 		s.flushDelta()
@@ -154,11 +164,15 @@ func (s *State) applyCommit(e *effect) {
 		return
 	}
 	change := delta{commitTS: commitTS, amount: lock.Delta, creates: lock.Kind == kv.CreateCounter}
+	gate := e.value
+	if lock.Kind == kv.SetGate {
+		change.formerGate, gate = gate, lock.Value
+	}
 	if !bytes.Equal(s.pending.key, lock.Key) || !s.pending.merge(change) {
 		s.flushDelta()
 		s.pending.key, s.pending.delta = lock.Key, change
 	}
-	s.pending.after = counterState{value: e.counterValue, maxCommitTS: commitTS + keyspace.Timestamp(e.commitAge)}
+	s.pending.after = counterState{value: e.counterValue, maxCommitTS: commitTS + keyspace.Timestamp(e.commitAge), gate: gate}
 }
 
 // pendingDelta sums consecutive commits on one counter at one commit_ts, so that

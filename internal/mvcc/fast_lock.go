@@ -43,8 +43,11 @@ func (f *Floors) ObserveRead(snapshotTS, pushTS keyspace.Timestamp) {
 	if pushTS == 0 {
 		f.RaiseStartFloor(snapshotTS)
 	}
-	f.commitFloor = max(f.commitFloor, pushTS)
+	f.Push(pushTS)
 }
+
+// Push makes every later lock commit at or above pushTS, which is issued for commits alone.
+func (f *Floors) Push(pushTS keyspace.Timestamp) { f.commitFloor = max(f.commitFloor, pushTS) }
 
 func (f *Floors) isClosed(startTS keyspace.Timestamp) bool {
 	_, isClosed := f.closed[startTS]

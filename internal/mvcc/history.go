@@ -30,7 +30,7 @@ func (h *History) addCell(cell storage.Cell) (needsMore bool, err error) {
 	switch getCellKind(cell) {
 	case cellCounter:
 		if state, deltas := decodeCounter(cell.Value); deltas.Err() == nil {
-			h.counter = state
+			h.counter, h.counter.gate = state, bytes.Clone(state.gate)
 			return false, nil
 		}
 	case cellFence:

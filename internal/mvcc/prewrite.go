@@ -25,6 +25,9 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
 	}
 	reply := e.checkLock(row, &command.Lock)
+	if reply.Status == kv.StatusOK && row.counter.gate != nil {
+		reply.Status = e.checkGate(row, command)
+	}
 	if reply.Status == kv.StatusOK {
 		lock := e.allocateLock()
 		e.addLock(row, lock, &command.Lock, now)
@@ -95,10 +98,15 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return MustWait
 	case request.Kind == kv.CreateCounter:
 		return kv.StatusOK
-	case request.Kind == kv.Add && !exists:
+	case request.Kind != kv.AddOrCreate && !exists:
 		return kv.StatusNotFound
 	case e.commits.mayContain(row, request.StartTS):
 		return kv.StatusConflict
+	case first != nil && (request.Kind == kv.SetGate || first.Kind == kv.SetGate):
+		return MustWait
+	case row.isBehindGateChange(request):
+		pathGateAwaited.Record()
+		return MustWait
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
 	case isGrantable && row.DefersIncrements && request.IsIncrement():
@@ -117,5 +125,5 @@ func hasOlderLock(row *Row, request *kv.Lock) bool {
 	for lock != nil && lock.Priority >= request.Priority {
 		lock = lock.NextInRow()
 	}
-	return lock != nil
+	return lock != nil || row.isBehindGateChange(request)
 }

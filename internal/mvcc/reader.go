@@ -105,14 +105,16 @@ func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (n
 func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
 	state, deltas := decodeCounter(cell.Value)
 	if row.Kind == kv.RowAbsent {
-		row.Kind, row.Counter = kv.RowCounter, state.value
+		row.Kind, row.Counter, row.Value = kv.RowCounter, state.value, bytes.Clone(state.gate)
 	}
 	needsMore = state.maxCommitTS > snapshotTS
 	for needsMore && deltas.Len() > 0 {
 		switch change := state.readDelta(&deltas); {
 		case change.commitTS <= snapshotTS:
 		case change.creates:
-			row.Kind, row.Counter, needsMore = kv.RowAbsent, 0, false
+			row.Kind, row.Counter, row.Value, needsMore = kv.RowAbsent, 0, nil, false
+		case change.formerGate != nil: // Changes of the gate are exclusive, so they come newest first.
+			row.Value = bytes.Clone(change.formerGate)
 		default:
 			row.Counter -= change.amount
 		}

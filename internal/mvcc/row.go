@@ -17,9 +17,11 @@ type Row struct {
 	next     *Row
 	pinCount int32
 	isLoaded bool
-	// These two belong to the caller, which keeps the row's wait queue.
+	// These three belong to the caller, which keeps the row's wait queue.
 	DefersIncrements bool
 	WaiterCount      int32
+	// GateChangePriority is that of the oldest waiting SetGate, or zero.
+	GateChangePriority keyspace.Timestamp
 
 	locks lockList
 	// One lock is found without hashing; sharedCount others are in Evaluator.sharedLocks.

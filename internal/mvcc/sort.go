@@ -64,7 +64,7 @@ func (s *cellSorter) yieldGroup(group []storage.Cell, yield func(storage.Cell) b
 		for count < len(group) && compareCells(cell, group[count]) == 0 {
 			count++
 		}
-		if cell.Value[0] == cellCounter {
+		if getCellKind(cell) == cellCounter {
 			cell.Version = s.index
 			if count > 1 {
 				s.scratch = appendMergedCounter(s.scratch[:0], group[:count])

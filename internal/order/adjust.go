@@ -98,11 +98,11 @@ func (a *adjustment) buildMutations(primary []byte, initial int64) []kv.Mutation
 	if a.delta < 0 {
 		adjusted.Bound = -initial
 	}
-	return []kv.Mutation{
-		{Kind: kv.Insert, Key: primary, Value: a.encodeResult(adjustmentApplied)},
-		newAddition(keys.buildKey(a.kind.table, a.identifier), a.delta),
-		adjusted,
+	counter := newAddition(keys.buildKey(a.kind.table, a.identifier), a.delta)
+	if a.delta < 0 {
+		counter.Kind = kv.AddOrCreate // It exists, and an item's availability does not apply.
 	}
+	return []kv.Mutation{{Kind: kv.Insert, Key: primary, Value: a.encodeResult(adjustmentApplied)}, counter, adjusted}
 }
 
 func (a *adjustment) encodeResult(result adjustmentResult) []byte {

@@ -45,7 +45,7 @@ func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) [
 	buffer = wire.AppendBytes(append(buffer, backupFormatVersion, byte(row.Kind)), row.Key)
 	switch row.Kind {
 	case kv.RowCounter:
-		buffer = wire.AppendVarint(buffer, row.Counter)
+		buffer = append(wire.AppendVarint(buffer, row.Counter), row.Value...)
 	case kv.RowValue:
 		buffer = append(wire.AppendUint64(buffer, row.CommitTS), row.Value...)
 	default:
@@ -85,7 +85,7 @@ func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, err
 	row := kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
 	switch row.Kind {
 	case kv.RowCounter:
-		row.Counter = reader.Varint()
+		row.Counter, row.Value = reader.Varint(), append([]byte(nil), reader.Rest()...)
 	case kv.RowValue:
 		row.CommitTS, row.Value = keyspace.Timestamp(reader.Uint64()), reader.Rest()
 	case kv.RowFence:
@@ -132,6 +132,9 @@ func isStorableRow(row kv.Row) bool {
 		_, err = decodeInitial(identifier, row.Value)
 	case table == TableShopper && tag == tagHold && row.Kind == kv.RowValue:
 		_, err = decodeHoldRow(row)
+	case row.Kind == kv.RowCounter && len(row.Value) > 0:
+		_, err = kv.DecodeGate(row.Value)
+		return err == nil && table == TableStock && tag == tagNone && row.Counter >= 0
 	case isLedger && row.Kind == kv.RowCounter:
 		return tag == tagAdjusted || row.Counter >= 0 && (tag == tagNone || tag == tagPurchased && table == TableShopper)
 	default:

@@ -17,6 +17,12 @@ import (
 
 // CreateItems implements CatalogService.CreateItems.
 func (s *Service) CreateItems(request *jorvikv1.CreateItemsRequest, done func(*jorvikv1.CreateItemsResponse, error)) {
+	for index, item := range request.Items {
+		if item.GetOpensAt() != nil || item.GetClosesAt() != nil || item.GetPaused() {
+			done(nil, newInvalidError("items[%d] has opens_at, closes_at or paused, but a new item is on sale at once; create it with stock 0, then call SetAvailability and AdjustStock", index))
+			return
+		}
+	}
 	s.createLedgers(itemLedger, "items", len(request.Items), func(index int) (string, int64) {
 		return request.Items[index].GetItemId(), request.Items[index].GetStock()
 	}, func(existing []string, err error) {

@@ -101,7 +101,7 @@ func TestRejectionsMatchTheirMutations(t *testing.T) {
 		var keys arena
 		for index, mutation := range mutations {
 			var expectedKey []byte
-			switch reason, itemID := classifyRejection(request, index, false); reason {
+			switch reason, itemID := classifyRejection(request, index, kv.StatusOutOfBounds); reason {
 			case jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
 				expectedKey = keys.buildKey(TableStock, itemID)
 			case jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:

@@ -17,6 +17,7 @@ const ledgerKeyCount = 3
 type ledger struct {
 	identifier     string
 	counter, total int64
+	gate           kv.Gate
 }
 
 // ledgerKind describes the table of items or of accounts.
@@ -32,7 +33,8 @@ var (
 )
 
 func (l ledger) buildItem() *jorvikv1.Item {
-	return &jorvikv1.Item{ItemId: l.identifier, Stock: l.counter, TotalSupplied: l.total}
+	return &jorvikv1.Item{ItemId: l.identifier, Stock: l.counter, TotalSupplied: l.total,
+		OpensAt: formatTime(l.gate.OpensAt), ClosesAt: formatTime(l.gate.ClosesAt), Paused: l.gate.IsPaused}
 }
 
 func (l ledger) buildAccount() *jorvikv1.Account {
@@ -58,6 +60,11 @@ func decodeLedger(rows []kv.Row) (ledger, error) {
 	var err error
 	if result.total, err = decodeInitial(result.identifier, initial.Value); err != nil {
 		return ledger{}, err
+	}
+	if len(counter.Value) > 0 {
+		if result.gate, err = kv.DecodeGate(counter.Value); err != nil {
+			return ledger{}, newCorruptionError("availability of", result.identifier)
+		}
 	}
 	if len(rows) == ledgerKeyCount {
 		result.total += rows[1].Counter

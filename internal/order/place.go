@@ -168,7 +168,7 @@ type placement struct {
 }
 
 func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {
-	reason, itemID := classifyRejection(p.request, mutationIndex, failure == kv.StatusNotFound)
+	reason, itemID := classifyRejection(p.request, mutationIndex, failure)
 	if reason == jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED {
 		return nil
 	}
@@ -177,12 +177,16 @@ func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {
 
 // classifyRejection returns the business rule behind a failed mutation, or
 // UNSPECIFIED for the record and the hold, which have none.
-func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, isAbsent bool) (reason jorvikv1.RejectReason, itemID string) {
+func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, failure kv.Status) (reason jorvikv1.RejectReason, itemID string) {
 	selectReason := func(ifAbsent, otherwise jorvikv1.RejectReason) jorvikv1.RejectReason {
-		if isAbsent {
+		switch failure {
+		case kv.StatusNotFound:
 			return ifAbsent
+		case kv.StatusClosed:
+			return jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE
+		default:
+			return otherwise
 		}
-		return otherwise
 	}
 	balanceIndex := 1 + len(request.Lines)
 	if request.CouponCode != "" {

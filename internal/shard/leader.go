@@ -37,6 +37,7 @@ type leader struct {
 	loader
 	readQueue
 	waitQueues
+	pushQueue
 	// blockedReads wait for locks.
 	blockedReads []read
 	settlement
@@ -94,6 +95,7 @@ func (l *leader) run(task func()) {
 	task()
 	l.wakeWaiters()
 	l.startLoad()
+	l.startPush()
 	l.scheduleFlush()
 	l.scheduleTimers()
 }
@@ -205,7 +207,7 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 	if reply.Status == mvcc.MustWait {
 		return false
 	}
-	l.reply(r, reply)
+	l.finishEvaluation(r, reply)
 	if row.WaiterCount > 0 {
 		if r.Op.IsRollback() {
 			l.removePrewrites(row, r.StartTS)

@@ -51,7 +51,7 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
-	if added.isDecrement() {
+	if added.isDecrement() || added.isGateChange() {
 		l.updateDeferral(queue)
 	}
 }
@@ -61,16 +61,22 @@ func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 	q.row.WaiterCount = int32(len(q.waiters))
 }
 
-func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind == kv.Add && r.Delta < 0 }
+func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind.IsEscrow() && r.Delta < 0 }
+
+func (r *request) isGateChange() bool { return r.Op.IsPrewrite() && r.Kind == kv.SetGate }
 
 // updateDeferral makes new increments wait while decrements do. A waiter cannot be rejected while an
 // increment is locked, so overlapping restocks would keep it forever (journal/storms.md). Behind a
-// stale lock it cannot be rejected either, and needs the increments.
+// stale lock it cannot be rejected either, and needs the increments. A waiting SetGate defers all that is younger.
 func (l *leader) updateDeferral(queue *waitQueue) {
 	row, oldest := queue.row, queue.row.OldestLock()
-	wasDeferring := row.DefersIncrements
+	wasDeferring, formerPriority := row.DefersIncrements, row.GateChangePriority
+	row.GateChangePriority = 0
+	if index := slices.IndexFunc(queue.waiters, (*request).isGateChange); index >= 0 {
+		row.GateChangePriority = queue.waiters[index].Priority
+	}
 	row.DefersIncrements = (oldest == nil || !oldest.IsSettling) && slices.ContainsFunc(queue.waiters, (*request).isDecrement)
-	if wasDeferring && !row.DefersIncrements && len(queue.waiters) > 0 {
+	if (wasDeferring && !row.DefersIncrements || formerPriority != 0 && row.GateChangePriority != formerPriority) && len(queue.waiters) > 0 {
 		l.scheduleEvaluation(queue)
 	}
 }
@@ -121,7 +127,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
 		if reply.Status != mvcc.MustWait {
 			reply.HasWaited = true
-			l.reply(w, reply)
+			l.finishEvaluation(w, reply)
 		}
 		return reply.Status != mvcc.MustWait
 	})
@@ -132,11 +138,14 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 func (l *leader) pruneQueues() {
 	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r read) bool { return l.now-r.receivedAt > waiterTimeout })
 	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
+		waiterCount := len(queue.waiters)
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
+		if len(queue.waiters) < waiterCount {
+			l.updateDeferral(queue)
+		}
 		if len(queue.waiters) > 0 {
 			return false
 		}
-		queue.row.DefersIncrements = false
 		delete(l.queueByRow, queue.row)
 		l.evaluator.Unpin(queue.row)
 		return true

@@ -54,6 +54,7 @@ func newWorkload(c *cluster) *workload {
 		{2, w.cancelOrder},
 		{2, w.adjustStock},
 		{1, w.adjustBalance},
+		{1, w.setAvailability},
 		{1, w.createRows},
 		{4, w.readSnapshot},
 		{1, w.listRows},

@@ -90,6 +90,7 @@ const (
 	RejectReason_REJECT_REASON_ITEM_NOT_FOUND     RejectReason = 5
 	RejectReason_REJECT_REASON_COUPON_NOT_FOUND   RejectReason = 6
 	RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND  RejectReason = 7
+	RejectReason_REJECT_REASON_NOT_ON_SALE        RejectReason = 8 // The item is paused, or outside its window.
 )
 
 // Enum value maps for RejectReason.
@@ -103,6 +104,7 @@ var (
 		5: "REJECT_REASON_ITEM_NOT_FOUND",
 		6: "REJECT_REASON_COUPON_NOT_FOUND",
 		7: "REJECT_REASON_ACCOUNT_NOT_FOUND",
+		8: "REJECT_REASON_NOT_ON_SALE",
 	}
 	RejectReason_value = map[string]int32{
 		"REJECT_REASON_UNSPECIFIED":        0,
@@ -113,6 +115,7 @@ var (
 		"REJECT_REASON_ITEM_NOT_FOUND":     5,
 		"REJECT_REASON_COUPON_NOT_FOUND":   6,
 		"REJECT_REASON_ACCOUNT_NOT_FOUND":  7,
+		"REJECT_REASON_NOT_ON_SALE":        8,
 	}
 )
 
@@ -959,6 +962,9 @@ type Item struct {
 	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Stock         int64                  `protobuf:"varint,2,opt,name=stock,proto3" json:"stock,omitempty"`                                      // Required in JSON.
 	TotalSupplied int64                  `protobuf:"varint,3,opt,name=total_supplied,json=totalSupplied,proto3" json:"total_supplied,omitempty"` // Output only: starting stock plus adjustments.
+	OpensAt       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`                    // Output only: see SetAvailability.
+	ClosesAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`                 // Output only.
+	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`                                    // Output only.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1018,27 @@ func (x *Item) GetTotalSupplied() int64 {
 		return x.TotalSupplied
 	}
 	return 0
+}
+
+func (x *Item) GetOpensAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OpensAt
+	}
+	return nil
+}
+
+func (x *Item) GetClosesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosesAt
+	}
+	return nil
+}
+
+func (x *Item) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type Account struct {
@@ -2914,6 +2941,126 @@ func (x *AdjustStockResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+type SetAvailabilityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Shares its namespace with the Adjust calls.
+	ItemIds       []string               `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`       // 1 to 10,000.
+	OpensAt       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`       // Absent: on sale at once.
+	ClosesAt      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`    // Absent: on sale without an end.
+	Paused        bool                   `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAvailabilityRequest) Reset() {
+	*x = SetAvailabilityRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAvailabilityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAvailabilityRequest) ProtoMessage() {}
+
+func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
+func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *SetAvailabilityRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetAvailabilityRequest) GetItemIds() []string {
+	if x != nil {
+		return x.ItemIds
+	}
+	return nil
+}
+
+func (x *SetAvailabilityRequest) GetOpensAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OpensAt
+	}
+	return nil
+}
+
+func (x *SetAvailabilityRequest) GetClosesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosesAt
+	}
+	return nil
+}
+
+func (x *SetAvailabilityRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type SetAvailabilityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAvailabilityResponse) Reset() {
+	*x = SetAvailabilityResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAvailabilityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAvailabilityResponse) ProtoMessage() {}
+
+func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
+func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
 type AdjustBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2925,7 +3072,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3084,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3097,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -2983,7 +3130,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3142,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3155,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3080,11 +3227,14 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0fstate_commit_ts\x18\b \x01(\x04R\rstateCommitTs\x12\x17\n" +
 	"\asale_id\x18\t \x01(\tR\x06saleId\x127\n" +
 	"\tplaced_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\"\\\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\"\xe4\x01\n" +
 	"\x04Item\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05stock\x18\x02 \x01(\x03R\x05stock\x12%\n" +
-	"\x0etotal_supplied\x18\x03 \x01(\x03R\rtotalSupplied\"e\n" +
+	"\x0etotal_supplied\x18\x03 \x01(\x03R\rtotalSupplied\x125\n" +
+	"\bopens_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aopensAt\x127\n" +
+	"\tcloses_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x16\n" +
+	"\x06paused\x18\x06 \x01(\bR\x06paused\"e\n" +
 	"\aAccount\x12\x1d\n" +
 	"\n" +
 	"shopper_id\x18\x01 \x01(\tR\tshopperId\x12\x18\n" +
@@ -3236,6 +3386,15 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\aitem_id\x18\x02 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05delta\x18\x03 \x01(\x03R\x05delta\"2\n" +
 	"\x13AdjustStockResponse\x12\x1b\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xda\x01\n" +
+	"\x16SetAvailabilityRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
+	"\bitem_ids\x18\x02 \x03(\tR\aitemIds\x125\n" +
+	"\bopens_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aopensAt\x127\n" +
+	"\tcloses_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x16\n" +
+	"\x06paused\x18\x05 \x01(\bR\x06paused\"6\n" +
+	"\x17SetAvailabilityResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"j\n" +
 	"\x14AdjustBalanceRequest\x12\x1d\n" +
 	"\n" +
@@ -3249,7 +3408,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_REJECTED\x10\x02\x12\x1a\n" +
-	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\x9f\x02\n" +
+	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\xbe\x02\n" +
 	"\fRejectReason\x12\x1d\n" +
 	"\x19REJECT_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REJECT_REASON_SOLD_OUT\x10\x01\x12!\n" +
@@ -3258,7 +3417,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1cREJECT_REASON_LIMIT_EXCEEDED\x10\x04\x12 \n" +
 	"\x1cREJECT_REASON_ITEM_NOT_FOUND\x10\x05\x12\"\n" +
 	"\x1eREJECT_REASON_COUPON_NOT_FOUND\x10\x06\x12#\n" +
-	"\x1fREJECT_REASON_ACCOUNT_NOT_FOUND\x10\a*t\n" +
+	"\x1fREJECT_REASON_ACCOUNT_NOT_FOUND\x10\a\x12\x1d\n" +
+	"\x19REJECT_REASON_NOT_ON_SALE\x10\b*t\n" +
 	"\n" +
 	"OrderState\x12\x1b\n" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -3279,13 +3439,14 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
 	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
 	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
-	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xc9\x05\n" +
+	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xa3\x06\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
 	"\x0eCreateAccounts\x12 .jorvik.v1.CreateAccountsRequest\x1a!.jorvik.v1.CreateAccountsResponse\x12R\n" +
 	"\rCreateCoupons\x12\x1f.jorvik.v1.CreateCouponsRequest\x1a .jorvik.v1.CreateCouponsResponse\x12L\n" +
 	"\vAdjustStock\x12\x1d.jorvik.v1.AdjustStockRequest\x1a\x1e.jorvik.v1.AdjustStockResponse\x12R\n" +
-	"\rAdjustBalance\x12\x1f.jorvik.v1.AdjustBalanceRequest\x1a .jorvik.v1.AdjustBalanceResponse\x125\n" +
+	"\rAdjustBalance\x12\x1f.jorvik.v1.AdjustBalanceRequest\x1a .jorvik.v1.AdjustBalanceResponse\x12X\n" +
+	"\x0fSetAvailability\x12!.jorvik.v1.SetAvailabilityRequest\x1a\".jorvik.v1.SetAvailabilityResponse\x125\n" +
 	"\aGetItem\x12\x19.jorvik.v1.GetItemRequest\x1a\x0f.jorvik.v1.Item\x12F\n" +
 	"\tListItems\x12\x1b.jorvik.v1.ListItemsRequest\x1a\x1c.jorvik.v1.ListItemsResponse\x12O\n" +
 	"\fListAccounts\x12\x1e.jorvik.v1.ListAccountsRequest\x1a\x1f.jorvik.v1.ListAccountsResponse\x12L\n" +
@@ -3304,59 +3465,61 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
-	(OutcomeStatus)(0),             // 0: jorvik.v1.OutcomeStatus
-	(RejectReason)(0),              // 1: jorvik.v1.RejectReason
-	(OrderState)(0),                // 2: jorvik.v1.OrderState
-	(*OrderLine)(nil),              // 3: jorvik.v1.OrderLine
-	(*PlaceOrderRequest)(nil),      // 4: jorvik.v1.PlaceOrderRequest
-	(*PlaceOrderResponse)(nil),     // 5: jorvik.v1.PlaceOrderResponse
-	(*Outcome)(nil),                // 6: jorvik.v1.Outcome
-	(*PlaceOrdersRequest)(nil),     // 7: jorvik.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),    // 8: jorvik.v1.PlaceOrdersResponse
-	(*PlaceOrderResult)(nil),       // 9: jorvik.v1.PlaceOrderResult
-	(*ResolveOrderRequest)(nil),    // 10: jorvik.v1.ResolveOrderRequest
-	(*ResolveOrderResponse)(nil),   // 11: jorvik.v1.ResolveOrderResponse
-	(*GetOutcomeRequest)(nil),      // 12: jorvik.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),     // 13: jorvik.v1.GetOutcomeResponse
-	(*Order)(nil),                  // 14: jorvik.v1.Order
-	(*Item)(nil),                   // 15: jorvik.v1.Item
-	(*Account)(nil),                // 16: jorvik.v1.Account
-	(*Coupon)(nil),                 // 17: jorvik.v1.Coupon
-	(*HoldKey)(nil),                // 18: jorvik.v1.HoldKey
-	(*Hold)(nil),                   // 19: jorvik.v1.Hold
-	(*CaptureOrderRequest)(nil),    // 20: jorvik.v1.CaptureOrderRequest
-	(*CaptureOrderResponse)(nil),   // 21: jorvik.v1.CaptureOrderResponse
-	(*CancelOrderRequest)(nil),     // 22: jorvik.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),    // 23: jorvik.v1.CancelOrderResponse
-	(*ReadSnapshotRequest)(nil),    // 24: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),   // 25: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),        // 26: jorvik.v1.GetOrderRequest
-	(*GetItemRequest)(nil),         // 27: jorvik.v1.GetItemRequest
-	(*ListOrdersRequest)(nil),      // 28: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 29: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),     // 30: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),    // 31: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),       // 32: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 33: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),       // 34: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),      // 35: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),    // 36: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 37: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),     // 38: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),    // 39: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),     // 40: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),    // 41: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),  // 42: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil), // 43: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),   // 44: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),  // 45: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),     // 46: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),    // 47: jorvik.v1.AdjustStockResponse
-	(*AdjustBalanceRequest)(nil),   // 48: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),  // 49: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
+	(OutcomeStatus)(0),              // 0: jorvik.v1.OutcomeStatus
+	(RejectReason)(0),               // 1: jorvik.v1.RejectReason
+	(OrderState)(0),                 // 2: jorvik.v1.OrderState
+	(*OrderLine)(nil),               // 3: jorvik.v1.OrderLine
+	(*PlaceOrderRequest)(nil),       // 4: jorvik.v1.PlaceOrderRequest
+	(*PlaceOrderResponse)(nil),      // 5: jorvik.v1.PlaceOrderResponse
+	(*Outcome)(nil),                 // 6: jorvik.v1.Outcome
+	(*PlaceOrdersRequest)(nil),      // 7: jorvik.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),     // 8: jorvik.v1.PlaceOrdersResponse
+	(*PlaceOrderResult)(nil),        // 9: jorvik.v1.PlaceOrderResult
+	(*ResolveOrderRequest)(nil),     // 10: jorvik.v1.ResolveOrderRequest
+	(*ResolveOrderResponse)(nil),    // 11: jorvik.v1.ResolveOrderResponse
+	(*GetOutcomeRequest)(nil),       // 12: jorvik.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 13: jorvik.v1.GetOutcomeResponse
+	(*Order)(nil),                   // 14: jorvik.v1.Order
+	(*Item)(nil),                    // 15: jorvik.v1.Item
+	(*Account)(nil),                 // 16: jorvik.v1.Account
+	(*Coupon)(nil),                  // 17: jorvik.v1.Coupon
+	(*HoldKey)(nil),                 // 18: jorvik.v1.HoldKey
+	(*Hold)(nil),                    // 19: jorvik.v1.Hold
+	(*CaptureOrderRequest)(nil),     // 20: jorvik.v1.CaptureOrderRequest
+	(*CaptureOrderResponse)(nil),    // 21: jorvik.v1.CaptureOrderResponse
+	(*CancelOrderRequest)(nil),      // 22: jorvik.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),     // 23: jorvik.v1.CancelOrderResponse
+	(*ReadSnapshotRequest)(nil),     // 24: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),    // 25: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),         // 26: jorvik.v1.GetOrderRequest
+	(*GetItemRequest)(nil),          // 27: jorvik.v1.GetItemRequest
+	(*ListOrdersRequest)(nil),       // 28: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 29: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),      // 30: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),     // 31: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),        // 32: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),       // 33: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),        // 34: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),       // 35: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),     // 36: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),    // 37: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),      // 38: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),     // 39: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),      // 40: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),     // 41: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),   // 42: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),  // 43: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),    // 44: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),   // 45: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),      // 46: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),     // 47: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),  // 48: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil), // 49: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),    // 50: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),   // 51: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),   // 52: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3374,71 +3537,77 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	50, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	2,  // 16: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 17: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 18: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 19: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	18, // 20: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 21: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 22: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 23: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 24: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 25: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	2,  // 26: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 27: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 28: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 29: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 30: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 31: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 32: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 33: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 34: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	4,  // 35: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 36: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 37: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 38: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 39: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 40: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 41: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 42: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	28, // 43: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	30, // 44: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	32, // 45: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	40, // 46: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	42, // 47: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	44, // 48: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	46, // 49: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	48, // 50: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	27, // 51: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	34, // 52: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	36, // 53: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	38, // 54: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 55: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 56: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 57: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 58: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 59: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 60: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 61: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 62: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	29, // 63: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	31, // 64: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	33, // 65: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	41, // 66: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	43, // 67: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	45, // 68: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	47, // 69: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	49, // 70: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	15, // 71: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	35, // 72: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	37, // 73: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	39, // 74: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	55, // [55:75] is the sub-list for method output_type
-	35, // [35:55] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	52, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	52, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	52, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,  // 18: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	14, // 19: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	14, // 20: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 21: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	18, // 22: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	15, // 23: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	16, // 24: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 25: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 26: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	19, // 27: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	2,  // 28: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 29: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 30: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 31: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 32: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 33: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 34: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 35: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 36: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	52, // 37: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	52, // 38: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 39: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 40: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 41: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 42: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 43: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 44: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 45: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	26, // 46: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	28, // 47: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	30, // 48: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	32, // 49: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	40, // 50: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	42, // 51: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	44, // 52: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	46, // 53: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	50, // 54: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	48, // 55: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	27, // 56: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	34, // 57: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	36, // 58: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	38, // 59: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 60: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 61: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 62: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 63: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 64: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 65: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 66: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 67: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	29, // 68: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	31, // 69: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	33, // 70: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	41, // 71: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	43, // 72: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	45, // 73: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	47, // 74: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	51, // 75: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	49, // 76: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	15, // 77: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	35, // 78: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	37, // 79: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	39, // 80: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	60, // [60:81] is the sub-list for method output_type
+	39, // [39:60] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -3452,7 +3621,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -558,15 +558,16 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	CatalogService_CreateItems_FullMethodName    = "/jorvik.v1.CatalogService/CreateItems"
-	CatalogService_CreateAccounts_FullMethodName = "/jorvik.v1.CatalogService/CreateAccounts"
-	CatalogService_CreateCoupons_FullMethodName  = "/jorvik.v1.CatalogService/CreateCoupons"
-	CatalogService_AdjustStock_FullMethodName    = "/jorvik.v1.CatalogService/AdjustStock"
-	CatalogService_AdjustBalance_FullMethodName  = "/jorvik.v1.CatalogService/AdjustBalance"
-	CatalogService_GetItem_FullMethodName        = "/jorvik.v1.CatalogService/GetItem"
-	CatalogService_ListItems_FullMethodName      = "/jorvik.v1.CatalogService/ListItems"
-	CatalogService_ListAccounts_FullMethodName   = "/jorvik.v1.CatalogService/ListAccounts"
-	CatalogService_ListCoupons_FullMethodName    = "/jorvik.v1.CatalogService/ListCoupons"
+	CatalogService_CreateItems_FullMethodName     = "/jorvik.v1.CatalogService/CreateItems"
+	CatalogService_CreateAccounts_FullMethodName  = "/jorvik.v1.CatalogService/CreateAccounts"
+	CatalogService_CreateCoupons_FullMethodName   = "/jorvik.v1.CatalogService/CreateCoupons"
+	CatalogService_AdjustStock_FullMethodName     = "/jorvik.v1.CatalogService/AdjustStock"
+	CatalogService_AdjustBalance_FullMethodName   = "/jorvik.v1.CatalogService/AdjustBalance"
+	CatalogService_SetAvailability_FullMethodName = "/jorvik.v1.CatalogService/SetAvailability"
+	CatalogService_GetItem_FullMethodName         = "/jorvik.v1.CatalogService/GetItem"
+	CatalogService_ListItems_FullMethodName       = "/jorvik.v1.CatalogService/ListItems"
+	CatalogService_ListAccounts_FullMethodName    = "/jorvik.v1.CatalogService/ListAccounts"
+	CatalogService_ListCoupons_FullMethodName     = "/jorvik.v1.CatalogService/ListCoupons"
 )
 
 // CatalogServiceClient is the client API for CatalogService service.
@@ -585,6 +586,9 @@ type CatalogServiceClient interface {
 	// FAILED_PRECONDITION.
 	AdjustStock(ctx context.Context, in *AdjustStockRequest, opts ...grpc.CallOption) (*AdjustStockResponse, error)
 	AdjustBalance(ctx context.Context, in *AdjustBalanceRequest, opts ...grpc.CallOption) (*AdjustBalanceResponse, error)
+	// SetAvailability replaces opens_at, closes_at and paused of every listed item, in one
+	// transaction and once per request_id. An absent item gives NOT_FOUND, and changes nothing.
+	SetAvailability(ctx context.Context, in *SetAvailabilityRequest, opts ...grpc.CallOption) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(ctx context.Context, in *GetItemRequest, opts ...grpc.CallOption) (*Item, error)
 	// List calls page through one snapshot, as ListOrders does.
@@ -651,6 +655,16 @@ func (c *catalogServiceClient) AdjustBalance(ctx context.Context, in *AdjustBala
 	return out, nil
 }
 
+func (c *catalogServiceClient) SetAvailability(ctx context.Context, in *SetAvailabilityRequest, opts ...grpc.CallOption) (*SetAvailabilityResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetAvailabilityResponse)
+	err := c.cc.Invoke(ctx, CatalogService_SetAvailability_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogServiceClient) GetItem(ctx context.Context, in *GetItemRequest, opts ...grpc.CallOption) (*Item, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Item)
@@ -707,6 +721,9 @@ type CatalogServiceServer interface {
 	// FAILED_PRECONDITION.
 	AdjustStock(context.Context, *AdjustStockRequest) (*AdjustStockResponse, error)
 	AdjustBalance(context.Context, *AdjustBalanceRequest) (*AdjustBalanceResponse, error)
+	// SetAvailability replaces opens_at, closes_at and paused of every listed item, in one
+	// transaction and once per request_id. An absent item gives NOT_FOUND, and changes nothing.
+	SetAvailability(context.Context, *SetAvailabilityRequest) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(context.Context, *GetItemRequest) (*Item, error)
 	// List calls page through one snapshot, as ListOrders does.
@@ -737,6 +754,9 @@ func (UnimplementedCatalogServiceServer) AdjustStock(context.Context, *AdjustSto
 }
 func (UnimplementedCatalogServiceServer) AdjustBalance(context.Context, *AdjustBalanceRequest) (*AdjustBalanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdjustBalance not implemented")
+}
+func (UnimplementedCatalogServiceServer) SetAvailability(context.Context, *SetAvailabilityRequest) (*SetAvailabilityResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAvailability not implemented")
 }
 func (UnimplementedCatalogServiceServer) GetItem(context.Context, *GetItemRequest) (*Item, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetItem not implemented")
@@ -861,6 +881,24 @@ func _CatalogService_AdjustBalance_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CatalogService_SetAvailability_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetAvailabilityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServiceServer).SetAvailability(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CatalogService_SetAvailability_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServiceServer).SetAvailability(ctx, req.(*SetAvailabilityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CatalogService_GetItem_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetItemRequest)
 	if err := dec(in); err != nil {
@@ -959,6 +997,10 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdjustBalance",
 			Handler:    _CatalogService_AdjustBalance_Handler,
+		},
+		{
+			MethodName: "SetAvailability",
+			Handler:    _CatalogService_SetAvailability_Handler,
 		},
 		{
 			MethodName: "GetItem",

@@ -1,12 +1,20 @@
 package history
 
-import "google.golang.org/grpc/codes"
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
 
 // adjustment is every call with one request ID. They all have the same contents.
 type adjustment struct {
 	id    string
 	key   entityKey
 	delta int64
+	// availability replaces key and delta for a SetAvailability.
+	availability *jorvikv1.SetAvailabilityRequest
 	// sendInstant is the start of the first call that was not refused.
 	sendInstant Instant
 	// result is the first call to end with a final result.
@@ -52,18 +60,33 @@ func (c *checker) collectAdjustmentCommit(a *adjustment) {
 	if commitTS := getAdjustmentCommitTS(a.result); commitTS != 0 {
 		c.timeline.addObservation(a.result, commitTS)
 		c.timeline.addIssue(a.result, a.sendInstant, commitTS)
-		c.getEntity(a.key).addChange(change{timestamp: commitTS, delta: a.delta}, a.result.End)
+		for _, changed := range c.listAdjustedEntities(a) {
+			changed.addChange(change{timestamp: commitTS, delta: a.delta}, a.result.End)
+			if a.availability != nil {
+				changed.availabilities = append(changed.availabilities, availability{a.availability, commitTS})
+			}
+		}
 	}
 }
 
+func (c *checker) listAdjustedEntities(a *adjustment) (entities []*entity) {
+	if a.availability == nil {
+		return []*entity{c.getEntity(a.key)}
+	}
+	for _, itemID := range a.availability.ItemIds {
+		entities = append(entities, c.getEntity(entityKey{kindItem, itemID}))
+	}
+	return entities
+}
+
 func (c *checker) checkAdjustmentRejection(a *adjustment) {
-	adjusted := c.getEntity(a.key)
+	adjusted := c.listAdjustedEntities(a)
 	interval := c.timeline.findWindow(a.sendInstant, a.result.End)
-	lowest, _ := adjusted.getValueRange(interval)
+	lowest, _ := adjusted[0].getValueRange(interval)
 	if a.result.hasCode(codes.FailedPrecondition) && lowest+a.delta >= 0 {
 		c.report(TrueRejection, "%v, but the value was at least %d in the snapshots %v", a.result, lowest, interval)
 	}
-	if a.result.hasCode(codes.NotFound) && adjusted.knownInstant < a.sendInstant {
-		c.report(TrueRejection, "%v, but %v existed before it was sent", a.result, a.key)
+	if a.result.hasCode(codes.NotFound) && !slices.ContainsFunc(adjusted, func(each *entity) bool { return each.knownInstant >= a.sendInstant }) {
+		c.report(TrueRejection, "%v, but all that it names existed before it was sent", a.result)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
+	OnSale             Promise = "an order commits only while its items are on sale"
 	RequestedEffect    Promise = "every effect was requested"
 	DocumentedError    Promise = "errors are the documented ones"
 	CompleteHistory    Promise = "the history ends with every result"
@@ -72,6 +73,9 @@ func (c *checker) collectCalls() {
 			c.collectAdjustment(call, request.RequestId, entityKey{kindItem, request.ItemId}, request.Delta)
 		case *jorvikv1.AdjustBalanceRequest:
 			c.collectAdjustment(call, request.RequestId, entityKey{kindAccount, request.ShopperId}, request.Delta)
+		case *jorvikv1.SetAvailabilityRequest:
+			c.collectAdjustment(call, request.RequestId, entityKey{}, 0)
+			c.adjustments[request.RequestId].availability = request
 		case *jorvikv1.CreateItemsRequest, *jorvikv1.CreateAccountsRequest, *jorvikv1.CreateCouponsRequest:
 			c.collectCreation(call)
 		case *jorvikv1.WatchOrdersRequest:
@@ -102,6 +106,7 @@ func (c *checker) checkReplay() {
 	}
 	for _, each := range getSortedValues(c.orders) {
 		c.checkLimits(each)
+		c.checkAvailability(each)
 	}
 }
 

@@ -30,10 +30,11 @@ func (k entityKey) String() string { return fmt.Sprintf("%s %q", k.kind, k.id) }
 // entity models an item, account, coupon or purchase count as a counter. A
 // coupon starts at 1, and a redemption subtracts 1.
 type entity struct {
-	key       entityKey
-	creations []creation
-	initial   int64
-	changes   []change
+	key            entityKey
+	creations      []creation
+	initial        int64
+	changes        []change
+	availabilities []availability
 
 	// presentTS is an upper bound on the creation's timestamp, which the API does not report.
 	presentTS uint64

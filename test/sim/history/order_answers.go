@@ -94,6 +94,8 @@ func (c *checker) isRejectionTrue(o *order, placement *Call) bool {
 	case jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED:
 		_, purchased := c.getEntity(getPurchasedKey(contents, line)).getValueRange(interval)
 		return line.PerShopperLimit > 0 && purchased+line.Quantity > line.PerShopperLimit
+	case jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE:
+		return c.getEntity(item).wasOffSale(interval)
 	case jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND:
 		return wasAbsent(item)
 	case jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND:

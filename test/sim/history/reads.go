@@ -144,7 +144,10 @@ func (c *checker) computeRows(call *Call, keys *jorvikv1.ReadSnapshotRequest) *j
 	}
 	rows := &jorvikv1.ReadSnapshotResponse{}
 	visitEntities(kindItem, keys.ItemIds, func(e *entity, value, total int64) {
-		rows.Items = append(rows.Items, &jorvikv1.Item{ItemId: e.key.id, Stock: value, TotalSupplied: total})
+		state := e.getAvailability(timestamp)
+		rows.Items = append(rows.Items, &jorvikv1.Item{
+			ItemId: e.key.id, Stock: value, TotalSupplied: total, OpensAt: state.GetOpensAt(), ClosesAt: state.GetClosesAt(), Paused: state.GetPaused(),
+		})
 	})
 	visitEntities(kindAccount, keys.ShopperIds, func(e *entity, value, total int64) {
 		rows.Accounts = append(rows.Accounts, &jorvikv1.Account{ShopperId: e.key.id, Balance: value, TotalFunded: total})

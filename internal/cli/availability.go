@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+)
+
+func newSetAvailabilityCommand() *cobra.Command {
+	var request jorvikv1.SetAvailabilityRequest
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "set-availability --request-id ID --item-id ID...",
+		Short: "Open, pause or close the sale of items, once per request ID",
+		Long:  "Replaces the window and the pause of every listed item, so a flag that is left out removes that limit.",
+		Example: "  jorvik item set-availability --request-id midnight --item-id lamp --item-id rug --opens-at 2030-11-11T00:00:00Z\n" +
+			"  jorvik item set-availability --request-id pause-1 --item-id lamp --paused\n" +
+			"  jorvik item set-availability --request-id resume-1 --item-id lamp",
+		Args: cobra.NoArgs,
+	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
+		commitTS, err := store.SetAvailability(cmd.Context(), &request)
+		if err != nil {
+			return fmt.Errorf("request %q: %w", request.RequestId, err)
+		}
+		return flags.writeResult(cmd, &jorvikv1.SetAvailabilityResponse{CommitTs: commitTS}, formatCommittedRequest(request.RequestId, commitTS))
+	})
+	addTimeFlag := func(target **timestamppb.Timestamp, name, usage string) {
+		cmd.Flags().Func(name, usage, func(text string) error {
+			parsed, err := time.Parse(time.RFC3339, text)
+			if err != nil {
+				return fmt.Errorf("expected a time with its zone, such as 2030-11-11T00:00:00+01:00: %w", err)
+			}
+			*target = timestamppb.New(parsed)
+			return nil
+		})
+	}
+	cmd.Flags().StringVar(&request.RequestId, "request-id", "", "unique `ID` of the change, which makes repeating it safe")
+	cmd.Flags().StringArrayVar(&request.ItemIds, "item-id", nil, "`ID` of an item; repeatable")
+	addTimeFlag(&request.OpensAt, "opens-at", "reject orders before `TIME`, in RFC 3339 form")
+	addTimeFlag(&request.ClosesAt, "closes-at", "reject orders from `TIME` on, in RFC 3339 form")
+	cmd.Flags().BoolVar(&request.Paused, "paused", false, "reject all orders")
+	requireFlags(cmd, "request-id", "item-id")
+	return cmd
+}
+
+// formatAvailability returns a line for each limit that the item has.
+func formatAvailability(item *jorvikv1.Item) (text string) {
+	if item.OpensAt != nil {
+		text += "\nopens_at\t" + formatTime(item.OpensAt.AsTime())
+	}
+	if item.ClosesAt != nil {
+		text += "\ncloses_at\t" + formatTime(item.ClosesAt.AsTime())
+	}
+	if item.Paused {
+		text += "\npaused\ttrue"
+	}
+	return text
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+var notOnSale = &jorvikv1.Outcome{
+	Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED, RejectReason: jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE, ItemId: "lamp",
+}
+
+func newPause(requestID string, itemIDs ...string) *jorvikv1.SetAvailabilityRequest {
+	return &jorvikv1.SetAvailabilityRequest{RequestId: requestID, ItemIds: itemIDs, Paused: true}
+}
+
+func TestAvailabilityLimitsOnlyPlacements(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(10, 1000)
+	f.placeOrders(newOrders("held", 2))
+	past, future := timestamppb.New(time.Now().Add(-time.Hour)), timestamppb.New(time.Date(9999, time.December, 31, 0, 0, 0, 1, time.UTC))
+	var commitTimestamps []uint64
+	expectedItems := []*jorvikv1.Item{{ClosesAt: past}, {OpensAt: future}, {OpensAt: past, ClosesAt: future, Paused: true}}
+	for index, expected := range expectedItems {
+		response := callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{
+			RequestId: fmt.Sprint("change", index), ItemIds: []string{"lamp"}, OpensAt: expected.OpensAt, ClosesAt: expected.ClosesAt, Paused: expected.Paused,
+		})
+		commitTimestamps = append(commitTimestamps, response.CommitTs)
+		requireEqualMessages(t, notOnSale, f.placeOrder(newOrder(fmt.Sprint("rejected", index))))
+	}
+	callOK(f, f.CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: "held0"})
+	callOK(f, f.CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: "held1"})
+	callOK(f, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "breakage", ItemId: "lamp", Delta: -2})
+
+	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "open", ItemIds: []string{"lamp"}, OpensAt: past, ClosesAt: future})
+	require.Equal(t, 1, countCommitted(f.placeOrders(newOrders("after", 1))))
+	requireEqualMessages(t, notOnSale, f.placeOrder(newOrder("rejected0")))
+	f.requireCatalog(6, 980)
+	for index, expected := range expectedItems {
+		expected.ItemId, expected.Stock, expected.TotalSupplied = "lamp", 8, 10
+		requireEqualMessages(t, expected, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: commitTimestamps[index]}))
+	}
+	requireEqualMessages(t, &jorvikv1.Item{ItemId: "lamp", Stock: 8, TotalSupplied: 10},
+		callOK(f, f.ListItems, &jorvikv1.ListItemsRequest{SnapshotTs: commitTimestamps[0] - 1}).Items[0])
+}
+
+func TestAvailabilityChangeHasOneResultPerRequestID(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(10, 1000)
+	requireCode(f, codes.NotFound, f.SetAvailability, newPause("absent", "lamp", "desk"))
+	f.createItem("desk", 1)
+	requireCode(f, codes.NotFound, f.SetAvailability, newPause("absent", "lamp", "desk"))
+	require.False(t, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Paused)
+
+	response := callOK(f, f.SetAvailability, newPause("pause", "lamp", "desk"))
+	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}})
+	requireEqualMessages(t, response, callOK(f, f.SetAvailability, newPause("pause", "desk", "lamp", "desk")))
+	require.False(t, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Paused)
+	requireCode(f, codes.AlreadyExists, f.SetAvailability, newPause("pause", "lamp"))
+	requireCode(f, codes.AlreadyExists, f.SetAvailability, newPause("resume", "lamp"))
+	requireCode(f, codes.AlreadyExists, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "pause", ItemId: "lamp", Delta: 1})
+
+	now := timestamppb.Now()
+	for _, invalid := range []*jorvikv1.SetAvailabilityRequest{
+		newPause("", "lamp"), newPause("empty"), newPause("blank", ""), newPause("large", make([]string, jorvikv1.MaxBatchSize+1)...),
+		{RequestId: "reversed", ItemIds: []string{"lamp"}, OpensAt: now, ClosesAt: now},
+		{RequestId: "zero", ItemIds: []string{"lamp"}, ClosesAt: timestamppb.New(time.Time{})},
+	} {
+		requireCode(f, codes.InvalidArgument, f.SetAvailability, invalid)
+	}
+	requireCode(f, codes.InvalidArgument, f.CreateItems, &jorvikv1.CreateItemsRequest{Items: []*jorvikv1.Item{{ItemId: "rug", Paused: true}}})
+}
+
+func TestPauseOfManyItemsEndsARunningSale(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(1<<30, 1<<40)
+	pause, creation := newPause("pause", "lamp"), &jorvikv1.CreateItemsRequest{}
+	for index := range 999 {
+		pause.ItemIds = append(pause.ItemIds, fmt.Sprint("item", index))
+		creation.Items = append(creation.Items, &jorvikv1.Item{ItemId: pause.ItemIds[index+1]})
+	}
+	callOK(f, f.CreateItems, creation)
+
+	var shoppers sync.WaitGroup
+	lastCommitTimestamps := make([]uint64, 16)
+	for shopper := range lastCommitTimestamps {
+		shoppers.Go(func() {
+			for index := 0; f.ctx.Err() == nil; index++ {
+				response, _ := f.PlaceOrder(f.ctx, newOrder(fmt.Sprint(shopper, "-", index)))
+				if response.GetOutcome().GetRejectReason() == notOnSale.RejectReason {
+					return
+				}
+				lastCommitTimestamps[shopper] = max(lastCommitTimestamps[shopper], response.GetOutcome().GetCommitTs())
+			}
+		})
+	}
+	waitUntil(t, func() bool { return callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Stock < 1<<30-100 })
+	pauseTS := callOK(f, f.SetAvailability, pause).CommitTs
+	requireEqualMessages(t, notOnSale, f.placeOrder(newOrder("after")))
+	shoppers.Wait()
+	for _, commitTS := range lastCommitTimestamps {
+		require.Less(t, commitTS, pauseTS)
+	}
+}
+
+func TestRestoreKeepsTheAvailabilityOfItsSnapshot(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(10, 1000)
+	pauseTS := callOK(source, source.SetAvailability, newPause("pause", "lamp")).CommitTs
+	callOK(source, source.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}})
+	backup := callOK(source, source.Backup, &jorvikv1.BackupRequest{SnapshotTs: pauseTS})
+	require.Empty(t, backup.NextPageToken)
+
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: pauseTS, Rows: backup.Rows, Finish: true})
+	requireEqualMessages(t, notOnSale, f.placeOrder(newOrder("o")))
+	require.Equal(t, pauseTS, callOK(f, f.SetAvailability, newPause("pause", "lamp")).CommitTs)
+}

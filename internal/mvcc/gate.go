@@ -1,0 +1,59 @@
+package mvcc
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// NeedsPush is the status of a prewrite that has to be evaluated again with Command.IsPushed, once
+// Floors.Push has been given a timestamp that was requested after its arrival. It is never sent.
+const NeedsPush kv.Status = 0x3f
+
+// closingMargin exceeds the age of any prefetched start_ts.
+const closingMargin = 200 * time.Millisecond
+
+var (
+	pathGateClosed  = coverage.NewPath("gate_closed")
+	pathGatePush    = coverage.NewPath("gate_needed_push")
+	pathGateAwaited = coverage.NewPath("prewrite_behind_waiting_gate")
+)
+
+// checkGate decides at a timestamp that the attempt's commit_ts cannot be below. That may be older
+// than the order, so it must be renewed before it rejects as too early or accepts near the end.
+func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
+	if command.Kind != kv.Add || command.Delta >= 0 {
+		return kv.StatusOK
+	}
+	gate, _ := kv.DecodeGate(row.counter.gate) // Every source of a gate has validated it.
+	now := max(command.StartTS, row.counter.maxCommitTS, e.Floors.commitFloor).Time()
+	switch isEarly := gate.IsBeforeOpening(now); {
+	case gate.IsPaused || gate.HasClosed(now) || isEarly && command.IsPushed:
+		pathGateClosed.Record()
+		return kv.StatusClosed
+	case !command.IsPushed && (isEarly || gate.HasClosed(command.StartTS.Time().Add(closingMargin))):
+		pathGatePush.Record()
+		return NeedsPush
+	}
+	return kv.StatusOK
+}
+
+func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) {
+	counter := &lock.row.counter
+	if counter.gate == nil {
+		counter.gate = new(kv.Gate).Encode()
+	}
+	e.effects.addCommit(lock, commitTS, counter)
+	counter.gate = bytes.Clone(lock.Value)
+	// A repeated prewrite could otherwise undo a later change (S9).
+	e.commits.add(lock.row, lock.StartTS, commitTS, now)
+}
+
+// isBehindGateChange reports whether an older SetGate waits for the row. It would starve if it
+// held back no one. Older requests pass it, since it may be waiting for a lock that waits for them.
+func (r *Row) isBehindGateChange(request *kv.Lock) bool {
+	return r.GateChangePriority != 0 && r.GateChangePriority < request.Priority
+}

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
+)
+
+// setAvailability pauses items, or gives them a window near the present. It then removes those
+// limits, so that most orders of a run can still commit.
+func (w *workload) setAvailability() {
+	if len(w.timestamps) == 0 || w.cluster.gateways[0].metaClient.GetGatewayVersion() < keyspace.ClusterVersion2 {
+		return
+	}
+	request := &jorvikv1.SetAvailabilityRequest{ItemIds: drawDistinct(1+w.Random().IntN(3), w.drawItemID), Paused: w.DrawBool(0.3)}
+	limit := keyspace.Timestamp(w.timestamps[len(w.timestamps)-1]).Time()
+	for _, field := range []**timestamppb.Timestamp{&request.OpensAt, &request.ClosesAt} {
+		if limit = limit.Add(w.DrawDuration(time.Nanosecond, 400*time.Millisecond)); w.DrawBool(0.5) {
+			*field = timestamppb.New(limit)
+		}
+	}
+	w.startAvailabilityChange(request)
+	w.After(w.DrawDuration(0, drawElement(w.Random(), 10*time.Millisecond, 500*time.Millisecond)), func() {
+		if w.isRunning {
+			w.startAvailabilityChange(&jorvikv1.SetAvailabilityRequest{ItemIds: request.ItemIds})
+		}
+	})
+}
+
+func (w *workload) startAvailabilityChange(request *jorvikv1.SetAvailabilityRequest) {
+	request.RequestId = formatID("adjustment", len(w.adjustments))
+	startAdjustment(w, func(service *order.Service, request *jorvikv1.SetAvailabilityRequest, done func(*jorvikv1.SetAvailabilityResponse, error)) {
+		service.SetAvailability(request, func(response *jorvikv1.SetAvailabilityResponse, err error) {
+			if status.Code(err) == codes.FailedPrecondition {
+				err = order.ErrOverloaded // This gateway has not heard of the upgrade, and the call has changed nothing.
+			}
+			done(response, err)
+		})
+	}, request)
+}
