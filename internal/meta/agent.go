@@ -179,6 +179,9 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	if beat.IsStarting {
 		a.recoveringShard.Store(uint64(answer.Recovering))
 		a.isRecovered.Store(answer.Recovering == 0)
+		if answer.IsDecommissioning && answer.Recovering == 0 {
+			s.config.Logger.Warn("this server is decommissioned and gets no replica; run `jorvik node decommission --cancel` to use it again")
+		}
 		a.nextHeartbeatAt = min(a.nextHeartbeatAt, now+s.config.HeartbeatInterval/4)
 	}
 }

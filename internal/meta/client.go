@@ -46,8 +46,9 @@ type Client struct {
 	directory directoryCache
 
 	// The loop owns the remaining fields. calls is sorted by ID.
-	calls  []*call
-	lastID uint64
+	calls     []*call
+	lastID    uint64
+	seedCheck seedCheck
 	// onAnnouncement reports whether to believe an unasked hint.
 	onAnnouncement func(reply) bool
 }
@@ -84,6 +85,7 @@ func NewClient(config ClientConfig) *Client {
 	if !config.IsDirectoryLazy {
 		c.requestFetch()
 		loop.Every(c.loop, directoryPollInterval, c.requestFetch)
+		loop.Every(c.loop, seedCheckInterval, c.checkNextSeed)
 	}
 	return c
 }

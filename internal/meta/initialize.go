@@ -140,9 +140,22 @@ func (i *initializer) proposeLayout() {
 	proposal.Shards = placement.NewLayout(nodes, i.tables)
 	i.client.locator.setCluster(proposal.ClusterID)
 	i.client.startCall("", request{Initialize: proposal}, callTimeout, func(r reply, err error) {
+		if members := i.listEarlierMembers(); err != nil && len(members) > 0 {
+			err = fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, proposal.ClusterID)
+		}
 		i.done(InitResult{
 			AlreadyInitialized: r.AlreadyInitialized, ClusterID: proposal.ClusterID,
 			NodeCount: len(r.Status.Nodes), ShardCount: len(r.Status.Shards), IsForRestore: r.Status.IsForRestore,
 		}, err)
 	})
+}
+
+// listEarlierMembers returns the servers that had a cluster before this call.
+func (i *initializer) listEarlierMembers() (members []keyspace.Address) {
+	for _, server := range i.survey.servers {
+		if server.Membership.ClusterID != 0 {
+			members = append(members, server.Node.Address)
+		}
+	}
+	return members
 }

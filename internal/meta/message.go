@@ -165,6 +165,8 @@ type heartbeatReply struct {
 	Create []keyspace.Descriptor `json:",omitzero"`
 	// Obsolete lists the shards that have removed a replica which the node reports or has retired.
 	Obsolete []keyspace.Descriptor `json:",omitzero"`
+	// IsDecommissioning tells a starting node that it will get no replica.
+	IsDecommissioning bool `json:",omitzero"`
 	// Recovering is a shard that must be rebuilt before the node counts as ready.
 	Recovering keyspace.ShardID `json:",omitzero"`
 }

@@ -121,6 +121,7 @@ func (l *leader) checkRecovery(s *session, answer *heartbeatReply) {
 		answer.Recovering = keyspace.MetaShardID
 		return
 	}
+	answer.IsDecommissioning = node.IsDecommissioning
 	activeNodeCount := l.state.countActiveNodes()
 	for i := range l.state.Shards {
 		shard := &l.state.Shards[i]

@@ -1,0 +1,34 @@
+package mutation
+
+import (
+	"flag"
+	"testing"
+)
+
+var healthFlag = flag.Bool("health", false, "disable each reaction to a degraded server or link, and require its test to fail")
+
+const (
+	degradedTrace = "test/sim/TestDegradedServerLosesItsLeaderships"
+	controlTrace  = "test/sim/TestFaultsOfNoSingleServerMoveNothing"
+	relayTrace    = "test/sim/TestOneGatewayReachesTheOracleThroughARelay"
+)
+
+var healthRules = []weakenedRule{
+	{"verdicts", degradedTrace, []edit{{"health/judge.go", "gatewayMargin > 0 || peerComplaintCount > max(len(working), 1)", "gatewayMargin > 9 || peerComplaintCount > 9"}}},
+	{"disk delay", degradedTrace, []edit{{"health/path.go", " + reply.DiskDelay", ""}}},
+	{"baseline", controlTrace, []edit{{"health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
+	{"one gateway is no majority", relayTrace, []edit{{"health/judge.go", "gatewayMargin--", ""}}},
+	{"relay for gateways", relayTrace, []edit{{"monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
+	{"relay for locks", "test/sim/TestLocksSettleAcrossABrokenLink", []edit{{"monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
+	{"eviction", "test/sim/TestFollowersEvictALeaderThatHearsNoComplaint", []edit{{"replica/eviction.go", "r.campaign(r.node.campaignWithoutPreVote)", ""}}},
+	{"leader reaches both", "test/sim/TestServerThatReachesBothEndsOfABrokenLinkLeads", []edit{{"health/view.go", "broken.From == address &&", "false &&"}}},
+	{"probation", "test/sim/TestLeadershipReturnsAfterProbation", []edit{{"health/probation.go", " || now < p.endsAt }", " }"}}},
+	{"unanswered heartbeats", "test/sim/TestServerThatAcceptsNoConnectionIsNotLive", []edit{{"meta/session.go", "if !beat.IsUnanswered {", "if true {"}}},
+	{"snapshot outlasts silence", "internal/replica/TestSnapshotCrossesASlowLinkOnce", []edit{{"replica/snapshot_send.go", "case r.isLost(f.Replica) ||", "case !r.isAwaited(f) ||"}}},
+}
+
+func TestEachHealthRuleHasATestThatNeedsIt(t *testing.T) {
+	for _, rule := range healthRules {
+		checkWeakenedRule(t, rule, *healthFlag)
+	}
+}
