@@ -96,7 +96,7 @@ func (s catalogServer) AdjustStock(ctx context.Context, request *jorvikv1.Adjust
 }
 
 func (s catalogServer) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (*jorvikv1.SetAvailabilityResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.SetAvailability, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.ItemIds), s.orders.SetAvailability), request)
 }
 
 func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (*jorvikv1.AdjustBalanceResponse, error) {

@@ -110,11 +110,14 @@ func (d *Disk) deleteEntry(directory *inode, name string) {
 	if directory.deletedEntries == nil {
 		directory.deletedEntries = make(map[string]*inode)
 	}
-	if directory.deletedEntries[name] == nil {
-		directory.deletedEntries[name] = directory.entries[name]
+	if deleted := directory.entries[name]; directory.deletedEntries[name] == nil || !deleted.isMisplaced() {
+		directory.deletedEntries[name] = deleted
 	}
 	d.setEntryDurably(directory, name, nil)
 }
+
+// isMisplaced reports an entry that CopyFrom has added. Any other is newer than a deleted entry of its name.
+func (n *inode) isMisplaced() bool { return n.intactData != nil && n.intactData.size == 0 }
 
 // copyContents overwrites the files that exist in place, as cp does. It takes over source.
 func (d *Disk) copyContents(target, source *inode) {
@@ -139,8 +142,7 @@ func (d *Disk) copyContents(target, source *inode) {
 
 func (d *Disk) undoDamage(target *inode) {
 	for name, deleted := range target.deletedEntries {
-		// An entry that CopyFrom has added in its place yields too. A process's own is newer.
-		if current := target.entries[name]; current == nil || current.isDamaged() {
+		if current := target.entries[name]; current == nil || current.isMisplaced() {
 			d.setEntryDurably(target, name, deleted)
 		}
 	}

@@ -93,6 +93,17 @@ func TestDeletedFileStaysOpen(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestUndoRestoresTheNewestDeletedFile(t *testing.T) {
+	disk := NewDisk()
+	require.NoError(t, disk.FS().MkdirAll("store", 0o755))
+	for _, data := range []string{"older", "newer"} {
+		createFile(t, disk.FS(), "store/checkpoint", []byte(data))
+		disk.Delete("store/checkpoint")
+	}
+	disk.UndoDamage("store")
+	require.Equal(t, []byte("newer"), disk.ReadFile("store/checkpoint"))
+}
+
 func TestUnreadableSectorFailsUntilItIsRewritten(t *testing.T) {
 	disk, sector := NewDisk(), make([]byte, sectorSize)
 	log := createFile(t, disk.FS(), "log", bytes.Repeat([]byte{1}, 3*sectorSize))
