@@ -13,9 +13,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // recorder makes calls and records them. It is safe for concurrent use.
@@ -36,6 +38,7 @@ func (r *recorder) finishCall(call *Call, response proto.Message, err error) *Ca
 	call.End = time.Since(r.epoch)
 	if err == nil {
 		call.Response = response
+		completeDates(response)
 	} else {
 		failure := status.Convert(err)
 		call.Code, call.Message = failure.Code(), failure.Message()
@@ -44,6 +47,24 @@ func (r *recorder) finishCall(call *Call, response proto.Message, err error) *Ca
 	defer r.mutex.Unlock()
 	r.calls = append(r.calls, call)
 	return call
+}
+
+// completeDates adds the placed_at that a gateway of version 1 omits, so that all answers compare equal.
+func completeDates(response proto.Message) {
+	var records []*jorvikv1.Order
+	switch response := response.(type) {
+	case *jorvikv1.Order:
+		records = append(records, response)
+	case interface{ GetOrder() *jorvikv1.Order }:
+		records = append(records, response.GetOrder())
+	case interface{ GetOrders() []*jorvikv1.Order }:
+		records = response.GetOrders()
+	}
+	for _, record := range records {
+		if record != nil && record.PlacedAt == nil {
+			record.PlacedAt = timestamppb.New(keyspace.Timestamp(record.CommitTs).Time())
+		}
+	}
 }
 
 // listCalls returns the finished calls in order of End.
