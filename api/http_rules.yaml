@@ -38,6 +38,8 @@ http:
     - selector: jorvik.v1.CatalogService.CreateCoupons
       post: /v1/coupons
       body: "*"
+    - selector: jorvik.v1.CatalogService.WatchItems
+      get: /v1/items:watch
     - selector: jorvik.v1.CatalogService.AdjustStock
       post: /v1/items:adjust
       body: "*"

@@ -39,6 +39,23 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 	}
 }
 
+// WatchItems yields those of the items that exist, at once and after each change, until ctx ends. It
+// fails like WatchOrders, and repeats the items when it continues on another gateway.
+func (c *Client) WatchItems(ctx context.Context, itemIDs []string) iter.Seq2[*jorvikv1.WatchItemsResponse, error] {
+	return func(yield func(*jorvikv1.WatchItemsResponse, error) bool) {
+		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchItemsResponse, error), error) {
+			stream, err := jorvikv1.NewCatalogServiceClient(g.connection).WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: itemIDs})
+			if err != nil {
+				return nil, err
+			}
+			return stream.Recv, nil
+		}
+		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchItemsResponse) bool { return yield(response, nil) }); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
 // watchOpener starts a stream of responses on one gateway.
 type watchOpener[Response any] func(context.Context, *gateway) (receive func() (*Response, error), err error)
 
@@ -48,13 +65,16 @@ func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Res
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	var gateway *gateway
-	for failureCount, deadline := 0, time.Now().Add(c.config.Timeout); ; {
+	var deadline time.Time
+	for failureCount := 0; ; {
 		gateway = c.selectGateway(gateway)
 		err := receiveResponses(ctx, gateway, open, func(response *Response) bool {
-			needsMore := consume(response)
-			failureCount, deadline = 0, time.Now().Add(c.config.Timeout)
-			return needsMore
+			failureCount = 0
+			return consume(response)
 		})
+		if failureCount == 0 { // A healthy stream may have been silent for long.
+			deadline = time.Now().Add(c.config.Timeout)
+		}
 		if err == nil || ctx.Err() == nil && (!c.canRetry(status.Code(err), 1) || time.Now().After(deadline)) {
 			return err
 		}

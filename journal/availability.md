@@ -25,3 +25,11 @@ Only the last option was built.
 - **A change joins the set of recent commits (S9).** A repeated prewrite would otherwise lock again, be rolled forward, and undo a later change.
 - **The counter cache keeps gates in a map beside its lines.** A line has no room for one, and only items have them.
 - **Times keep their nanoseconds,** so that an item shows what was set, and the year 9999 is valid.
+
+## Showing stock
+
+- **A stale read is cached per item, with one read in progress.** A refresh starts once the entry has used half of the caller's limit, so the callers of a
+  popular item never wait, and an item costs at most two reads per limit and gateway. `TestReadsDoNotGrowWithTheNumberOfCallers` counts the same keys for 1 and 300 callers.
+- **Watchers share one read every 100 ms,** and not that cache, because a response needs one snapshot for all its items. A watcher registers anew
+  for each read, so there is no subscription to clean up.
+- **A response lists every item,** and not only the changed ones. A page can then replace its state, and a reconnection needs no special case.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -19,18 +20,21 @@ type catalogTable struct {
 
 func newItemCommand() *cobra.Command {
 	table := catalogTable{name: "item", idFlag: "item-id", exampleID: "lamp"}
+	var maxStalenessMs uint32
+	get := table.newGetCommand(func(ctx context.Context, store *client.Client, id string) (*jorvikv1.ReadSnapshotResponse, error) {
+		item, err := store.GetItem(ctx, &jorvikv1.GetItemRequest{ItemId: id, MaxStalenessMs: maxStalenessMs})
+		return &jorvikv1.ReadSnapshotResponse{Items: []*jorvikv1.Item{item}}, err
+	})
+	get.Flags().Uint32Var(&maxStalenessMs, "max-staleness-ms", 0, "accept an answer that is up to `N` milliseconds old")
 	return newGroupCommand("item", "Read an item, adjust its stock, or set when it is on sale",
-		table.newGetCommand(func(id string) *jorvikv1.ReadSnapshotRequest {
-			return &jorvikv1.ReadSnapshotRequest{ItemIds: []string{id}}
-		}),
-		table.newAdjustCommand("stock", csvimport.StockAdjustments), newSetAvailabilityCommand())
+		get, newItemWatchCommand(), table.newAdjustCommand("stock", csvimport.StockAdjustments), newSetAvailabilityCommand())
 }
 
 func newAccountCommand() *cobra.Command {
 	table := catalogTable{name: "account", idFlag: "shopper-id", exampleID: "alice"}
 	return newGroupCommand("account", "Read and adjust a shopper's balance",
-		table.newGetCommand(func(id string) *jorvikv1.ReadSnapshotRequest {
-			return &jorvikv1.ReadSnapshotRequest{ShopperIds: []string{id}}
+		table.newGetCommand(func(ctx context.Context, store *client.Client, id string) (*jorvikv1.ReadSnapshotResponse, error) {
+			return store.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{ShopperIds: []string{id}})
 		}),
 		table.newAdjustCommand("balance", csvimport.BalanceAdjustments))
 }
@@ -38,12 +42,12 @@ func newAccountCommand() *cobra.Command {
 func newCouponCommand() *cobra.Command {
 	table := catalogTable{name: "coupon", idFlag: "coupon-code", exampleID: "WELCOME-1"}
 	return newGroupCommand("coupon", "Read a coupon",
-		table.newGetCommand(func(code string) *jorvikv1.ReadSnapshotRequest {
-			return &jorvikv1.ReadSnapshotRequest{CouponCodes: []string{code}}
+		table.newGetCommand(func(ctx context.Context, store *client.Client, code string) (*jorvikv1.ReadSnapshotResponse, error) {
+			return store.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{CouponCodes: []string{code}})
 		}))
 }
 
-func (t catalogTable) newGetCommand(newRequest func(id string) *jorvikv1.ReadSnapshotRequest) *cobra.Command {
+func (t catalogTable) newGetCommand(read func(ctx context.Context, store *client.Client, id string) (*jorvikv1.ReadSnapshotResponse, error)) *cobra.Command {
 	var id string
 	cmd := newClientCommand(&cobra.Command{
 		Use:     fmt.Sprintf("get --%s ID", t.idFlag),
@@ -51,7 +55,7 @@ func (t catalogTable) newGetCommand(newRequest func(id string) *jorvikv1.ReadSna
 		Example: fmt.Sprintf("  jorvik %s get --%s %s", t.name, t.idFlag, t.exampleID),
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
-		snapshot, err := store.ReadSnapshot(cmd.Context(), newRequest(id))
+		snapshot, err := read(cmd.Context(), store, id)
 		if err != nil {
 			return err
 		}

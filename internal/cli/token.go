@@ -40,6 +40,6 @@ func newTokenCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&path, "token-file", "", "`file` of token hashes, created if absent")
 	flags.StringVar(&name, "name", "", "`name` that identifies the token in the file and in errors")
-	flags.StringVar(&roleName, "role", "", "`role` of the token: read, order or admin")
+	flags.StringVar(&roleName, "role", "", "`role` of the token: stock, read, order or admin")
 	return command
 }

@@ -73,7 +73,11 @@ func (g *Gateway) authenticateStream(ctx context.Context, info *tap.Info) (conte
 	if strings.HasPrefix(info.FullMethodName, "/"+healthpb.Health_ServiceDesc.ServiceName+"/") {
 		return ctx, nil
 	}
-	return ctx, g.authorize(info.Header[authorizationKey], security.RoleRead)
+	role := security.RoleRead
+	if strings.HasPrefix(info.FullMethodName, "/"+jorvikv1.CatalogService_ServiceDesc.ServiceName+"/") {
+		role = security.RoleStock
+	}
+	return ctx, g.authorize(info.Header[authorizationKey], role)
 }
 
 func (g *Gateway) updateHealth() {

@@ -28,17 +28,17 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 		_, _ = io.WriteString(w, jorvikv1.OpenAPI)
 	})
 	for route, file := range map[string]string{"/{$}": "index.html", "/status.css": "status.css", "/status.js": "status.js"} {
-		mux.Handle("GET "+route, g.requireToken(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mux.Handle("GET "+route, g.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 			http.ServeFileFS(w, r, pageFiles, "page/"+file)
 		})))
 	}
-	mux.Handle("GET /traffic.json", g.requireToken(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /traffic.json", g.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(g.traffic.getReport())
 	})))
 
-	api := g.requireToken(g.newTranscoder())
+	api := g.requireRole(security.RoleStock, g.newTranscoder())
 	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.draining.Err() != nil || g.isOldConnection(r) {
 			w.Header().Set("Connection", "close")
@@ -52,15 +52,15 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 	}))
 }
 
-// requireToken refuses a caller without a valid token before its body is read.
+// requireRole refuses a caller without a token for role before its body is read.
 // Each API call then checks its own role.
-func (g *Gateway) requireToken(next http.Handler) http.Handler {
+func (g *Gateway) requireRole(role security.Role, next http.Handler) http.Handler {
 	if !g.config.Authenticator.IsEnabled() {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := g.authorize(r.Header["Authorization"], security.RoleRead); err != nil {
-			writeError(w, http.StatusUnauthorized, status.Convert(err))
+		if err := g.authorize(r.Header["Authorization"], role); err != nil {
+			writeCallError(w, err)
 			return
 		}
 		next.ServeHTTP(w, r)

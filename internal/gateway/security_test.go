@@ -37,6 +37,9 @@ func getRequiredRole(method string) security.Role {
 	if method == "ListCoupons" {
 		return security.RoleAdmin
 	}
+	if method == "GetItem" || method == "WatchItems" || method == "ListItems" {
+		return security.RoleStock
+	}
 	for prefix, role := range map[string]security.Role{
 		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "Watch": security.RoleRead, "ServerReflection": security.RoleRead,
 		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder,
@@ -70,7 +73,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 	tokenFile := filepath.Join(t.TempDir(), "tokens")
 	tokens := map[security.Role]string{noRole: "unknown"}
 	var err error
-	for role := security.RoleRead; role <= security.RoleAdmin; role++ {
+	for role := security.RoleStock; role <= security.RoleAdmin; role++ {
 		tokens[role], err = security.CreateToken(tokenFile, role.String(), role)
 		require.NoError(t, err)
 	}
@@ -103,7 +106,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 		}
 		for _, path := range []string{"/", "/status.js", "/traffic.json"} {
 			code := f.sendHTTP("GET", path, "", "Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+token))).statusCode
-			require.Equal(t, role != noRole, code == http.StatusOK, "role %d, path %s", role, path)
+			require.Equal(t, role >= security.RoleRead, code == http.StatusOK, "role %d, path %s", role, path)
 		}
 		code := f.sendHTTP("GET", "/debug/pprof/goroutine", "", "Authorization", "Bearer "+token).statusCode
 		requireAccess(t, role, "pprof", code == http.StatusUnauthorized, code == http.StatusForbidden)

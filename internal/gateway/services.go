@@ -103,12 +103,8 @@ func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.Adju
 	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
 }
 
-func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
-	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetItem, request)
-}
-
 func (s catalogServer) ListItems(ctx context.Context, request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
-	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListItems, request)
+	return invokePagedRead(ctx, s.Gateway, security.RoleStock, s.orders.ListItems, request)
 }
 
 func (s catalogServer) ListAccounts(ctx context.Context, request *jorvikv1.ListAccountsRequest) (*jorvikv1.ListAccountsResponse, error) {

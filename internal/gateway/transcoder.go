@@ -33,6 +33,7 @@ func (g *Gateway) newTranscoder() http.Handler {
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == cacheControlKey }),
 		runtime.WithErrorHandler(handleCallError),
 		runtime.WithRoutingErrorHandler(handleRoutingError),
 	)
@@ -41,6 +42,7 @@ func (g *Gateway) newTranscoder() http.Handler {
 	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
 	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
 	registerHTTPWatch(mux, "/v1/orders:watch", g.watchOrders)
+	registerHTTPWatch(mux, "/v1/items:watch", g.watchItems)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:

@@ -21,6 +21,8 @@ import (
 // httpSendTimeout replaces, for each response of a stream, the server's timeout for the whole call.
 const httpSendTimeout = 2 * time.Minute
 
+const overloadedWatchDelay = 200 * time.Millisecond
+
 // watchMethod serves a call with a stream of responses. It returns only an error.
 type watchMethod[Request, Response any] func(ctx context.Context, request *Request, send func(*Response) error) error
 

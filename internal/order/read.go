@@ -22,6 +22,10 @@ func (s *Service) ReadSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(
 		done(nil, err)
 		return
 	}
+	s.readValidSnapshot(request, done)
+}
+
+func (s *Service) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*jorvikv1.ReadSnapshotResponse, error)) {
 	s.Coordinator.Read(keyspace.Timestamp(request.SnapshotTs), buildReadKeys(request), func(result txn.ReadResult) {
 		if result.Err != nil {
 			done(nil, ConvertError(result.Err))
@@ -54,8 +58,19 @@ func (s *Service) GetOrder(request *jorvikv1.GetOrderRequest, done func(*jorvikv
 
 // GetItem implements CatalogService.GetItem.
 func (s *Service) GetItem(request *jorvikv1.GetItemRequest, done func(*jorvikv1.Item, error)) {
+	if err := validateItemRequest(request); err != nil {
+		done(nil, err)
+		return
+	}
 	read := &jorvikv1.ReadSnapshotRequest{SnapshotTs: request.SnapshotTs, ItemIds: []string{request.ItemId}}
 	readOne(s, "item_id", request.ItemId, read, (*jorvikv1.ReadSnapshotResponse).GetItems, done)
+}
+
+func validateItemRequest(request *jorvikv1.GetItemRequest) error {
+	if request.SnapshotTs != 0 && request.MaxStalenessMs != 0 {
+		return newInvalidError("snapshot_ts %d and max_staleness_ms %d exclude each other", request.SnapshotTs, request.MaxStalenessMs)
+	}
+	return ValidateIdentifier("item_id", request.ItemId)
 }
 
 func readOne[T any](s *Service, field, identifier string, request *jorvikv1.ReadSnapshotRequest, getElements func(*jorvikv1.ReadSnapshotResponse) []*T, done func(*T, error)) {

@@ -45,13 +45,17 @@ type Config struct {
 	MaxScanRows int
 }
 
-// Service implements the API's calls. It keeps no state that an answer depends on.
+// Service implements the API's calls. Only a read that allows staleness depends on its state.
 type Service struct {
 	Config
 	// loop decodes large results, which would delay orders on a coordinator loop.
 	loop loop.Loop
 
 	copies copyTable
+	items  itemCache
+	// loop owns these two.
+	itemPolls     []itemPoll
+	itemsPolledAt time.Duration
 
 	holdMutex sync.Mutex
 	heldTS    keyspace.Timestamp

@@ -18,13 +18,14 @@ type Role uint8
 
 // The roles.
 const (
-	RoleRead Role = iota + 1
+	RoleStock Role = iota + 1
+	RoleRead
 	RoleOrder
 	RoleAdmin
 )
 
 var (
-	roleNames        = []string{RoleRead: "read", RoleOrder: "order", RoleAdmin: "admin"}
+	roleNames        = []string{RoleStock: "stock", RoleRead: "read", RoleOrder: "order", RoleAdmin: "admin"}
 	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 )
 
@@ -35,7 +36,7 @@ func ParseRole(name string) (Role, error) {
 	if index := slices.Index(roleNames, name); index > 0 {
 		return Role(index), nil
 	}
-	return 0, fmt.Errorf("role %q is not read, order or admin", name)
+	return 0, fmt.Errorf("role %q is not stock, read, order or admin", name)
 }
 
 // tokenHash is what is stored of a token. Tokens are random, so a fast hash is enough.

@@ -1683,11 +1683,13 @@ func (x *GetOrderRequest) GetSnapshotTs() uint64 {
 }
 
 type GetItemRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	SnapshotTs    uint64                 `protobuf:"varint,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ItemId     string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	SnapshotTs uint64                 `protobuf:"varint,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest.
+	// The gateway may answer from a snapshot that it requested at most this long before the call. 0 is a fresh read.
+	MaxStalenessMs uint32 `protobuf:"varint,3,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetItemRequest) Reset() {
@@ -1734,6 +1736,109 @@ func (x *GetItemRequest) GetSnapshotTs() uint64 {
 	return 0
 }
 
+func (x *GetItemRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+type WatchItemsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ItemIds       []string               `protobuf:"bytes,1,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"` // 1 to 10,000.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchItemsRequest) Reset() {
+	*x = WatchItemsRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchItemsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchItemsRequest) ProtoMessage() {}
+
+func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
+func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *WatchItemsRequest) GetItemIds() []string {
+	if x != nil {
+		return x.ItemIds
+	}
+	return nil
+}
+
+type WatchItemsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"` // Every requested item that exists, in the order of the request.
+	SnapshotTs    uint64                 `protobuf:"varint,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchItemsResponse) Reset() {
+	*x = WatchItemsResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchItemsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchItemsResponse) ProtoMessage() {}
+
+func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
+func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WatchItemsResponse) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *WatchItemsResponse) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
 type ListOrdersRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest. A page_token carries its own snapshot.
@@ -1757,7 +1862,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1874,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1887,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -1866,7 +1971,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1983,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1996,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -1928,7 +2033,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2045,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2058,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -1987,7 +2092,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2104,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2117,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -2042,7 +2147,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2159,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2172,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -2116,7 +2221,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2233,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2246,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2178,7 +2283,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2295,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2308,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -2252,7 +2357,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2369,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2382,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -2314,7 +2419,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2431,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2444,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -2388,7 +2493,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2505,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2518,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -2450,7 +2555,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2567,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2580,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -2524,7 +2629,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2641,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2654,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -2582,7 +2687,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2699,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2712,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -2626,7 +2731,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2743,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2756,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -2670,7 +2775,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2787,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2800,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -2714,7 +2819,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2831,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2844,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -2758,7 +2863,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2875,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2888,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -2802,7 +2907,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2919,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2932,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -2848,7 +2953,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2965,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2978,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -2906,7 +3011,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3023,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3036,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -2954,7 +3059,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3071,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3084,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3026,7 +3131,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3143,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3156,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -3072,7 +3177,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3189,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3202,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -3130,7 +3235,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3247,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3260,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3283,9 +3388,16 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0fGetOrderRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
-	"snapshotTs\"J\n" +
+	"snapshotTs\"t\n" +
 	"\x0eGetItemRequest\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
+	"snapshotTs\x12(\n" +
+	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\".\n" +
+	"\x11WatchItemsRequest\x12\x19\n" +
+	"\bitem_ids\x18\x01 \x03(\tR\aitemIds\"\\\n" +
+	"\x12WatchItemsResponse\x12%\n" +
+	"\x05items\x18\x01 \x03(\v2\x0f.jorvik.v1.ItemR\x05items\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
 	"snapshotTs\"\xea\x02\n" +
 	"\x11ListOrdersRequest\x12\x1f\n" +
@@ -3439,7 +3551,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
 	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
 	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
-	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xa3\x06\n" +
+	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xf0\x06\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
 	"\x0eCreateAccounts\x12 .jorvik.v1.CreateAccountsRequest\x1a!.jorvik.v1.CreateAccountsResponse\x12R\n" +
@@ -3447,7 +3559,9 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vAdjustStock\x12\x1d.jorvik.v1.AdjustStockRequest\x1a\x1e.jorvik.v1.AdjustStockResponse\x12R\n" +
 	"\rAdjustBalance\x12\x1f.jorvik.v1.AdjustBalanceRequest\x1a .jorvik.v1.AdjustBalanceResponse\x12X\n" +
 	"\x0fSetAvailability\x12!.jorvik.v1.SetAvailabilityRequest\x1a\".jorvik.v1.SetAvailabilityResponse\x125\n" +
-	"\aGetItem\x12\x19.jorvik.v1.GetItemRequest\x1a\x0f.jorvik.v1.Item\x12F\n" +
+	"\aGetItem\x12\x19.jorvik.v1.GetItemRequest\x1a\x0f.jorvik.v1.Item\x12K\n" +
+	"\n" +
+	"WatchItems\x12\x1c.jorvik.v1.WatchItemsRequest\x1a\x1d.jorvik.v1.WatchItemsResponse0\x01\x12F\n" +
 	"\tListItems\x12\x1b.jorvik.v1.ListItemsRequest\x1a\x1c.jorvik.v1.ListItemsResponse\x12O\n" +
 	"\fListAccounts\x12\x1e.jorvik.v1.ListAccountsRequest\x1a\x1f.jorvik.v1.ListAccountsResponse\x12L\n" +
 	"\vListCoupons\x12\x1d.jorvik.v1.ListCouponsRequest\x1a\x1e.jorvik.v1.ListCouponsResponseB8Z6github.com/jorvik-market/jorvik/api/jorvik/v1;jorvikv1b\x06proto3"
@@ -3465,7 +3579,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),              // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),               // 1: jorvik.v1.RejectReason
@@ -3495,31 +3609,33 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*ReadSnapshotResponse)(nil),    // 25: jorvik.v1.ReadSnapshotResponse
 	(*GetOrderRequest)(nil),         // 26: jorvik.v1.GetOrderRequest
 	(*GetItemRequest)(nil),          // 27: jorvik.v1.GetItemRequest
-	(*ListOrdersRequest)(nil),       // 28: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 29: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),      // 30: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),     // 31: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),        // 32: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),       // 33: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),        // 34: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),       // 35: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),     // 36: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),    // 37: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),      // 38: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),     // 39: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),      // 40: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),     // 41: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),   // 42: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),  // 43: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),    // 44: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),   // 45: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),      // 46: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),     // 47: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),  // 48: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil), // 49: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),    // 50: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),   // 51: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),   // 52: google.protobuf.Timestamp
+	(*WatchItemsRequest)(nil),       // 28: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),      // 29: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),       // 30: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 31: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),      // 32: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),     // 33: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),        // 34: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),       // 35: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),        // 36: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),       // 37: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),     // 38: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),    // 39: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),      // 40: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),     // 41: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),      // 42: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),     // 43: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),   // 44: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),  // 45: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),    // 46: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),   // 47: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),      // 48: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),     // 49: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),  // 50: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil), // 51: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),    // 52: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),   // 53: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),   // 54: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3537,9 +3653,9 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	52, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	52, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	52, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	54, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	54, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	54, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
 	2,  // 18: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
 	14, // 19: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
 	14, // 20: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
@@ -3550,64 +3666,67 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	17, // 25: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
 	14, // 26: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
 	19, // 27: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	2,  // 28: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 29: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 30: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 31: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 32: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 33: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 34: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 35: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 36: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	52, // 37: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	52, // 38: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 39: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 40: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 41: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 42: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 43: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 44: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 45: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 46: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	28, // 47: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	30, // 48: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	32, // 49: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	40, // 50: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	42, // 51: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	44, // 52: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	46, // 53: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	50, // 54: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	48, // 55: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	27, // 56: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	34, // 57: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	36, // 58: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	38, // 59: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 60: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 61: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 62: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 63: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 64: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 65: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 66: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 67: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	29, // 68: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	31, // 69: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	33, // 70: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	41, // 71: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	43, // 72: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	45, // 73: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	47, // 74: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	51, // 75: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	49, // 76: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	15, // 77: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	35, // 78: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	37, // 79: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	39, // 80: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	60, // [60:81] is the sub-list for method output_type
-	39, // [39:60] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 28: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 29: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 30: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 31: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 32: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 33: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 34: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 35: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 36: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 37: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	54, // 38: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	54, // 39: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 40: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 41: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 42: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 43: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 44: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 45: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 46: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	26, // 47: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	30, // 48: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	32, // 49: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	34, // 50: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	42, // 51: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	44, // 52: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	46, // 53: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	48, // 54: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	52, // 55: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	50, // 56: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	27, // 57: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	28, // 58: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	36, // 59: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	38, // 60: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	40, // 61: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 62: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 63: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 64: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 65: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 66: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 67: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 68: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 69: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	31, // 70: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	33, // 71: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	35, // 72: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	43, // 73: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	45, // 74: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	47, // 75: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	49, // 76: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	53, // 77: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	51, // 78: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	15, // 79: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	29, // 80: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	37, // 81: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	39, // 82: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	41, // 83: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	62, // [62:84] is the sub-list for method output_type
+	40, // [40:62] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -3621,7 +3740,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

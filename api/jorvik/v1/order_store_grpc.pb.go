@@ -565,6 +565,7 @@ const (
 	CatalogService_AdjustBalance_FullMethodName   = "/jorvik.v1.CatalogService/AdjustBalance"
 	CatalogService_SetAvailability_FullMethodName = "/jorvik.v1.CatalogService/SetAvailability"
 	CatalogService_GetItem_FullMethodName         = "/jorvik.v1.CatalogService/GetItem"
+	CatalogService_WatchItems_FullMethodName      = "/jorvik.v1.CatalogService/WatchItems"
 	CatalogService_ListItems_FullMethodName       = "/jorvik.v1.CatalogService/ListItems"
 	CatalogService_ListAccounts_FullMethodName    = "/jorvik.v1.CatalogService/ListAccounts"
 	CatalogService_ListCoupons_FullMethodName     = "/jorvik.v1.CatalogService/ListCoupons"
@@ -591,6 +592,8 @@ type CatalogServiceClient interface {
 	SetAvailability(ctx context.Context, in *SetAvailabilityRequest, opts ...grpc.CallOption) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(ctx context.Context, in *GetItemRequest, opts ...grpc.CallOption) (*Item, error)
+	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
+	WatchItems(ctx context.Context, in *WatchItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchItemsResponse], error)
 	// List calls page through one snapshot, as ListOrders does.
 	ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (*ListItemsResponse, error)
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
@@ -675,6 +678,25 @@ func (c *catalogServiceClient) GetItem(ctx context.Context, in *GetItemRequest, 
 	return out, nil
 }
 
+func (c *catalogServiceClient) WatchItems(ctx context.Context, in *WatchItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchItemsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CatalogService_ServiceDesc.Streams[0], CatalogService_WatchItems_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchItemsRequest, WatchItemsResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CatalogService_WatchItemsClient = grpc.ServerStreamingClient[WatchItemsResponse]
+
 func (c *catalogServiceClient) ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (*ListItemsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListItemsResponse)
@@ -726,6 +748,8 @@ type CatalogServiceServer interface {
 	SetAvailability(context.Context, *SetAvailabilityRequest) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(context.Context, *GetItemRequest) (*Item, error)
+	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
+	WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error
 	// List calls page through one snapshot, as ListOrders does.
 	ListItems(context.Context, *ListItemsRequest) (*ListItemsResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
@@ -760,6 +784,9 @@ func (UnimplementedCatalogServiceServer) SetAvailability(context.Context, *SetAv
 }
 func (UnimplementedCatalogServiceServer) GetItem(context.Context, *GetItemRequest) (*Item, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetItem not implemented")
+}
+func (UnimplementedCatalogServiceServer) WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error {
+	return status.Error(codes.Unimplemented, "method WatchItems not implemented")
 }
 func (UnimplementedCatalogServiceServer) ListItems(context.Context, *ListItemsRequest) (*ListItemsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListItems not implemented")
@@ -917,6 +944,17 @@ func _CatalogService_GetItem_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CatalogService_WatchItems_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchItemsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServiceServer).WatchItems(m, &grpc.GenericServerStream[WatchItemsRequest, WatchItemsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CatalogService_WatchItemsServer = grpc.ServerStreamingServer[WatchItemsResponse]
+
 func _CatalogService_ListItems_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListItemsRequest)
 	if err := dec(in); err != nil {
@@ -1019,6 +1057,12 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CatalogService_ListCoupons_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchItems",
+			Handler:       _CatalogService_WatchItems_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "jorvik/v1/order_store.proto",
 }

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+func TestOnlyAReadThatAllowsStalenessUsesTheCache(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	stale := &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 3_600_000}
+	require.EqualValues(t, 5, callOK(f, f.GetItem, stale).Stock)
+	f.placeOrder(newOrder("o"))
+	require.EqualValues(t, 5, callOK(f, f.GetItem, stale).Stock)
+	require.EqualValues(t, 4, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Stock)
+	require.Regexp(t, `^max-age=3[0-5]\d\d$`, f.sendHTTP("GET", "/v1/items/lamp?max_staleness_ms=3600000", "").header.Get("Cache-Control"))
+	require.NotContains(t, f.sendHTTP("GET", "/v1/items/lamp", "").header.Get("Cache-Control"), "max-age")
+	waitUntil(t, func() bool {
+		return callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1}).Stock == 4
+	})
+
+	requireCode(f, codes.NotFound, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "desk", MaxStalenessMs: 1})
+	requireCode(f, codes.InvalidArgument, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1, SnapshotTs: 1 << 62})
+}
+
+func TestWatchItemsSendsEachChange(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	stream, err := f.WatchItems(f.ctx, &jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp", "desk"}})
+	require.NoError(t, err)
+	requireNext := func(minTS uint64, expected ...*jorvikv1.Item) {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, response.SnapshotTs, minTS)
+		requireEqualMessages(t, &jorvikv1.WatchItemsResponse{SnapshotTs: response.SnapshotTs, Items: expected}, response)
+	}
+	lamp := &jorvikv1.Item{ItemId: "lamp", Stock: 5, TotalSupplied: 5}
+	requireNext(1, lamp)
+	lamp.Stock = 4
+	requireNext(f.placeOrder(newOrder("o")).CommitTs, lamp)
+	lamp.Paused = true
+	requireNext(callOK(f, f.SetAvailability, newPause("pause", "lamp")).CommitTs, lamp)
+	f.createItem("desk", 1)
+	requireNext(1, lamp, &jorvikv1.Item{ItemId: "desk", Stock: 1, TotalSupplied: 1})
+
+	require.Contains(t, f.sendHTTP("GET", "/v1/items:watch?item_ids=lamp&item_ids=desk", "", "Grpc-Timeout", "2S").body, `"item_id":"desk"`)
+	empty, err := f.WatchItems(f.ctx, &jorvikv1.WatchItemsRequest{})
+	require.NoError(t, err)
+	_, err = empty.Recv()
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}

@@ -1,0 +1,98 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+// clockStore is a coordinator in which every item's stock is the time at which it was read.
+type clockStore struct {
+	Coordinator
+	*simenv.Simulator
+	service   *Service
+	drawDelay func() time.Duration
+	failure   error
+	keyCount  int
+}
+
+func newClockStore(drawDelay func() time.Duration) *clockStore {
+	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay}
+	c.service = NewService(Config{Runtime: c.AddHost("gateway").Start(), Coordinator: c})
+	return c
+}
+
+func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	c.keyCount += len(keys)
+	result := txn.ReadResult{SnapshotTS: keyspace.Timestamp(c.Now()), Err: c.failure}
+	for _, key := range keys {
+		row := kv.Row{Key: key, Kind: kv.RowValue, Value: []byte{0}}
+		if _, tag, _ := splitKey(key); tag != tagInitial {
+			row = kv.Row{Key: key, Kind: kv.RowCounter, Counter: int64(c.Now())}
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	c.After(c.drawDelay(), func() { done(result) })
+}
+
+func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	c := newClockStore(func() time.Duration { return time.Duration(random.Int64N(int64(300 * time.Millisecond))) })
+	const callCount = 20_000
+	answeredCount, failedCount := 0, 0
+	for range callCount {
+		if c.failure = nil; random.IntN(20) == 0 {
+			c.failure = txn.ErrUnavailable
+		}
+		request := &jorvikv1.GetItemRequest{ItemId: fmt.Sprint("item", random.IntN(3)), MaxStalenessMs: 1 + random.Uint32N(400)}
+		sentAt, staleness := c.Now(), time.Duration(request.MaxStalenessMs)*time.Millisecond
+		c.service.GetRecentItem(request, func(item *jorvikv1.Item, lifetime time.Duration, err error) {
+			if answeredCount++; err != nil {
+				failedCount++
+				return
+			}
+			readAt := time.Duration(item.Stock)
+			require.Equal(t, request.ItemId, item.ItemId)
+			require.GreaterOrEqual(t, readAt, sentAt-staleness)
+			require.Equal(t, max(readAt+staleness-c.Now(), 0), lifetime)
+		})
+		c.RunFor(time.Duration(random.Int64N(int64(10 * time.Millisecond))))
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, callCount, answeredCount)
+	require.Positive(t, failedCount)
+}
+
+func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {
+	countKeys := func(callerCount int) int {
+		c := newClockStore(func() time.Duration { return 10 * time.Millisecond })
+		var poll func(*jorvikv1.WatchItemsResponse, error)
+		poll = func(response *jorvikv1.WatchItemsResponse, err error) {
+			require.NoError(t, err)
+			require.True(t, response == nil || len(response.Items) == 2)
+			c.service.PollItems(&jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp", "rug"}}, poll)
+		}
+		for range callerCount {
+			poll(nil, nil)
+		}
+		for step := range 100 {
+			for range callerCount {
+				isAnswered := false
+				c.service.GetRecentItem(&jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 200}, func(*jorvikv1.Item, time.Duration, error) { isAnswered = true })
+				require.True(t, isAnswered || step == 0, "only the first callers wait")
+			}
+			c.RunFor(20 * time.Millisecond)
+		}
+		return c.keyCount
+	}
+	require.Equal(t, countKeys(1), countKeys(300))
+}
