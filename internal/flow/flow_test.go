@@ -193,6 +193,11 @@ func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {
 	require.Zero(t, limiter.extraCount, "the next export starts with one scan")
 }
 
+func TestOneSlowReplyBarelyRaisesTheGatherTime(t *testing.T) {
+	const usual = 5 * time.Millisecond
+	require.Less(t, GetFanOutGatherTime(UpdateReplyLatency(usual, stallTimeout), wideFanOut), usual+usual/10)
+}
+
 func TestRefusedClientsResendLittle(t *testing.T) {
 	sendCount := 0
 	// A client's jitter may halve each delay.

@@ -31,7 +31,7 @@ var flowRules = []struct {
 	{"inbox yields", inboxTest, edit{"flow/inbox.go", " && takenCount < maxTurnKeys", ""}},
 	{"inbox shrinks", inboxTest, edit{"flow/inbox.go", "Store(true)", "Store(false)"}},
 	{"inbox returns", inboxTest, edit{"flow/inbox.go", "Store(false)", "Load()"}},
-	{"reservations", overloadTrace, edit{"txn/admission.go", "t.first.state == stateAwaitingStartTS", "false"}},
+	{"reservations", "internal/txn/TestSlowClusterGetsABoundedBacklog", edit{"txn/admission.go", "t.first.state == stateAwaitingStartTS", "false"}},
 	{"bursts queue", burstTrace, edit{"flow/admission.go", "burstTimeout = time.Second", "burstTimeout = time.Millisecond"}},
 	{"overload refuses at once", overloadTrace, edit{"flow/admission.go", "id.window.isOverloaded = true", ""}},
 	{"overload ends", burstTrace, edit{"flow/window.go", "w.openCount > limit/2", "limit > 0"}},
@@ -54,6 +54,7 @@ var flowRules = []struct {
 	{"scans speed up", scanTest, edit{"flow/scans.go", "s.extraCount+1", "s.extraCount"}},
 	{"scans run freely without orders", scanTest, edit{"flow/scans.go", " || now > s.periodEnd+idleTimeout", ""}},
 	{"an unused scan limit falls", scanTest, edit{"flow/scans.go", "min(s.extraCount, s.runningCount)", "s.extraCount+0"}},
+	{"queued scans are bounded", scanTest, edit{"flow/scans.go", ">= maxQueuedScans", "< 0"}},
 	{"reads are bounded", "internal/txn/TestReadsAreBounded", edit{"txn/admission.go", ">= flow.MaxReadKeys", "< 0"}},
 	{"no resend into a backlog", "internal/router/TestShardWithABacklogIsUnreachableUntilItDrains", edit{"flow/window.go", "now+backlogMemory*latency", "0"}},
 	{"no abort in a backlog", overloadTrace, edit{"flow/retry.go", "SilenceTimeout+backlogMemory*w.getBacklog(now)", "SilenceTimeout"}},
@@ -64,6 +65,7 @@ var flowRules = []struct {
 	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerRate = 150", "gatherTimePerRate = 0"}},
 	{"gathering by fan-out", "test/sim/TestWideFanOutFlushesLessOften", edit{"flow/batching.go", "maxFanOutGatherTime = 150", "maxFanOutGatherTime = 0"}},
 	{"pipeline delay", batchingTrace, edit{"flow/batching.go", "pacedCommandRate = 10_000", "pacedCommandRate = 1 << 30"}},
+	{"one slow reply delays no flush", "internal/flow/TestOneSlowReplyBarelyRaisesTheGatherTime", edit{"flow/batching.go", "min(sample, 2*average+time.Millisecond)", "sample"}},
 	{"clients back off", "internal/flow/TestRefusedClientsResendLittle", edit{"flow/retry.go", "if wasRefused", "if false"}},
 }
 

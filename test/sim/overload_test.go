@@ -169,7 +169,7 @@ func TestImportYieldsToOrders(t *testing.T) {
 			request.CouponCodes = append(request.CouponCodes, formatID("coupon", index))
 		}
 		callService(o, (*order.Service).CreateCoupons, request)
-		stream.requireUnaffected(0, 600*time.Millisecond)
+		stream.requireUnaffected(0, 400*time.Millisecond)
 	})
 }
 
