@@ -120,6 +120,28 @@ func TestNoiseAndCommonFaultsRaiseNoSuspicion(t *testing.T) {
 	require.Empty(t, o.ListSuspects(), "one stall")
 }
 
+func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
+	random, o := rand.New(rand.NewPCG(1, 1)), newObservation(9)
+	getSaturatedDelay := func(Probe) time.Duration { return time.Duration(random.Int64N(int64(lateDelay))) + usualDelay }
+	withFirst := func(delay time.Duration) func(Probe) time.Duration {
+		return func(probe Probe) time.Duration {
+			if probe.To == o.servers[0] {
+				return delay
+			}
+			return getSaturatedDelay(probe)
+		}
+	}
+	o.run(time.Minute, withFirst(TickInterval-usualDelay))
+	require.Empty(t, o.ListSuspects())
+	o.run(2*brokenTimeout, withFirst(noReply))
+	require.Len(t, o.ListSuspects(), 1)
+
+	o.run(10*time.Second, withFirst(usualDelay))
+	require.Empty(t, o.ListSuspects())
+	o.run(5*time.Second, o.delayFirst(lateDelay, lateDelay))
+	require.Len(t, o.ListSuspects(), 1, "after the overload")
+}
+
 func TestComplaintsNameAtMostAThird(t *testing.T) {
 	for seed := range uint64(20) {
 		random, o := rand.New(rand.NewPCG(seed, 1)), newObservation(3+int(seed))

@@ -29,6 +29,9 @@ const (
 	// recoveryTicks consecutive timely ticks end a suspicion. A lossy link without load has
 	// about one late tick in ten, which 20 did not tell from a recovery.
 	recoveryTicks = 50
+	// From the third recent tick with a baseline above overloadBaseline, the cluster counts as overloaded.
+	overloadBaseline = 20 * time.Millisecond
+	overloadScore    = 2 * lateScore
 	// brokenTimeout is the silence that is reported. It exceeds two of TCP's retransmissions.
 	brokenTimeout = time.Second
 	// resetTimeout is the silence after which a suspect's connection is replaced.
@@ -69,6 +72,8 @@ type Observer struct {
 	hasNewComplaints bool
 	// relayCount rotates the choice of relays.
 	relayCount uint64
+	// baselineScore is a link's score for the baseline.
+	baselineScore int
 }
 
 type link struct {
@@ -137,9 +142,7 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	o.links = slices.DeleteFunc(o.links, func(l *link) bool { return now-l.watchedAt > watchDuration })
 	// If no server answers, the fault may as well be this process's.
 	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
-		for _, l := range o.links {
-			l.updateScore(o.tickCount, l.direct.isSilent(now) || l.direct.getDelay(now) > 2*baseline+lateMargin)
-		}
+		o.updateScores(now, baseline)
 		for _, l := range o.links {
 			o.updateDetour(now, l, baseline, &actions)
 		}
@@ -161,6 +164,23 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		}
 	}
 	return actions
+}
+
+// updateScores counts only a broken link while the cluster is overloaded. Saturated servers are
+// late in turn, and to move their work halves the throughput (journal/flow-control.md).
+func (o *Observer) updateScores(now, baseline time.Duration) {
+	o.baselineScore = addToScore(o.baselineScore, baseline > overloadBaseline)
+	for _, l := range o.links {
+		isLate := l.direct.isSilent(now) || l.direct.getDelay(now) > 2*baseline+lateMargin
+		l.updateScore(o.tickCount, isLate && (o.baselineScore <= overloadScore || l.direct.getWait(now) >= brokenTimeout))
+	}
+}
+
+func addToScore(score int, isLate bool) int {
+	if isLate {
+		return min(score+lateScore, suspectScore)
+	}
+	return max(score-1, 0)
 }
 
 func (o *Observer) getProbeTicks() int {
@@ -189,10 +209,10 @@ func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, h
 }
 
 func (l *link) updateScore(tick int, isLate bool) {
-	if isLate {
-		l.score, l.timelyTicks = min(l.score+lateScore, suspectScore), 0
+	if l.score = addToScore(l.score, isLate); isLate {
+		l.timelyTicks = 0
 	} else {
-		l.score, l.timelyTicks = max(l.score-1, 0), l.timelyTicks+1
+		l.timelyTicks++
 	}
 	if l.timelyTicks >= recoveryTicks {
 		l.score, l.suspectTick = 0, 0

@@ -60,6 +60,7 @@ var flowRules = []struct {
 	{"no abort in a backlog", overloadTrace, edit{"flow/retry.go", "SilenceTimeout+backlogMemory*w.getBacklog(now)", "SilenceTimeout"}},
 	{"few probes into a backlog", overloadTrace, edit{"flow/retry.go", "w.getBacklog(now)/2", "0"}},
 	{"few probes in all", "internal/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"flow/retry.go", "*probeIntervalPerShard", "*0"}},
+	{"saturated servers keep leading", "internal/health/TestOverloadRaisesSuspicionOnlyOfABrokenLink", edit{"health/observer.go", "baseline > overloadBaseline", "false"}},
 	{"unapplied bytes", "internal/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"flow/leader.go", "> MaxUnappliedBytes", "< 0"}},
 	{"queued loads", "internal/shard/TestLeaderDropsPrewritesAtItsLimitOfLoads", edit{"flow/leader.go", "> MaxQueuedLoads", "< 0"}},
 	{"gathering by load", batchingTrace, edit{"flow/batching.go", "gatherTimePerRate = 150", "gatherTimePerRate = 0"}},

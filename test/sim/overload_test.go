@@ -48,6 +48,8 @@ func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
 				capacity := o.measureCapacity(test.shape)
 				stream := o.startStream(test.shape, 4*capacity*seconds, seconds*time.Second)
 				answered, refused := stream.getLatencies(steadyStart, codes.OK), stream.getLatencies(steadyStart, codes.ResourceExhausted)
+				require.NotEmpty(t, answered, "orders with an outcome")
+				require.NotEmpty(t, refused, "refused orders")
 				rate := stream.countOutcomes(steadyStart, seconds*time.Second) / steadySeconds
 				t.Logf("capacity %d/s, answered %d/s at p50 %v, p99 %v; refused at p50 %v", capacity, rate,
 					getPercentile(answered, 50), getPercentile(answered, 99), getPercentile(refused, 50))
