@@ -71,6 +71,7 @@ func (f *injector) injectRandomFaults() {
 
 		{2, f.splitShard},
 		{2, f.splitAtFastPrewrite},
+		{3, f.injectRandomLateLock},
 		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},

@@ -4,11 +4,8 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/replica"
-	"github.com/jorvik-market/jorvik/internal/simenv"
-	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 // The planner splits and moves when sizes and the node count ask for it, which is
@@ -34,25 +31,6 @@ func (f *injector) splitShard() {
 		}
 		f.requestSplit(leader, position, ignoreDescriptor)
 	}
-	f.workload.startBurst()
-}
-
-// splitAtFastPrewrite moves a key to a new shard while a fast attempt locks it, or is about to.
-func (f *injector) splitAtFastPrewrite() {
-	isPrimary, isDone := f.DrawBool(0.6), false
-	f.addMessageFilter(time.Second, func(message simenv.Message) bool {
-		if isDone || message.Channel != transport.ChannelShardRequest {
-			return true
-		}
-		transformCommands(message.Data, func(command *kv.Command) {
-			if !isDone && command.Op == kv.OpPrewriteFast && isPrimary == (len(command.Primary) == 0) {
-				isDone = true
-				position := keyspace.GetPosition(command.Key)
-				f.runWhileActive(f.DrawDuration(0, time.Millisecond), func() { f.requestSplitAt(position, ignoreDescriptor) })
-			}
-		})
-		return true
-	})
 	f.workload.startBurst()
 }
 
