@@ -107,3 +107,92 @@ The first round ran up to 1,000 seeds each.
 - **A script for S13 passed under its mutation, twice.** First its collection ran so often that no replica
   was ever idle, so none wrote a checkpoint. Then its capture took 3 s, which was a real fault
   ([simulation.md](simulation.md)). A script needs its mutation as much as a random test does.
+
+## Fast commit
+
+The model check of S16 to S25 has a counterexample for each of 35 weaker rules, and for 9 more that concern splits, two keys in one
+shard, a lost batch record, the safe point and captures. Those need exact interleavings, so each is a deterministic test. The 8 rows with \*
+are not from the model: they weaken a decision of this implementation. This command applies all 52 and requires the named test to fail; all do.
+
+```sh
+go test ./test/mutation -run FastCommit -fast-commit     # 35 s on 6 cores of a busy 32-vCPU virtual machine
+```
+
+The last column is the first failed seed among 200 of the simulation, on commit c7096d2.
+
+| Rule | Weakening | Test | Seed |
+|---|---|---|---|
+| S16 | A restock is fast | `order` `TestOnlyPlacementsMayCommitFast` | 87 (1) |
+| S16 | A capture is fast | `order` `TestOnlyPlacementsMayCommitFast` | 21 |
+| S17 | `batch_ts` precedes the order | `txn` `TestCommitTSIsIssuedAfterItsOrderArrives` | 6 |
+| S17 | An order joins a batch that was sent | `txn` `TestCommitTSIsIssuedAfterItsOrderArrives` | 7 |
+| S17 | Batch records are not replicated | `tso` `TestBatchHasOneTimestampOfItsOwnThroughFaults` | 54 |
+| S18 | Reads do not raise the commit floor | `txn` `TestOrderCommitsAboveEverySnapshotThatLacksIt` | 23 |
+| S18 | The commit floor is the read timestamp | `txn` `TestOrderCommitsAboveEverySnapshotThatLacksIt` | 23 |
+| S18 | The commit floor is the read timestamp plus 1 | `txn` `TestOrderCommitsAboveEverySnapshotThatLacksIt` | 7 |
+| S18 | A read raises the commit floor when it returns | `shard` `TestBlockedReadRaisesTheCommitFloorOnArrival` | 93 |
+| S18 | A read skips a lock at its timestamp | `shard` `TestReadWaitsExactlyForTheFastLocksThatMayCommitInItsSnapshot` | none |
+| S18 | A scan raises no floor \* | `shard` `TestReadRaisesTheCommitFloorToItsPushTS` | none |
+| S18 | A read without `push_ts` raises no floor \* | `shard` `TestReadWithoutPushTSMakesOlderAttemptsClassic` | 35 |
+| S19 | `min_commit_ts` ignores the counter's last commit | `mvcc` `TestLockKindFollowsTheLastCommit` | 60 |
+| S19 | A key that changed after `start_ts` gets a fast lock | `mvcc` `TestLockKindFollowsTheLastCommit` | none |
+| S19 | Any key shares `commit_ts` with its last commit | `mvcc` `TestLockKindFollowsTheLastCommit` | none |
+| S19 | A repeated prewrite recomputes its reply | `mvcc` `TestLockKeepsItsKindAndMinCommitTS` | none |
+| S20 | A new leader restores only the commit floor | `shard` `TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders` | none |
+| S20 | A new leader's timestamp replaces the start floor | `shard` `TestLateLeaderTimestampDoesNotLowerTheStartFloor` | none |
+| S20 | Fast locks precede the leader's timestamp | `shard` `TestLeaderGrantsClassicLocksUntilItsTimestampArrives` | none |
+| S20 | Eviction from the closed set leaves no floor | `mvcc` `TestAttemptStaysClosedAfterItsEviction` | none |
+| S20 | A split's child requests no timestamp | `shard` `TestLeaderGrantsClassicLocksUntilItsTimestampArrives` | none |
+| S20 | A split's child copies the floors instead | `shard` `TestLeaderGrantsClassicLocksUntilItsTimestampArrives` | none |
+| S21 | The answer comes although a lock is classic | `txn` `TestOrderWithAClassicLockIsAnsweredByItsPrimary` | 11 |
+| S21 | The answer precedes the primary's lock | `txn` `TestOrderIsNotAnsweredBeforeEveryLock` | 3 |
+| S21 | `commit_ts` is `batch_ts` alone | `txn` `TestOrderCommitsAboveEverySnapshotThatLacksIt` | 3 |
+| S22 | Secondaries commit beside the primary | `txn` `TestSecondariesCommitOnlyAfterThePrimary` | 18 |
+| S22 | Secondaries roll back beside the primary | `txn` `TestRollbackAfterARecoveryReportsTheCommit` | 7 |
+| S22 | Secondaries roll back beside the fence | `txn` `TestFenceAfterARecoveryReportsTheCommit` | none |
+| S22 | Secondaries commit at the coordinator's timestamp | `txn` `TestFallbackTakesTheTimestampOfAnEarlierRecovery` | 7 |
+| S22 | An acknowledgement after the own rollback counts \* | `txn` `TestLastAcknowledgementAfterTheOwnRollbackIsNoAnswer` | none |
+| S22 | A fence takes the own commit for another's \* | `txn` `TestFenceAfterARecoveryReportsTheCommit` | none |
+| S22 | A prewrite takes the own commit for another's \* | `txn` `TestRepeatedPrewriteAfterARecoveryReportsTheCommit` | 7 |
+| S23 | A status request rolls back a fast primary lock | `txn` `TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp` | 1 |
+| S23 | A fence rolls back another attempt's fast lock | `txn` `TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp` | 6 |
+| S23 | An outcome lookup ignores a fast lock | `txn` `TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp` | 149 |
+| S24 | A check does not close the attempt | `txn` `TestPrewriteAfterItsCheckCannotCompleteTheAttempt` | 18 |
+| S24 | A check closes the attempt only without its lock | `txn` `TestPrewriteAfterItsRecoveredCommitCannotChangeTheTimestamp` | none |
+| S24 | A check counts a classic lock | `txn` `TestRecoveryRollsBackAnAttemptWithAClassicLock` | 115 |
+| S24 | Recovery commits at a fresh timestamp | `txn` `TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp` | 7 |
+| S24 | Recovery ignores the primary's `min_commit_ts` \* | `txn` `TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp` | 93 |
+| S24 | Recovery rolls back without an answer | `txn` `TestRecoveryOutlastsAShardOutage` | 21 |
+| S24 | A check below the safe point is refused | `txn` `TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint` | 54 |
+| S24 | A check below the safe point finds no lock | `txn` `TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint` | 186 |
+| S24 | One lock answers for all keys in its shard | `mvcc` `TestCheckAnswersForItsOwnKeyAndClosesTheShard` | 1 |
+| S24 | A split's parent checks a moved key | `shard` `TestParentOfASplitRefusesTheCheckOfAMovedKey` | 57 |
+| S24 | A recovery outlives its leadership \* | `shard` `TestRecoveryResultEndsWithTheLeadershipThatSawTheLock` | 7 (1) |
+| S25 | Expiry does not wait for fast primary locks | `txn` `TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted` | 7 |
+| S25 | Expiry skips a lock that was pushed above X | `txn` `TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted` | 20 |
+| S25 | Expiry does not raise the start floor | `txn` `TestAttemptOfAnExpiredBatchIsAnsweredByItsPrimary` | 77 |
+| S25 | Records are dropped although a shard has not answered \* | `node` `TestBatchRecordsSurviveFaultsWhileAnOrderShardIsDown` | none |
+| S25 | An expired batch gets a new `batch_ts` | `tso` `TestExactlyTheBatchesUpToTheExpiryHaveExpired` | none |
+| S25 | A lost batch record counts as expired | `tso` `TestLostRecordGetsANewTimestamp` | none |
+
+(1) For another reason than the rule: an adjustment's record implies no keys, and the edit dereferences a leader that may be nil.
+
+### What the simulation missed
+
+It noticed 34 of the 52, and none of the six of S20, although its path counts showed hundreds of splits with fast locks. Reaching a path is
+not testing its rule. A violation needs a snapshot between an order's `batch_ts` and its lock, and then an election or a split, all in a few milliseconds.
+
+- **A first fault for that did nothing, and seemed to work.** It held random orders' prewrites, and read random keys. Three of five weakenings then failed a
+  seed, but those seeds had never drawn the fault: adding it had only changed every seed.
+- **The second, `injectLateLock`, aims all its steps at one stock key.** It is also a script, `TestLateLockCommitsAboveAnEarlierSnapshot`, which runs on real
+  elections and splits.
+
+| Weakening | The script | Failed seeds of 300 |
+|---|---|---|
+| A scan raises no floor | fails | 5 |
+| Fast locks precede the leader's timestamp | fails | 1 |
+| A split's child requests no timestamp | fails | 3 |
+| A new leader restores only the commit floor | passes: it closes no attempt | 2 |
+| A split's child copies the floors instead | passes | 0 |
+
+The other 13 were not run again. For them the deterministic tests are the only evidence.
