@@ -20,7 +20,7 @@ const (
 	expiryTest         = "internal/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
-	raiseCommitFloor = "f.commitFloor = max(f.commitFloor, pushTS)"
+	raiseCommitFloor = "f.Push(pushTS)"
 	observeRead      = "l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)"
 	closeAttempt     = "e.Floors.closeAttempt(startTS)"
 	startLeader      = "l.requestStartFloor()\n\treturn l"
@@ -45,8 +45,8 @@ var fastCommitRules = []weakenedRule{
 	}},
 
 	{"S18 reads do not raise the commit floor", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, ""}}},
-	{"S18 the commit floor is the read timestamp", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.commitFloor = max(f.commitFloor, snapshotTS)"}}},
-	{"S18 the commit floor is the read timestamp plus 1", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.commitFloor = max(f.commitFloor, snapshotTS+1)"}}},
+	{"S18 the commit floor is the read timestamp", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS)"}}},
+	{"S18 the commit floor is the read timestamp plus 1", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS + 1)"}}},
 	{"S18 a read raises the commit floor when it returns", "internal/shard/TestBlockedReadRaisesTheCommitFloorOnArrival", []edit{
 		{"shard/read.go", observeRead, "_ = pushTS"},
 		{"shard/read.go", "replies.add(l, &r.request, reply)", "replies.add(l, &r.request, reply); _, pushTS, _ := r.DecodeReadValue(); " + observeRead},
