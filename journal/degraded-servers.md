@@ -69,6 +69,14 @@ New faults, chosen after version 3, with a healthy p99 of 34 ms:
 | A server is stopped for 100 ms of every 300 | **62** | Found after 4 s. The share of late ticks that leads to a suspicion is now a seventh, not a fifth. |
 | A disk writes 2 MiB/s | **134** | Found in a second. Then a second server of the same shards was late too, and their commits needed it. |
 
+[docs/degraded.md](../docs/degraded.md#measurements) has the last runs, at d250a38. They precede the rule for overload in [flow-control.md](flow-control.md),
+which I had missed: I tested false moves at a high rate, but not at saturation, where the servers were condemned in turn and the throughput halved.
+
+Busy cores are the remaining miss: 52 ms against a healthy 20, and 32 against 35 in an earlier run. Such a server was found after 3 s once and after 13 s once. A probe is answered
+on the network's goroutine and pays for one or two wake-ups, an order's round for about five, so the probe's delay stays near the limit. On 90 nodes, likewise, servers whose rounds
+took 10 to 14 ms against 3.5 elsewhere kept leading. The next thing to try is the kernel's run-queue wait as a fourth term of the delay. I did not measure whether moving the slowest
+leaders improves a healthy run on 90 nodes.
+
 ## Found by the simulation
 
 - Two servers that each found themselves degraded returned a leadership to each other every 2 ms. A leader now keeps a new term for a second.
