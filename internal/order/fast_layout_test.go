@@ -22,9 +22,17 @@ type transactionRecorder struct {
 	transactions []txn.Transaction
 }
 
+type upgradedMetadata struct{ Metadata }
+
+func (upgradedMetadata) GetGatewayVersion() keyspace.ClusterVersion {
+	return keyspace.LatestClusterVersion
+}
+
+func (upgradedMetadata) GetRoutes() ([]keyspace.Route, uint64) { return make([]keyspace.Route, 1), 1 }
+
 func newRecordedService() (*Service, *transactionRecorder) {
 	recorder := &transactionRecorder{}
-	return NewService(Config{Runtime: simenv.New(1, simenv.Config{}).AddHost("gateway").Start(), Coordinator: recorder}), recorder
+	return NewService(Config{Runtime: simenv.New(1, simenv.Config{}).AddHost("gateway").Start(), Coordinator: recorder, Metadata: upgradedMetadata{}}), recorder
 }
 
 func (*transactionRecorder) IsOverloaded() bool { return false }
@@ -92,6 +100,9 @@ func TestOnlyPlacementsMayCommitFast(t *testing.T) {
 		},
 		"funding": func() {
 			s.AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: "r", ShopperId: "shopper", Delta: 1}, failOnAnswer[*jorvikv1.AdjustBalanceResponse](t))
+		},
+		"availability": func() {
+			s.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
 		},
 		"creation": func() {
 			s.CreateCoupons(&jorvikv1.CreateCouponsRequest{CouponCodes: []string{"coupon"}}, failOnAnswer[*jorvikv1.CreateCouponsResponse](t))
