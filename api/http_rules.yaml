@@ -16,6 +16,12 @@ http:
     - selector: jorvik.v1.OrderService.CancelOrder
       post: /v1/orders:cancel
       body: "*"
+    - selector: jorvik.v1.OrderService.BatchCaptureOrders
+      post: /v1/orders:batchCapture
+      body: "*"
+    - selector: jorvik.v1.OrderService.BatchCancelOrders
+      post: /v1/orders:batchCancel
+      body: "*"
     - selector: jorvik.v1.OrderService.GetOutcome
       get: /v1/outcomes/{order_id}
     - selector: jorvik.v1.OrderService.ReadSnapshot

@@ -62,6 +62,11 @@ type Client struct {
 	catalogService jorvikv1.CatalogServiceClient
 	adminService   jorvikv1.AdminServiceClient
 
+	captures      coalescer[string, *jorvikv1.Order]
+	cancellations coalescer[string, *jorvikv1.CancelOrderResponse]
+	reads         coalescer[*jorvikv1.ReadSnapshotRequest, *jorvikv1.ReadSnapshotResponse]
+	itemReads     coalescer[string, *jorvikv1.Item]
+
 	pendingOrderCount atomic.Int64
 
 	lifetime   context.Context // Cancelled by Close.
@@ -95,6 +100,10 @@ func New(config Config) (*Client, error) {
 	c.orderService = jorvikv1.NewOrderServiceClient(retryingConnection{c})
 	c.catalogService = jorvikv1.NewCatalogServiceClient(retryingConnection{c})
 	c.adminService = jorvikv1.NewAdminServiceClient(retryingConnection{c})
+	c.captures.initialize(c, true, c.captureAlone, c.captureTogether)
+	c.cancellations.initialize(c, true, c.cancelAlone, c.cancelTogether)
+	c.reads.initialize(c, false, c.readAlone, c.readTogether)
+	c.itemReads.initialize(c, false, c.getItemAlone, c.getItemsTogether)
 	for _, address := range config.Addresses {
 		gateway, err := newGateway(c, address)
 		if err != nil {

@@ -29,10 +29,11 @@ type mockGateway struct {
 	jorvikv1.UnimplementedCatalogServiceServer
 
 	// answerOrder returns nil to drop the order, or an error to end the stream. The default commits.
-	answerOrder func(*jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error)
-	authorize   func(context.Context) error
-	adjustStock func() (*jorvikv1.AdjustStockResponse, error)
-	listItems   func(*jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error)
+	answerOrder  func(*jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error)
+	authorize    func(context.Context) error
+	adjustStock  func() (*jorvikv1.AdjustStockResponse, error)
+	captureOrder func(ctx context.Context, orderID string, isBatched bool) error
+	listItems    func(*jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error)
 
 	address      string
 	server       *grpc.Server

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
@@ -58,6 +59,10 @@ func (c *Client) completeState(ctx context.Context, orderID string, outcome *jor
 // CaptureOrder consumes the payment hold of a committed order. A cancelled order gives
 // codes.FailedPrecondition, and one that has not committed gives codes.NotFound.
 func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
+	return c.captures.call(ctx, orderID)
+}
+
+func (c *Client) captureAlone(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
 	response, err := c.orderService.CaptureOrder(ctx, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, writeCall{})
 	return response.GetOrder(), err
 }
@@ -65,11 +70,26 @@ func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Or
 // CancelOrder resolves orderID and, if the order committed, returns its stock, funds and purchase
 // allowance. The coupon stays redeemed. A captured order gives codes.FailedPrecondition.
 func (c *Client) CancelOrder(ctx context.Context, orderID string) (*jorvikv1.CancelOrderResponse, error) {
+	return c.cancellations.call(ctx, orderID)
+}
+
+func (c *Client) cancelAlone(ctx context.Context, orderID string) (*jorvikv1.CancelOrderResponse, error) {
 	return c.orderService.CancelOrder(ctx, &jorvikv1.CancelOrderRequest{OrderId: orderID}, writeCall{})
 }
 
 // ReadSnapshot reads up to 10,000 keys at one snapshot, and omits those that do not exist.
 func (c *Client) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
+	if isSharable(request) {
+		// A cancelled call returns before the shared send, and its caller may then modify request.
+		return c.reads.call(ctx, &jorvikv1.ReadSnapshotRequest{
+			ItemIds: slices.Clone(request.ItemIds), ShopperIds: slices.Clone(request.ShopperIds),
+			CouponCodes: slices.Clone(request.CouponCodes), OrderIds: slices.Clone(request.OrderIds),
+		})
+	}
+	return c.readAlone(ctx, request)
+}
+
+func (c *Client) readAlone(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
 	return c.orderService.ReadSnapshot(ctx, request)
 }
 

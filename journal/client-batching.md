@@ -56,3 +56,11 @@ earlier sends.
 
 `Config.DisableRetries` is off by default. Retries hide refusals and lost replies, which is what a shop
 needs and what a measurement of the gateway itself does not.
+
+## Captures, cancellations and fresh reads
+
+A payment service calls `CaptureOrder` once per order, and a unary call costs the gateway more than the capture does. The client
+therefore joins concurrent calls into `BatchCaptureOrders`, `BatchCancelOrders` and `ReadSnapshot` messages, by the rule that orders
+use: alone below 16 concurrent calls, gathered above. A batch is answered when its slowest order is, so a call whose batch has no answer
+after 250 ms is sent again alone; all three are idempotent. A shared read is sent after each of its calls began, so it stays fresh.
+The throughput of these paths has not been measured: `jorvik bench` sends its captures without the client.

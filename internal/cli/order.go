@@ -24,6 +24,8 @@ func newOrderCommand() *cobra.Command {
 		newOrderIDCommand("get", "Show an order, or its rejected or aborted outcome", getOrder),
 		newOrderIDCommand("capture", "Consume the payment hold of a committed order", captureOrder),
 		newOrderIDCommand("cancel", "Return an order's stock and funds; abort the order if it has no outcome", cancelOrder),
+		newOrderBatchCommand("capture", (*client.Client).BatchCaptureOrders),
+		newOrderBatchCommand("cancel", (*client.Client).BatchCancelOrders),
 	)
 }
 

@@ -82,6 +82,15 @@ func TestSetAvailabilityRejectsOrdersUntilItIsRemoved(t *testing.T) {
 	s.run(0, place+"@later")
 }
 
+func TestBatchCommandsReportEachOrder(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "order place --order-id @1 --shopper-id @alice --item @lamp --amount 1")
+	s.run(0, "order place --order-id @2 --shopper-id @alice --item @lamp --amount 1")
+	assert.Regexp(t, `1" +captured\n$`, s.run(0, "order batch-capture @1").stdout)
+	assert.Regexp(t, `1" +FailedPrecondition.*\n.*2" +cancelled\n.*3" +aborted\n$`, s.run(1, "order batch-cancel @1 @2 @3").stdout)
+}
+
 func TestStatusListsTheProcessesOfTheCluster(t *testing.T) {
 	s := newShell(t)
 	type clusterStatus struct {

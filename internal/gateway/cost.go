@@ -58,6 +58,11 @@ func estimateReadCost[Request any](request Request) int64 {
 		return 0
 	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest:
 		return storedOrderCost
+	case order.BatchRequest:
+		if request.GetIncludeOrders() {
+			return storedOrderCost * int64(len(request.GetOrderIds()))
+		}
+		return storedOrderCost * int64(min(len(request.GetOrderIds()), order.MaxBatchConcurrency))
 	case *jorvikv1.ReadSnapshotRequest:
 		return storedOrderCost * int64(len(request.OrderIds))
 	case *jorvikv1.ListOrdersRequest:

@@ -55,6 +55,14 @@ func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOr
 	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
 }
 
+func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.BatchCaptureOrders, request)
+}
+
+func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.BatchCancelOrdersRequest) (*jorvikv1.BatchCancelOrdersResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.BatchCancelOrders, request)
+}
+
 func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
 	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
 }

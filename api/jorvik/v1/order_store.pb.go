@@ -1458,6 +1458,282 @@ func (x *CancelOrderResponse) GetOutcome() *Outcome {
 }
 
 // Up to 10,000 keys in all.
+type BatchCaptureOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderIds      []string               `protobuf:"bytes,1,rep,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`                 // Up to 10,000.
+	IncludeOrders bool                   `protobuf:"varint,2,opt,name=include_orders,json=includeOrders,proto3" json:"include_orders,omitempty"` // Also returns each whole order.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCaptureOrdersRequest) Reset() {
+	*x = BatchCaptureOrdersRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCaptureOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCaptureOrdersRequest) ProtoMessage() {}
+
+func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCaptureOrdersRequest.ProtoReflect.Descriptor instead.
+func (*BatchCaptureOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BatchCaptureOrdersRequest) GetOrderIds() []string {
+	if x != nil {
+		return x.OrderIds
+	}
+	return nil
+}
+
+func (x *BatchCaptureOrdersRequest) GetIncludeOrders() bool {
+	if x != nil {
+		return x.IncludeOrders
+	}
+	return false
+}
+
+type BatchCaptureOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*BatchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // In the order of order_ids.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCaptureOrdersResponse) Reset() {
+	*x = BatchCaptureOrdersResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCaptureOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCaptureOrdersResponse) ProtoMessage() {}
+
+func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCaptureOrdersResponse.ProtoReflect.Descriptor instead.
+func (*BatchCaptureOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BatchCaptureOrdersResponse) GetResults() []*BatchResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type BatchCancelOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderIds      []string               `protobuf:"bytes,1,rep,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`                 // Up to 10,000.
+	IncludeOrders bool                   `protobuf:"varint,2,opt,name=include_orders,json=includeOrders,proto3" json:"include_orders,omitempty"` // Also returns each whole order.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCancelOrdersRequest) Reset() {
+	*x = BatchCancelOrdersRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCancelOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCancelOrdersRequest) ProtoMessage() {}
+
+func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCancelOrdersRequest.ProtoReflect.Descriptor instead.
+func (*BatchCancelOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *BatchCancelOrdersRequest) GetOrderIds() []string {
+	if x != nil {
+		return x.OrderIds
+	}
+	return nil
+}
+
+func (x *BatchCancelOrdersRequest) GetIncludeOrders() bool {
+	if x != nil {
+		return x.IncludeOrders
+	}
+	return false
+}
+
+type BatchCancelOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*BatchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // In the order of order_ids.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCancelOrdersResponse) Reset() {
+	*x = BatchCancelOrdersResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCancelOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCancelOrdersResponse) ProtoMessage() {}
+
+func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCancelOrdersResponse.ProtoReflect.Descriptor instead.
+func (*BatchCancelOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *BatchCancelOrdersResponse) GetResults() []*BatchResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type BatchResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	State         OrderState             `protobuf:"varint,2,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"` // Unspecified after an error, and for an order that did not commit.
+	ErrorCode     int32                  `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`  // The gRPC status code that the single call would have returned.
+	ErrorMessage  string                 `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	Order         *Order                 `protobuf:"bytes,5,opt,name=order,proto3" json:"order,omitempty"`     // Set if include_orders is, and state is specified.
+	Outcome       *Outcome               `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"` // Set for a cancellation without an error.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResult) Reset() {
+	*x = BatchResult{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResult) ProtoMessage() {}
+
+func (x *BatchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
+func (*BatchResult) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BatchResult) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *BatchResult) GetState() OrderState {
+	if x != nil {
+		return x.State
+	}
+	return OrderState_ORDER_STATE_UNSPECIFIED
+}
+
+func (x *BatchResult) GetErrorCode() int32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *BatchResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+func (x *BatchResult) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *BatchResult) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 type ReadSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 takes a fresh snapshot, which includes every acknowledged commit. A timestamp that the oracle
@@ -1475,7 +1751,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1763,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1776,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotTs() uint64 {
@@ -1560,7 +1836,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1848,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1861,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadSnapshotResponse) GetSnapshotTs() uint64 {
@@ -1640,7 +1916,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1928,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1941,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetOrderRequest) GetOrderId() string {
@@ -1694,7 +1970,7 @@ type GetItemRequest struct {
 
 func (x *GetItemRequest) Reset() {
 	*x = GetItemRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1982,7 @@ func (x *GetItemRequest) String() string {
 func (*GetItemRequest) ProtoMessage() {}
 
 func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1995,7 @@ func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItemRequest.ProtoReflect.Descriptor instead.
 func (*GetItemRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetItemRequest) GetItemId() string {
@@ -1752,7 +2028,7 @@ type WatchItemsRequest struct {
 
 func (x *WatchItemsRequest) Reset() {
 	*x = WatchItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2040,7 @@ func (x *WatchItemsRequest) String() string {
 func (*WatchItemsRequest) ProtoMessage() {}
 
 func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2053,7 @@ func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
 func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchItemsRequest) GetItemIds() []string {
@@ -1797,7 +2073,7 @@ type WatchItemsResponse struct {
 
 func (x *WatchItemsResponse) Reset() {
 	*x = WatchItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2085,7 @@ func (x *WatchItemsResponse) String() string {
 func (*WatchItemsResponse) ProtoMessage() {}
 
 func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2098,7 @@ func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
 func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchItemsResponse) GetItems() []*Item {
@@ -1862,7 +2138,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2150,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2163,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -1971,7 +2247,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2259,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2272,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -2033,7 +2309,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2321,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2334,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -2092,7 +2368,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2380,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2393,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -2147,7 +2423,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2435,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2448,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -2221,7 +2497,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2509,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2522,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2283,7 +2559,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2571,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2584,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -2357,7 +2633,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2645,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2658,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -2419,7 +2695,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2707,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2720,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -2493,7 +2769,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2781,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2794,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -2555,7 +2831,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2843,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2856,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -2629,7 +2905,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2917,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2930,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -2687,7 +2963,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2975,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2988,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -2731,7 +3007,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3019,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3032,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -2775,7 +3051,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3063,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3076,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -2819,7 +3095,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3107,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3120,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -2863,7 +3139,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3151,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3164,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -2907,7 +3183,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3195,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3208,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -2953,7 +3229,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3241,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3254,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -3011,7 +3287,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3299,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3312,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -3059,7 +3335,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3347,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3360,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3131,7 +3407,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3419,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3432,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -3177,7 +3453,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3465,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3478,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -3235,7 +3511,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3523,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3536,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3367,7 +3643,25 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"k\n" +
 	"\x13CancelOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"\xe3\x01\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"_\n" +
+	"\x19BatchCaptureOrdersRequest\x12\x1b\n" +
+	"\torder_ids\x18\x01 \x03(\tR\borderIds\x12%\n" +
+	"\x0einclude_orders\x18\x02 \x01(\bR\rincludeOrders\"N\n" +
+	"\x1aBatchCaptureOrdersResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.jorvik.v1.BatchResultR\aresults\"^\n" +
+	"\x18BatchCancelOrdersRequest\x12\x1b\n" +
+	"\torder_ids\x18\x01 \x03(\tR\borderIds\x12%\n" +
+	"\x0einclude_orders\x18\x02 \x01(\bR\rincludeOrders\"M\n" +
+	"\x19BatchCancelOrdersResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.jorvik.v1.BatchResultR\aresults\"\xef\x01\n" +
+	"\vBatchResult\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x03 \x01(\x05R\terrorCode\x12#\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12&\n" +
+	"\x05order\x18\x05 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12,\n" +
+	"\aoutcome\x18\x06 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"\xe3\x01\n" +
 	"\x13ReadSnapshotRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x19\n" +
@@ -3536,7 +3830,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
-	"\x15ORDER_STATE_CANCELLED\x10\x032\xd4\x06\n" +
+	"\x15ORDER_STATE_CANCELLED\x10\x032\x97\b\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -3545,7 +3839,9 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
 	"GetOutcome\x12\x1c.jorvik.v1.GetOutcomeRequest\x1a\x1d.jorvik.v1.GetOutcomeResponse\x12O\n" +
 	"\fCaptureOrder\x12\x1e.jorvik.v1.CaptureOrderRequest\x1a\x1f.jorvik.v1.CaptureOrderResponse\x12L\n" +
-	"\vCancelOrder\x12\x1d.jorvik.v1.CancelOrderRequest\x1a\x1e.jorvik.v1.CancelOrderResponse\x12O\n" +
+	"\vCancelOrder\x12\x1d.jorvik.v1.CancelOrderRequest\x1a\x1e.jorvik.v1.CancelOrderResponse\x12a\n" +
+	"\x12BatchCaptureOrders\x12$.jorvik.v1.BatchCaptureOrdersRequest\x1a%.jorvik.v1.BatchCaptureOrdersResponse\x12^\n" +
+	"\x11BatchCancelOrders\x12#.jorvik.v1.BatchCancelOrdersRequest\x1a$.jorvik.v1.BatchCancelOrdersResponse\x12O\n" +
 	"\fReadSnapshot\x12\x1e.jorvik.v1.ReadSnapshotRequest\x1a\x1f.jorvik.v1.ReadSnapshotResponse\x128\n" +
 	"\bGetOrder\x12\x1a.jorvik.v1.GetOrderRequest\x1a\x10.jorvik.v1.Order\x12I\n" +
 	"\n" +
@@ -3579,63 +3875,68 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
-	(OutcomeStatus)(0),              // 0: jorvik.v1.OutcomeStatus
-	(RejectReason)(0),               // 1: jorvik.v1.RejectReason
-	(OrderState)(0),                 // 2: jorvik.v1.OrderState
-	(*OrderLine)(nil),               // 3: jorvik.v1.OrderLine
-	(*PlaceOrderRequest)(nil),       // 4: jorvik.v1.PlaceOrderRequest
-	(*PlaceOrderResponse)(nil),      // 5: jorvik.v1.PlaceOrderResponse
-	(*Outcome)(nil),                 // 6: jorvik.v1.Outcome
-	(*PlaceOrdersRequest)(nil),      // 7: jorvik.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),     // 8: jorvik.v1.PlaceOrdersResponse
-	(*PlaceOrderResult)(nil),        // 9: jorvik.v1.PlaceOrderResult
-	(*ResolveOrderRequest)(nil),     // 10: jorvik.v1.ResolveOrderRequest
-	(*ResolveOrderResponse)(nil),    // 11: jorvik.v1.ResolveOrderResponse
-	(*GetOutcomeRequest)(nil),       // 12: jorvik.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 13: jorvik.v1.GetOutcomeResponse
-	(*Order)(nil),                   // 14: jorvik.v1.Order
-	(*Item)(nil),                    // 15: jorvik.v1.Item
-	(*Account)(nil),                 // 16: jorvik.v1.Account
-	(*Coupon)(nil),                  // 17: jorvik.v1.Coupon
-	(*HoldKey)(nil),                 // 18: jorvik.v1.HoldKey
-	(*Hold)(nil),                    // 19: jorvik.v1.Hold
-	(*CaptureOrderRequest)(nil),     // 20: jorvik.v1.CaptureOrderRequest
-	(*CaptureOrderResponse)(nil),    // 21: jorvik.v1.CaptureOrderResponse
-	(*CancelOrderRequest)(nil),      // 22: jorvik.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),     // 23: jorvik.v1.CancelOrderResponse
-	(*ReadSnapshotRequest)(nil),     // 24: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),    // 25: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),         // 26: jorvik.v1.GetOrderRequest
-	(*GetItemRequest)(nil),          // 27: jorvik.v1.GetItemRequest
-	(*WatchItemsRequest)(nil),       // 28: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),      // 29: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),       // 30: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 31: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),      // 32: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),     // 33: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),        // 34: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),       // 35: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),        // 36: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),       // 37: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),     // 38: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),    // 39: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),      // 40: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),     // 41: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),      // 42: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),     // 43: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),   // 44: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),  // 45: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),    // 46: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),   // 47: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),      // 48: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),     // 49: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),  // 50: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil), // 51: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),    // 52: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),   // 53: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),   // 54: google.protobuf.Timestamp
+	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
+	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
+	(OrderState)(0),                    // 2: jorvik.v1.OrderState
+	(*OrderLine)(nil),                  // 3: jorvik.v1.OrderLine
+	(*PlaceOrderRequest)(nil),          // 4: jorvik.v1.PlaceOrderRequest
+	(*PlaceOrderResponse)(nil),         // 5: jorvik.v1.PlaceOrderResponse
+	(*Outcome)(nil),                    // 6: jorvik.v1.Outcome
+	(*PlaceOrdersRequest)(nil),         // 7: jorvik.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),        // 8: jorvik.v1.PlaceOrdersResponse
+	(*PlaceOrderResult)(nil),           // 9: jorvik.v1.PlaceOrderResult
+	(*ResolveOrderRequest)(nil),        // 10: jorvik.v1.ResolveOrderRequest
+	(*ResolveOrderResponse)(nil),       // 11: jorvik.v1.ResolveOrderResponse
+	(*GetOutcomeRequest)(nil),          // 12: jorvik.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),         // 13: jorvik.v1.GetOutcomeResponse
+	(*Order)(nil),                      // 14: jorvik.v1.Order
+	(*Item)(nil),                       // 15: jorvik.v1.Item
+	(*Account)(nil),                    // 16: jorvik.v1.Account
+	(*Coupon)(nil),                     // 17: jorvik.v1.Coupon
+	(*HoldKey)(nil),                    // 18: jorvik.v1.HoldKey
+	(*Hold)(nil),                       // 19: jorvik.v1.Hold
+	(*CaptureOrderRequest)(nil),        // 20: jorvik.v1.CaptureOrderRequest
+	(*CaptureOrderResponse)(nil),       // 21: jorvik.v1.CaptureOrderResponse
+	(*CancelOrderRequest)(nil),         // 22: jorvik.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),        // 23: jorvik.v1.CancelOrderResponse
+	(*BatchCaptureOrdersRequest)(nil),  // 24: jorvik.v1.BatchCaptureOrdersRequest
+	(*BatchCaptureOrdersResponse)(nil), // 25: jorvik.v1.BatchCaptureOrdersResponse
+	(*BatchCancelOrdersRequest)(nil),   // 26: jorvik.v1.BatchCancelOrdersRequest
+	(*BatchCancelOrdersResponse)(nil),  // 27: jorvik.v1.BatchCancelOrdersResponse
+	(*BatchResult)(nil),                // 28: jorvik.v1.BatchResult
+	(*ReadSnapshotRequest)(nil),        // 29: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),       // 30: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),            // 31: jorvik.v1.GetOrderRequest
+	(*GetItemRequest)(nil),             // 32: jorvik.v1.GetItemRequest
+	(*WatchItemsRequest)(nil),          // 33: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 34: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 35: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 36: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 37: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 38: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 39: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 40: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),           // 41: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 42: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 43: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 44: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 45: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 46: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 47: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 48: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 49: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 50: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 51: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 52: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),         // 53: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 54: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 55: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 56: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 57: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 58: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),      // 59: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3653,80 +3954,89 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	54, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	54, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	54, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	59, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	59, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	59, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
 	2,  // 18: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
 	14, // 19: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
 	14, // 20: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
 	6,  // 21: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	18, // 22: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 23: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 24: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 25: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 26: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 27: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 28: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 29: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 30: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 31: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 32: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 33: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 34: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 35: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 36: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 37: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	54, // 38: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	54, // 39: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 40: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 41: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 42: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 43: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 44: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 45: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 46: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	26, // 47: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	30, // 48: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	32, // 49: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	34, // 50: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	42, // 51: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	44, // 52: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	46, // 53: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	48, // 54: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	52, // 55: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	50, // 56: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	27, // 57: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	28, // 58: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	36, // 59: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	38, // 60: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	40, // 61: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 62: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 63: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 64: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 65: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 66: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 67: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 68: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 69: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	31, // 70: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	33, // 71: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	35, // 72: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	43, // 73: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	45, // 74: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	47, // 75: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	49, // 76: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	53, // 77: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	51, // 78: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	15, // 79: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	29, // 80: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	37, // 81: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	39, // 82: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	41, // 83: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	28, // 22: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	28, // 23: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,  // 24: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	14, // 25: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	6,  // 26: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	18, // 27: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	15, // 28: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	16, // 29: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 30: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 31: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	19, // 32: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 33: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 34: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 35: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 36: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 37: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 38: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 39: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 40: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 41: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 42: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	59, // 43: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	59, // 44: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 45: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 46: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 47: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 48: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 49: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 50: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 51: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	26, // 52: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	29, // 53: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	31, // 54: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	35, // 55: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	37, // 56: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	39, // 57: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	47, // 58: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	49, // 59: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	51, // 60: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	53, // 61: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	57, // 62: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	55, // 63: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	32, // 64: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	33, // 65: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	41, // 66: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	43, // 67: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	45, // 68: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 69: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 70: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 71: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 72: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 73: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 74: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 75: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	27, // 76: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	30, // 77: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 78: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	36, // 79: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	38, // 80: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	40, // 81: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	48, // 82: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	50, // 83: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	52, // 84: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	54, // 85: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	58, // 86: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	56, // 87: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	15, // 88: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	34, // 89: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	42, // 90: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	44, // 91: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	46, // 92: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	69, // [69:93] is the sub-list for method output_type
+	45, // [45:69] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -3740,7 +4050,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   51,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

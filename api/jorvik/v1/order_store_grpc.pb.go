@@ -24,17 +24,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OrderService_PlaceOrder_FullMethodName   = "/jorvik.v1.OrderService/PlaceOrder"
-	OrderService_PlaceOrders_FullMethodName  = "/jorvik.v1.OrderService/PlaceOrders"
-	OrderService_ResolveOrder_FullMethodName = "/jorvik.v1.OrderService/ResolveOrder"
-	OrderService_GetOutcome_FullMethodName   = "/jorvik.v1.OrderService/GetOutcome"
-	OrderService_CaptureOrder_FullMethodName = "/jorvik.v1.OrderService/CaptureOrder"
-	OrderService_CancelOrder_FullMethodName  = "/jorvik.v1.OrderService/CancelOrder"
-	OrderService_ReadSnapshot_FullMethodName = "/jorvik.v1.OrderService/ReadSnapshot"
-	OrderService_GetOrder_FullMethodName     = "/jorvik.v1.OrderService/GetOrder"
-	OrderService_ListOrders_FullMethodName   = "/jorvik.v1.OrderService/ListOrders"
-	OrderService_WatchOrders_FullMethodName  = "/jorvik.v1.OrderService/WatchOrders"
-	OrderService_ListHolds_FullMethodName    = "/jorvik.v1.OrderService/ListHolds"
+	OrderService_PlaceOrder_FullMethodName         = "/jorvik.v1.OrderService/PlaceOrder"
+	OrderService_PlaceOrders_FullMethodName        = "/jorvik.v1.OrderService/PlaceOrders"
+	OrderService_ResolveOrder_FullMethodName       = "/jorvik.v1.OrderService/ResolveOrder"
+	OrderService_GetOutcome_FullMethodName         = "/jorvik.v1.OrderService/GetOutcome"
+	OrderService_CaptureOrder_FullMethodName       = "/jorvik.v1.OrderService/CaptureOrder"
+	OrderService_CancelOrder_FullMethodName        = "/jorvik.v1.OrderService/CancelOrder"
+	OrderService_BatchCaptureOrders_FullMethodName = "/jorvik.v1.OrderService/BatchCaptureOrders"
+	OrderService_BatchCancelOrders_FullMethodName  = "/jorvik.v1.OrderService/BatchCancelOrders"
+	OrderService_ReadSnapshot_FullMethodName       = "/jorvik.v1.OrderService/ReadSnapshot"
+	OrderService_GetOrder_FullMethodName           = "/jorvik.v1.OrderService/GetOrder"
+	OrderService_ListOrders_FullMethodName         = "/jorvik.v1.OrderService/ListOrders"
+	OrderService_WatchOrders_FullMethodName        = "/jorvik.v1.OrderService/WatchOrders"
+	OrderService_ListHolds_FullMethodName          = "/jorvik.v1.OrderService/ListHolds"
 )
 
 // OrderServiceClient is the client API for OrderService service.
@@ -67,6 +69,9 @@ type OrderServiceClient interface {
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.
 	// It first resolves order_id as ResolveOrder does, so a delayed PlaceOrder cannot commit after it.
 	CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error)
+	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.
+	BatchCaptureOrders(ctx context.Context, in *BatchCaptureOrdersRequest, opts ...grpc.CallOption) (*BatchCaptureOrdersResponse, error)
+	BatchCancelOrders(ctx context.Context, in *BatchCancelOrdersRequest, opts ...grpc.CallOption) (*BatchCancelOrdersResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -146,6 +151,26 @@ func (c *orderServiceClient) CancelOrder(ctx context.Context, in *CancelOrderReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelOrderResponse)
 	err := c.cc.Invoke(ctx, OrderService_CancelOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *orderServiceClient) BatchCaptureOrders(ctx context.Context, in *BatchCaptureOrdersRequest, opts ...grpc.CallOption) (*BatchCaptureOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchCaptureOrdersResponse)
+	err := c.cc.Invoke(ctx, OrderService_BatchCaptureOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *orderServiceClient) BatchCancelOrders(ctx context.Context, in *BatchCancelOrdersRequest, opts ...grpc.CallOption) (*BatchCancelOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchCancelOrdersResponse)
+	err := c.cc.Invoke(ctx, OrderService_BatchCancelOrders_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -241,6 +266,9 @@ type OrderServiceServer interface {
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.
 	// It first resolves order_id as ResolveOrder does, so a delayed PlaceOrder cannot commit after it.
 	CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error)
+	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.
+	BatchCaptureOrders(context.Context, *BatchCaptureOrdersRequest) (*BatchCaptureOrdersResponse, error)
+	BatchCancelOrders(context.Context, *BatchCancelOrdersRequest) (*BatchCancelOrdersResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -280,6 +308,12 @@ func (UnimplementedOrderServiceServer) CaptureOrder(context.Context, *CaptureOrd
 }
 func (UnimplementedOrderServiceServer) CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelOrder not implemented")
+}
+func (UnimplementedOrderServiceServer) BatchCaptureOrders(context.Context, *BatchCaptureOrdersRequest) (*BatchCaptureOrdersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchCaptureOrders not implemented")
+}
+func (UnimplementedOrderServiceServer) BatchCancelOrders(context.Context, *BatchCancelOrdersRequest) (*BatchCancelOrdersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchCancelOrders not implemented")
 }
 func (UnimplementedOrderServiceServer) ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSnapshot not implemented")
@@ -414,6 +448,42 @@ func _OrderService_CancelOrder_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OrderService_BatchCaptureOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchCaptureOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).BatchCaptureOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_BatchCaptureOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).BatchCaptureOrders(ctx, req.(*BatchCaptureOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OrderService_BatchCancelOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchCancelOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).BatchCancelOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_BatchCancelOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).BatchCancelOrders(ctx, req.(*BatchCancelOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OrderService_ReadSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadSnapshotRequest)
 	if err := dec(in); err != nil {
@@ -523,6 +593,14 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelOrder",
 			Handler:    _OrderService_CancelOrder_Handler,
+		},
+		{
+			MethodName: "BatchCaptureOrders",
+			Handler:    _OrderService_BatchCaptureOrders_Handler,
+		},
+		{
+			MethodName: "BatchCancelOrders",
+			Handler:    _OrderService_BatchCancelOrders_Handler,
 		},
 		{
 			MethodName: "ReadSnapshot",

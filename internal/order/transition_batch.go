@@ -1,0 +1,86 @@
+package order
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+const (
+	// MaxBatchConcurrency bounds the orders of one batch that are in progress, and so its memory.
+	MaxBatchConcurrency = 1024
+	// batchStartTimeout refuses the rest of a batch whose orders wait for an unavailable shard.
+	batchStartTimeout = 5 * time.Second
+)
+
+// BatchCaptureOrders implements OrderService.BatchCaptureOrders.
+func (s *Service) BatchCaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
+	s.runBatch(request, func(orderID string, finish finishFunc) {
+		s.CaptureOrder(&jorvikv1.CaptureOrderRequest{OrderId: orderID}, func(response *jorvikv1.CaptureOrderResponse, err error) {
+			finish(response.GetOrder(), nil, err)
+		})
+	}, func(results []*jorvikv1.BatchResult, err error) {
+		done(&jorvikv1.BatchCaptureOrdersResponse{Results: results}, err)
+	})
+}
+
+// BatchCancelOrders implements OrderService.BatchCancelOrders.
+func (s *Service) BatchCancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
+	s.runBatch(request, func(orderID string, finish finishFunc) {
+		s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: orderID}, func(response *jorvikv1.CancelOrderResponse, err error) {
+			finish(response.GetOrder(), response.GetOutcome(), err)
+		})
+	}, func(results []*jorvikv1.BatchResult, err error) {
+		done(&jorvikv1.BatchCancelOrdersResponse{Results: results}, err)
+	})
+}
+
+// BatchRequest is the request of either batch call.
+type BatchRequest interface {
+	GetOrderIds() []string
+	GetIncludeOrders() bool
+}
+
+type finishFunc func(*jorvikv1.Order, *jorvikv1.Outcome, error)
+
+func (s *Service) runBatch(request BatchRequest, start func(orderID string, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
+	orderIDs := request.GetOrderIds()
+	if err := validateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
+		done(nil, err)
+		return
+	}
+	results, deadline := make([]*jorvikv1.BatchResult, len(orderIDs)), s.Runtime.Now()+batchStartTimeout
+	var startedCount, finishedCount atomic.Int64
+	var startNext func()
+	startNext = func() {
+		index := int(startedCount.Add(1)) - 1
+		if index >= len(orderIDs) {
+			return
+		}
+		finish := func(order *jorvikv1.Order, outcome *jorvikv1.Outcome, err error) {
+			failure := status.Convert(err)
+			results[index] = &jorvikv1.BatchResult{
+				OrderId: orderIDs[index], State: order.GetState(), ErrorCode: int32(failure.Code()), ErrorMessage: failure.Message(), Outcome: outcome,
+			}
+			if request.GetIncludeOrders() {
+				results[index].Order = order
+			}
+			if int(finishedCount.Add(1)) == len(orderIDs) {
+				done(results, nil)
+			}
+			startNext()
+		}
+		if s.Runtime.Now() > deadline || s.Coordinator.IsOverloaded() {
+			finish(nil, nil, cmp.Or(ValidateIdentifier("order_id", orderIDs[index]), ErrOverloaded))
+		} else {
+			start(orderIDs[index], finish)
+		}
+	}
+	for range min(len(orderIDs), MaxBatchConcurrency) {
+		startNext()
+	}
+}
