@@ -99,6 +99,8 @@ and the last two from 810,001 to 820,000 on cd81ed0.
 | 828, 814317 (later commits) | A documented wait that the simulated operator did not recognize: two voters were still rejoining when the third was lost; or repaired replicas, which count as damaged, needed a survey of a lost server. | The operator knows both. |
 | 814608 | All three stores were corrupt, one of them unnoticed. It became the survivor, and then its log was damaged. No promise covers that, and the shard said so. | The operator can return a disk as it was before its damage, so the history is still checked. |
 | 823414 (780768f) | A checkpoint was deleted, written again and deleted again. The simulated repair restored the first. | It restores the newest. |
+| 833748 (f348cc5) | Two shards asked for `--accept-loss` of a forced entry. The simulated operator held it back, because an old command had named a third shard, which had long recovered. | It ignores shards that commit. |
+| 834782 (f348cc5) | A server was lost and another restarted during `init`. Two shards were created only afterwards and named the lost server, but the operator had recorded the second failure only for the shards that existed. | A shard that never had a leader inherits the metadata group's failures. |
 
 For seeds 801117 and 808413, the forced membership could also name the entry before it, so that a voter with that entry recovers by itself. That is a further
 special case in the plan, the model and the stored membership, for two faults within milliseconds. It was not built.

@@ -80,7 +80,9 @@ func (o *operator) superviseShards() {
 // lacksOnlyForcedEntries reports whether some shards ask for --accept-loss, and each of them
 // because its survivor's disk has failed before the forced entry had a second copy.
 func (o *operator) lacksOnlyForcedEntries() bool {
-	incomplete := slices.DeleteFunc(o.replicaMonitor.listShards(), func(shard *shardHistory) bool { return !o.isReportedAsIncomplete(shard.newest.ID) })
+	incomplete := slices.DeleteFunc(o.replicaMonitor.listShards(), func(shard *shardHistory) bool {
+		return o.Now()-shard.confirmTime <= declarationDelay || !o.isReportedAsIncomplete(shard.newest.ID)
+	})
 	return len(incomplete) > 0 && !slices.ContainsFunc(incomplete, func(shard *shardHistory) bool {
 		return o.Now()-shard.confirmTime <= 2*restorationDelay || shard.forcedTerm <= shard.leaderTerm
 	})
@@ -131,6 +133,9 @@ func (o *operator) recordForcedTerm(shard *shardHistory) {
 // mayWaitFor reports whether a shard may need the declaration of a server that is gone: if a
 // second server failed before the shard had committed without it, or if a replica is lost or damaged.
 func (o *operator) mayWaitFor(shard *shardHistory, gone *server) bool {
+	if shard != nil && shard.parent == nil && shard.leaderTerm == 0 && gone.hasSecondFailure[o.replicaMonitor.shards[keyspace.MetaShardID]] {
+		return true // The failure interrupted init, before this shard existed.
+	}
 	return shard != nil && (gone.hasSecondFailure[shard] || o.mayWaitFor(shard.parent, gone) || o.hasAbsentVoter(shard) ||
 		slices.ContainsFunc(o.servers, func(s *server) bool {
 			return s.isFaultyFor(shard) || s.hasDamagedStore(shard) || s.hasCorruptReplica(shard)
