@@ -56,7 +56,7 @@ func (c *Client) completeState(ctx context.Context, orderID string, outcome *jor
 	return outcome, order.State, nil
 }
 
-// CaptureOrder consumes the payment hold of a committed order. A cancelled order gives
+// CaptureOrder consumes the payment hold of a committed order. One that is cancelled or past its ExpiresAt gives
 // codes.FailedPrecondition, and one that has not committed gives codes.NotFound.
 func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
 	return c.captures.call(ctx, orderID)

@@ -14,7 +14,7 @@ import (
 // isRefusal reports whether a request that failed with code had no effect.
 func isRefusal(code codes.Code) bool {
 	switch code {
-	case codes.InvalidArgument, codes.AlreadyExists, codes.ResourceExhausted,
+	case codes.InvalidArgument, codes.AlreadyExists, codes.ResourceExhausted, codes.FailedPrecondition,
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return true
 	default:

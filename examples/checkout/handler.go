@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"log"
 	"net/http"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,13 +36,16 @@ type checkoutResponse struct {
 // that ID is the order ID, so a double click, a reload or a crash of this service repeats one order.
 type checkoutService struct {
 	store *client.Client
+	// paymentTimeout is how long an unpaid order keeps its stock.
+	paymentTimeout time.Duration
 }
 
-func newHandler(store *client.Client) http.Handler {
-	service := checkoutService{store}
+func newHandler(store *client.Client, paymentTimeout time.Duration) http.Handler {
+	service := checkoutService{store, paymentTimeout}
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /checkouts/{id}", service.placeOrder)
 	mux.HandleFunc("POST /checkouts/{id}/resolve", service.resolveOrder)
+	mux.HandleFunc("POST /checkouts/{id}/pay", service.payOrder)
 	return mux
 }
 
@@ -55,12 +59,13 @@ func (s checkoutService) placeOrder(writer http.ResponseWriter, request *http.Re
 	}
 	// Every field is a function of the request: a repeated order must have the same contents.
 	result := s.store.PlaceOrder(request.Context(), &jorvikv1.PlaceOrderRequest{
-		OrderId:    request.PathValue("id"),
-		ShopperId:  checkout.ShopperID,
-		Lines:      []*jorvikv1.OrderLine{{ItemId: checkout.ItemID, Quantity: int64(checkout.Quantity), PerShopperLimit: perShopperLimit}},
-		CouponCode: checkout.CouponCode,
-		Amount:     unitPrice * int64(checkout.Quantity),
-		SaleId:     saleID,
+		OrderId:       request.PathValue("id"),
+		ShopperId:     checkout.ShopperID,
+		Lines:         []*jorvikv1.OrderLine{{ItemId: checkout.ItemID, Quantity: int64(checkout.Quantity), PerShopperLimit: perShopperLimit}},
+		CouponCode:    checkout.CouponCode,
+		Amount:        unitPrice * int64(checkout.Quantity),
+		SaleId:        saleID,
+		HoldTimeoutMs: uint32(s.paymentTimeout.Milliseconds()),
 	})
 	switch {
 	case result.Err != nil:
@@ -73,7 +78,7 @@ func (s checkoutService) placeOrder(writer http.ResponseWriter, request *http.Re
 }
 
 // resolveOrder is for a shopper who stops waiting. The order has either committed or never will, so
-// after "declined", "aborted" or "cancelled" it is safe to check out again under a new ID.
+// after "declined", "aborted", "cancelled" or "expired" it is safe to check out again under a new ID.
 func (s checkoutService) resolveOrder(writer http.ResponseWriter, request *http.Request) {
 	outcome, state, err := s.store.ResolveOrderWithState(request.Context(), request.PathValue("id"))
 	if err != nil {
@@ -83,11 +88,27 @@ func (s checkoutService) resolveOrder(writer http.ResponseWriter, request *http.
 	writeOutcome(writer, outcome, state)
 }
 
-// writeOutcome confirms by state: a cancelled order stays committed, but its stock may have been sold again.
+// payOrder is called once the payment provider has authorized the amount. Collect it after "paid", and void it after "expired".
+func (s checkoutService) payOrder(writer http.ResponseWriter, request *http.Request) {
+	switch _, err := s.store.CaptureOrder(request.Context(), request.PathValue("id")); status.Code(err) {
+	case codes.OK:
+		writeResponse(writer, http.StatusOK, checkoutResponse{State: "paid"})
+	case codes.FailedPrecondition: // The hold has timed out, or the order was cancelled. Neither can be undone.
+		writeResponse(writer, http.StatusGone, checkoutResponse{State: "expired"})
+	case codes.NotFound:
+		writeResponse(writer, http.StatusNotFound, checkoutResponse{State: "invalid", Reason: "the checkout has not been confirmed"})
+	default:
+		writeFailure(writer, err)
+	}
+}
+
+// writeOutcome confirms by state: a cancelled or expired order stays committed, but its stock may have been sold again.
 func writeOutcome(writer http.ResponseWriter, outcome *jorvikv1.Outcome, state jorvikv1.OrderState) {
 	switch outcomeStatus := client.GetOutcomeStatus(outcome); {
 	case state == jorvikv1.OrderState_ORDER_STATE_HELD, state == jorvikv1.OrderState_ORDER_STATE_CAPTURED:
 		writeResponse(writer, http.StatusOK, checkoutResponse{State: "confirmed"})
+	case state == jorvikv1.OrderState_ORDER_STATE_EXPIRED:
+		writeResponse(writer, http.StatusGone, checkoutResponse{State: "expired"})
 	case outcomeStatus == client.StatusCommitted:
 		writeResponse(writer, http.StatusGone, checkoutResponse{State: "cancelled"})
 	case outcomeStatus == client.StatusRejected:

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -35,9 +37,10 @@ func TestCheckout(t *testing.T) {
 	_, err = store.CreateAccounts(t.Context(), []*jorvikv1.Account{{ShopperId: "alice", Balance: 100_000}, {ShopperId: "bob", Balance: 100_000}})
 	require.NoError(t, err)
 
+	paymentTimeout := time.Hour
 	send := func(store *client.Client, method, path, body string) string {
 		recorder := httptest.NewRecorder()
-		newHandler(store).ServeHTTP(recorder, httptest.NewRequest(method, path, strings.NewReader(body)))
+		newHandler(store, paymentTimeout).ServeHTTP(recorder, httptest.NewRequest(method, path, strings.NewReader(body)))
 		var response checkoutResponse
 		require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &response))
 		return response.State
@@ -64,9 +67,33 @@ func TestCheckout(t *testing.T) {
 	assert.Equal(t, "confirmed", send(store, http.MethodPut, "/checkouts/cart-7", `{"shopper_id": "bob", "item_id": "last rug", "quantity": 1}`))
 	assert.Equal(t, "cancelled", checkOut(store, "cart-6", "last rug", 1), "a repeated request for a unit that was sold again")
 	assert.Equal(t, "cancelled", resolve("cart-6"))
-	_, err = store.CaptureOrder(t.Context(), "cart-7")
-	require.NoError(t, err)
+	pay := func(checkoutID string) string {
+		return send(store, http.MethodPost, "/checkouts/"+checkoutID+"/pay", "")
+	}
+	assert.Equal(t, "paid", pay("cart-7"))
 	assert.Equal(t, "confirmed", resolve("cart-7"))
+
+	paymentTimeout = time.Millisecond
+	assert.Contains(t, []string{"confirmed", "expired"}, checkOut(store, "cart-8", "rug", 2))
+	require.Eventually(t, func() bool { return resolve("cart-8") == "expired" }, time.Minute, 10*time.Millisecond)
+	assert.Equal(t, "expired", pay("cart-8"))
+	paymentTimeout = time.Hour
+
+	// Each run of fulfilment ends after one shipment, with the cursor saved.
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	shipNext := func() (orderIDs []string) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, fulfilOrders(ctx, store, cursorPath, func(order *jorvikv1.Order) error {
+			orderIDs = append(orderIDs, order.OrderId)
+			cancel()
+			return nil
+		}), context.Canceled)
+		return orderIDs
+	}
+	assert.Equal(t, []string{"cart-7"}, shipNext())
+	assert.Equal(t, "paid", pay("cart-1"))
+	assert.Equal(t, []string{"cart-1"}, shipNext())
 
 	// The gateway pauses with the order in its socket, and executes it after the caller's timeout.
 	shortTimeoutStore := newClient(2 * time.Second)

@@ -1,11 +1,13 @@
-// Command checkout is a small HTTP checkout service on the Jorvik client. It shows safe retries and
-// what to do with an unknown outcome.
+// Command checkout is a small HTTP checkout service on the Jorvik client. It shows safe retries, what to do
+// with an unknown outcome, a payment that times out, and a fulfilment consumer that resumes from its cursor.
 //
 //	go run ./examples/checkout --address 127.0.0.1:7400
 //	curl -X PUT localhost:8080/checkouts/cart-1 -d '{"shopper_id": "alice", "item_id": "lamp", "quantity": 1}'
+//	curl -X POST localhost:8080/checkouts/cart-1/pay
 package main
 
 import (
+	"context"
 	"flag"
 	"log"
 	"net/http"
@@ -13,17 +15,20 @@ import (
 	"strings"
 	"time"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 )
 
 func main() {
 	addresses := flag.String("address", "127.0.0.1:7400", "gRPC addresses of gateways, separated by commas")
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "HTTP address of this service")
+	paymentTimeout := flag.Duration("payment-timeout", 15*time.Minute, "how long an unpaid order keeps its stock; a repeated checkout needs the same value")
+	cursorPath := flag.String("cursor-file", "fulfilment.cursor", "where fulfilment keeps its position")
 	flag.Parse()
-	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress))
+	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath))
 }
 
-func serveCheckout(addresses []string, listenAddress string) error {
+func serveCheckout(addresses []string, listenAddress string, paymentTimeout time.Duration, cursorPath string) error {
 	// One client serves all requests, so that it can batch their orders. Timeout is how long a shopper
 	// waits before the page says "pending".
 	store, err := client.New(client.Config{Addresses: addresses, Token: os.Getenv("JORVIK_TOKEN"), Timeout: 5 * time.Second})
@@ -31,7 +36,16 @@ func serveCheckout(addresses []string, listenAddress string) error {
 		return err
 	}
 	defer store.Close()
+	go func() {
+		for ; ; time.Sleep(time.Second) {
+			err := fulfilOrders(context.Background(), store, cursorPath, func(order *jorvikv1.Order) error {
+				log.Printf("shipping order %s to %s", order.OrderId, order.ShopperId)
+				return nil
+			})
+			log.Printf("fulfilment stopped, and will resume: %v", err)
+		}
+	}()
 	log.Printf("listening on %s", listenAddress)
-	server := &http.Server{Addr: listenAddress, Handler: newHandler(store), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Addr: listenAddress, Handler: newHandler(store, paymentTimeout), ReadTimeout: 10 * time.Second}
 	return server.ListenAndServe()
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -44,6 +45,17 @@ func auditEdited[Page proto.Message](t *testing.T, store *referencestore.Store, 
 	report, err := Run(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Concurrency: 2})
 	require.NoError(t, err)
 	return report
+}
+
+func TestAuditFindsAnUntimelyCaptureOrExpiry(t *testing.T) {
+	report := auditEdited(t, newStore(t, 3), func(page *jorvikv1.ListOrdersResponse) {
+		for _, order := range page.Orders {
+			if order.ExpiresAt = order.PlacedAt; order.State.IsReleased() {
+				order.State, order.ExpiresAt = jorvikv1.OrderState_ORDER_STATE_EXPIRED, nil
+			}
+		}
+	})
+	assert.Equal(t, 2, strings.Count(strings.Join(report.Violations, "\n"), "expires_at"))
 }
 
 func TestAuditPagesThroughConsistentStore(t *testing.T) {

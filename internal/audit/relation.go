@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // relation identifies a rule under which two sums must be equal for each key.
 type relation int
 
 const (
-	relationStock  relation = iota // By item: total_supplied − stock, and uncancelled units.
+	relationStock  relation = iota // By item: total_supplied − stock, and held or captured units.
 	relationFunds                  // By shopper: total_funded − balance, and held or captured amounts.
 	relationHold                   // By shopper, order, amount and state: orders, and holds.
 	relationCoupon                 // By code and order: orders, and coupons.
@@ -83,7 +84,7 @@ func (v *visitor) visitHold(hold *jorvikv1.Hold) {
 		v.violations.add("the hold of order %q has negative amount %d", hold.OrderId, hold.Amount)
 	}
 	v.addHoldTerm(right, hold.ShopperId, hold.OrderId, hold.Amount, hold.State)
-	if hold.State != jorvikv1.OrderState_ORDER_STATE_CANCELLED {
+	if !hold.State.IsReleased() {
 		v.addTerm(relationFunds, right, hold.Amount, hold.ShopperId)
 	}
 }
@@ -91,6 +92,9 @@ func (v *visitor) visitHold(hold *jorvikv1.Hold) {
 func (v *visitor) visitOrder(order *jorvikv1.Order) {
 	v.counts.Orders++
 	v.addHoldTerm(left, order.ShopperId, order.OrderId, order.Amount, order.State)
+	if !HasTimelyState(order) {
+		v.violations.add("order %q became %s at %d, which its expires_at {%v} does not allow", order.OrderId, order.State, order.StateCommitTs, order.ExpiresAt)
+	}
 	if order.CouponCode != "" {
 		v.addTerm(relationCoupon, left, 1, order.CouponCode, order.OrderId)
 	}
@@ -98,10 +102,16 @@ func (v *visitor) visitOrder(order *jorvikv1.Order) {
 		if line.Quantity < 1 {
 			v.violations.add("order %q has quantity %d of item %q", order.OrderId, line.Quantity, line.ItemId)
 		}
-		if order.State != jorvikv1.OrderState_ORDER_STATE_CANCELLED {
+		if !order.State.IsReleased() {
 			v.addTerm(relationStock, right, line.Quantity, line.ItemId)
 		}
 	}
+}
+
+// HasTimelyState reports whether a capture precedes the order's expires_at, and an expiry does not.
+func HasTimelyState(order *jorvikv1.Order) bool {
+	isDue := order.ExpiresAt != nil && !keyspace.Timestamp(order.StateCommitTs).Time().Before(order.ExpiresAt.AsTime())
+	return (order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED || !isDue) && (order.State != jorvikv1.OrderState_ORDER_STATE_EXPIRED || isDue)
 }
 
 // describeMismatch names the violation of a key whose sums differ.

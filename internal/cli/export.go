@@ -64,7 +64,7 @@ func newExportOrdersCommand() *cobra.Command {
 		name: "orders",
 		header: []string{
 			"order_id", "shopper_id", "sale_id", "state", "line_number", "item_id", "quantity", "per_shopper_limit",
-			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at",
+			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at", "expires_at",
 		},
 		list: func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Order, error] {
 			return store.ListOrders(ctx, snapshotTS, *filter)
@@ -89,7 +89,7 @@ func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 			formatOrderState(order.State), strconv.Itoa(index + 1),
 			csvimport.EscapeText(line.ItemId), formatInteger(line.Quantity), formatInteger(line.PerShopperLimit),
 			formatInteger(amount), csvimport.EscapeText(order.CouponCode),
-			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10), formatTimestamp(order.CommitTs),
+			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10), formatTimestamp(order.CommitTs), formatExpiry(order),
 		})
 		amount = 0 // So that the sum of the column is the sum over orders.
 	}

@@ -44,3 +44,15 @@ func TestExportResumesFromItsCursor(t *testing.T) {
 	require.Equal(t, 0, <-exitStatus, stderr.String())
 	require.Regexp(t, `resolved_ts \d+\n$`, stderr.String())
 }
+
+func TestPlacedOrderShowsWhenItExpires(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	const place = "order place --order-id @1 --shopper-id @alice --item @lamp --amount 1 --hold-timeout"
+	for _, invalid := range []string{"-1s", "500us", "1200h"} {
+		s.run(2, place+"="+invalid)
+	}
+	s.run(0, place, "1h")
+	require.Regexp(t, `(?s)placed_at +\S+Z\n.*expires_at +\S+Z\n`, s.run(0, "order get --order-id @1").stdout)
+	require.Regexp(t, `,expires_at.*\n.*Z,\S+Z`, s.run(0, "export orders --shopper-id @alice").stdout)
+}

@@ -123,7 +123,16 @@ func formatOrder(order *jorvikv1.Order) string {
 	return formatOutcome(order.OrderId, &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: order.CommitTs}) +
 		fmt.Sprintf("\nstate\t%s\nshopper_id\t%s\nitems\t%s\namount\t%d",
 			formatOrderState(order.State), order.ShopperId, formatOrderLines(order.Lines), order.Amount) +
-		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId)
+		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId) +
+		formatOptionalField("expires_at", formatExpiry(order))
+}
+
+// formatExpiry returns nothing for a hold without a timeout.
+func formatExpiry(order *jorvikv1.Order) string {
+	if order.ExpiresAt == nil {
+		return ""
+	}
+	return formatTime(order.ExpiresAt.AsTime())
 }
 
 func formatOptionalField(name, value string) string {

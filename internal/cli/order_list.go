@@ -53,10 +53,10 @@ func addOrderFilterFlags(cmd *cobra.Command, filter *client.OrderFilter) {
 	addFilterFlag(cmd, &filter.ShopperID, "shopper-id", "only orders of the shopper `ID`")
 	addFilterFlag(cmd, &filter.ItemID, "item-id", "only orders that contain the item `ID`")
 	addFilterFlag(cmd, &filter.SaleID, "sale-id", "only orders of the sale `ID`")
-	cmd.Flags().Func("state", "only orders in `STATE`: held, captured or cancelled", func(name string) error {
+	cmd.Flags().Func("state", "only orders in `STATE`: held, captured, cancelled or expired", func(name string) error {
 		filter.State = jorvikv1.OrderState(jorvikv1.OrderState_value[orderStatePrefix+strings.ToUpper(name)])
 		if filter.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED {
-			return errors.New("expected held, captured or cancelled")
+			return errors.New("expected held, captured, cancelled or expired")
 		}
 		return nil
 	})

@@ -3,9 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,16 +18,20 @@ import (
 func newOrderPlaceCommand() *cobra.Command {
 	request := &jorvikv1.PlaceOrderRequest{}
 	var items, limits []string
+	var holdTimeout time.Duration
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "place --order-id ID --shopper-id ID --item ID[=QUANTITY]... --amount N",
 		Short: "Place an order",
 		Long: `Place an order and print its outcome and state. Repeating the command with the same --order-id is safe.
-Exit status: 0 held or captured; 1 rejected, aborted, cancelled or refused; 3 unknown.`,
+Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refused; 3 unknown.`,
 		Example: `  jorvik order place --order-id order-1 --shopper-id alice --item lamp --amount 1999
   jorvik order place --order-id order-2 --shopper-id bob --item lamp=2 --item rug --amount 8997 \
-    --coupon-code WELCOME-1 --sale-id midnight --per-shopper-limit lamp=2`,
+    --coupon-code WELCOME-1 --sale-id midnight --per-shopper-limit lamp=2 --hold-timeout 15m`,
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) (err error) {
+			if request.HoldTimeoutMs = uint32(holdTimeout.Milliseconds()); time.Duration(request.HoldTimeoutMs)*time.Millisecond != holdTimeout {
+				return fmt.Errorf("--hold-timeout is %v, expected whole milliseconds from 0 to %v", holdTimeout, math.MaxUint32*time.Millisecond)
+			}
 			request.Lines, err = parseOrderLines(items, limits)
 			return err
 		},
@@ -50,6 +56,7 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled or refused; 3 un
 	flags.StringVar(&request.CouponCode, "coupon-code", "", "redeem the one-time coupon `CODE`")
 	flags.StringVar(&request.SaleId, "sale-id", "", "`ID` of the sale, which is the scope of --per-shopper-limit")
 	flags.StringArrayVar(&limits, "per-shopper-limit", nil, "the most units of an item that the shopper may buy in the sale, `ID=N`")
+	flags.DurationVar(&holdTimeout, "hold-timeout", 0, "expire the order if it is still held after `DURATION` (default: never)")
 	requireFlags(cmd, "order-id", "shopper-id", "item", "amount")
 	return cmd
 }

@@ -30,7 +30,7 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		"node declare-lost missing-port":               "NODE_ADDRESS",
 		"node declare-lost --accept-loss --timeout 0s": "--timeout",
 		"import items":                                 "accepts 1 arg",
-		"order list --state lost":                      "expected held, captured or cancelled",
+		"order list --state lost":                      "expected held, captured, cancelled or expired",
 		"item adjust --item-id a --delta 1":            "request-id",
 		place + "--item lamp":                          "order-id",
 		place + "--order-id a --item lamp=0":           "positive integer",

@@ -96,12 +96,13 @@ const (
 
 	tagBatchOrder = 1<<3 | bytesType
 
-	tagOrderID    = 1<<3 | bytesType
-	tagShopperID  = 2<<3 | bytesType
-	tagLine       = 3<<3 | bytesType
-	tagCouponCode = 4<<3 | bytesType
-	tagAmount     = 5<<3 | varintType
-	tagSaleID     = 6<<3 | bytesType
+	tagOrderID     = 1<<3 | bytesType
+	tagShopperID   = 2<<3 | bytesType
+	tagLine        = 3<<3 | bytesType
+	tagCouponCode  = 4<<3 | bytesType
+	tagAmount      = 5<<3 | varintType
+	tagSaleID      = 6<<3 | bytesType
+	tagHoldTimeout = 7<<3 | varintType
 
 	tagItemID          = 1<<3 | bytesType
 	tagQuantity        = 2<<3 | varintType
@@ -129,6 +130,8 @@ func (d *orderDecoder) decodeOrder(fields fieldReader, request *jorvikv1.PlaceOr
 			request.SaleId = fields.getString(d.text)
 		case tagAmount:
 			request.Amount = int64(fields.varint)
+		case tagHoldTimeout:
+			request.HoldTimeoutMs = uint32(fields.varint)
 		case tagLine:
 			if len(d.linePointers)-firstLine > jorvikv1.MaxLineCount {
 				continue

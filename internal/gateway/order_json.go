@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,11 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 		case "sale_id":
 			request.SaleId = s.scanString()
 			return 6
+		case "hold_timeout_ms":
+			timeoutMs := s.scanInteger()
+			s.requireCondition(timeoutMs <= math.MaxUint32)
+			request.HoldTimeoutMs = uint32(timeoutMs)
+			return 7
 		}
 		return 0
 	})

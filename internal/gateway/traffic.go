@@ -176,7 +176,7 @@ func classifyResult(result *placementResult) resultKind {
 		return resultAborted
 	}
 	switch status.Code(result.err) {
-	case codes.ResourceExhausted:
+	case codes.ResourceExhausted, codes.FailedPrecondition:
 		return resultRefused
 	case codes.InvalidArgument, codes.AlreadyExists:
 		return resultInvalid

@@ -32,6 +32,7 @@ var promises = []struct {
 	{"resolution", checkResolution},
 	{"documented_replies", checkReplies},
 	{"change_feed", checkFeed},
+	{"hold_expiry", checkExpiry},
 }
 
 // analysis is the input of every checker.

@@ -7,6 +7,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/workload"
@@ -25,13 +26,17 @@ type orderState struct {
 // outcome the ID has in the end.
 type orderOperation struct {
 	order *orderCalls
-	call  *Call
+	call  *Call // Nil for the order's expiry.
 }
 
 var orderModel = porcupine.Model{
 	Init: func() any { return orderState{} },
 	Step: func(state, input, _ any) (bool, any) {
 		operation := input.(orderOperation)
+		if operation.call == nil {
+			next, code := changeState(state.(orderState), jorvikv1.OrderState_ORDER_STATE_EXPIRED)
+			return code == codes.OK, next
+		}
 		next, expected := operation.apply(state.(orderState))
 		// A gateway that predates the state field omits it.
 		actualState := operation.call.getState()
@@ -58,9 +63,12 @@ func (o orderOperation) apply(s orderState) (orderState, codes.Code) {
 	case *jorvikv1.ResolveOrderRequest:
 		return o.applyResolve(s)
 	case *jorvikv1.CaptureOrderRequest:
+		if s.state == jorvikv1.OrderState_ORDER_STATE_HELD && o.order.mayRefuseCaptureByTime(o.call) {
+			return s, codes.FailedPrecondition
+		}
 		return changeState(s, jorvikv1.OrderState_ORDER_STATE_CAPTURED)
 	case *jorvikv1.CancelOrderRequest:
-		if s.status != jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
+		if s.status != jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED || s.state == jorvikv1.OrderState_ORDER_STATE_EXPIRED {
 			return o.applyResolve(s)
 		}
 		return changeState(s, jorvikv1.OrderState_ORDER_STATE_CANCELLED)
@@ -102,6 +110,7 @@ func (o orderOperation) applyResolve(s orderState) (orderState, codes.Code) {
 func haveSameContents(a, b *jorvikv1.PlaceOrderRequest) bool {
 	return workload.MatchesRequest(&jorvikv1.Order{
 		OrderId: a.OrderId, ShopperId: a.ShopperId, Lines: a.Lines, CouponCode: a.CouponCode, Amount: a.Amount, SaleId: a.SaleId,
+		ExpiresAt: timestamppb.New(time.UnixMilli(int64(a.HoldTimeoutMs))),
 	}, b)
 }
 
@@ -130,6 +139,9 @@ func checkLinearizability(a *analysis, result *Result) {
 }
 
 func listOperations(order *orderCalls) (operations []porcupine.Operation) {
+	if order.record.GetState() == jorvikv1.OrderState_ORDER_STATE_EXPIRED {
+		operations = append(operations, porcupine.Operation{Input: orderOperation{order: order}, Return: int64(never)})
+	}
 	for _, call := range append(slices.Clone(order.calls), order.finalRead) {
 		operation := porcupine.Operation{Input: orderOperation{order, call}, Call: int64(call.Start), Return: int64(call.End)}
 		if call.isUnknown() {

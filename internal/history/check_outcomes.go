@@ -75,7 +75,7 @@ func isDocumented(call *Call) bool {
 	hasOutcome := call.Code == codes.OK && isWellFormed(call.getOutcome())
 	switch request := call.Request.(type) {
 	case *jorvikv1.PlaceOrderRequest:
-		return hasOutcome || call.Code == codes.AlreadyExists
+		return hasOutcome || call.Code == codes.AlreadyExists || call.isBeforeUpgrade()
 	case *jorvikv1.ResolveOrderRequest:
 		return hasOutcome
 	case *jorvikv1.GetOutcomeRequest:
@@ -83,7 +83,7 @@ func isDocumented(call *Call) bool {
 	case *jorvikv1.CaptureOrderRequest:
 		return call.getRecord().GetState() == jorvikv1.OrderState_ORDER_STATE_CAPTURED || call.Code == codes.NotFound || call.Code == codes.FailedPrecondition
 	case *jorvikv1.CancelOrderRequest:
-		isCancelled := call.getRecord().GetState() == jorvikv1.OrderState_ORDER_STATE_CANCELLED
+		isCancelled := call.getRecord().GetState().IsReleased()
 		return hasOutcome && isCancelled == (call.getOutcome().CommitTs != 0) || call.Code == codes.FailedPrecondition
 	case *jorvikv1.GetOrderRequest, *jorvikv1.GetItemRequest:
 		return call.Code == codes.OK || call.Code == codes.NotFound

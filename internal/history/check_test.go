@@ -134,6 +134,13 @@ func recordScenario(t *testing.T) *scenario {
 	send("repeat cancelled d", newOrderRequest("d", "lamp", "two", 0))
 	send("abort h", &jorvikv1.ResolveOrderRequest{OrderId: "h"})
 	send("place aborted", newOrderRequest("h", "desk", "", 0))
+	timed, short := newOrderRequest("timed", "desk", "", 0), newOrderRequest("short", "desk", "", 0)
+	timed.Amount, timed.HoldTimeoutMs, short.Amount, short.HoldTimeoutMs = 0, 60_000, 0, 1
+	send("place timed", timed)
+	send("capture timed", &jorvikv1.CaptureOrderRequest{OrderId: "timed"})
+	send("place short", short)
+	send("late capture", &jorvikv1.CaptureOrderRequest{OrderId: "short"})
+	send("cancel expired", &jorvikv1.CancelOrderRequest{OrderId: "short"})
 	s.named["watch"] = r.watchOnce(t.Context(), 0, 0)
 	send("list", &jorvikv1.ListOrdersRequest{ShopperId: "alice", PageSize: 2})
 	recorded, err := r.Finish(t.Context())
@@ -181,7 +188,7 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"durability", "rejected order exists", func(s *scenario) { s.getFinalRecord("e").OrderId = "f" }},
 		{"durability", "lost capture", func(s *scenario) { s.getFinalRecord("a").State = jorvikv1.OrderState_ORDER_STATE_HELD }},
 		{"no_overselling", "stock", func(s *scenario) { s.Catalog.Stock["lamp"] = 0 }},
-		{"no_overselling", "sale before the restock", func(s *scenario) { s.getFinalRecord("d").CommitTs -= 2 }},
+		{"no_overselling", "sale before the restock", func(s *scenario) { s.getFinalRecord("d").CommitTs = s.named["restock"].getAdjustmentTS() - 1 }},
 		{"no_overselling", "balance", func(s *scenario) { s.Catalog.Balances["alice"] = 29 }},
 		{"no_overselling", "limit", func(s *scenario) { s.getFinalRecord("e").Lines[0].Quantity = 2 }},
 		{"single_redemption", "two orders", func(s *scenario) { s.getFinalRecord("d").CouponCode = "one" }},
@@ -231,6 +238,11 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 			s.named["sold out"].getOutcome().RejectReason = jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND
 		}},
 		{"resolution", "unknown stays unknown", func(s *scenario) { s.setError("place e", codes.Unavailable) }},
+		{"hold_expiry", "early expiry", func(s *scenario) { s.getFinalRecord("short").ExpiresAt.Seconds++ }},
+		{"hold_expiry", "no expiry", func(s *scenario) { s.getFinalRecord("short").State = jorvikv1.OrderState_ORDER_STATE_HELD }},
+		{"hold_expiry", "late capture", func(s *scenario) { s.getFinalRecord("timed").ExpiresAt.Seconds -= 60 }},
+		{"hold_expiry", "early refusal", func(s *scenario) { s.moveBefore("late capture", "place short") }},
+		{"linearizable_orders", "captured order has timed out", func(s *scenario) { s.setError("capture timed", codes.FailedPrecondition) }},
 		{"change_feed", "missing order", func(s *scenario) { s.getWatch().Orders = s.getWatch().Orders[1:] }},
 		{"change_feed", "state goes backward", func(s *scenario) {
 			s.getWatch().Orders = append(s.getWatch().Orders, s.getRead("read after").Orders...)

@@ -66,6 +66,8 @@ func listCommits(x *index) (events []event) {
 			add(findFirstSend[*jorvikv1.CaptureOrderRequest](order.calls), order.record.StateCommitTs, "the capture of "+order.id)
 		case jorvikv1.OrderState_ORDER_STATE_CANCELLED:
 			add(findFirstSend[*jorvikv1.CancelOrderRequest](order.calls), order.record.StateCommitTs, "the cancellation of "+order.id)
+		case jorvikv1.OrderState_ORDER_STATE_EXPIRED:
+			add(findFirstSend[*jorvikv1.PlaceOrderRequest](order.calls), order.record.StateCommitTs, "the expiry of "+order.id)
 		}
 	}
 	for _, adjustment := range x.adjustments {

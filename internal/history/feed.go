@@ -44,15 +44,16 @@ func (r *Recording) watchOnce(ctx context.Context, gateway int, minDuration time
 	}
 	if all.ResolvedTs > request.AfterTs {
 		r.cursor.Store(all.ResolvedTs)
+		r.allowsHoldTimeouts.Store(true)
 		err = nil
 	}
 	return r.finishCall(call, all, err)
 }
 
-// isBeforeUpgrade reports a refusal of WatchOrders by a cluster that has a gateway of version 1.
+// isBeforeUpgrade reports a refusal of WatchOrders, or of a hold timeout, by a cluster that has a gateway of version 1.
 func (c *Call) isBeforeUpgrade() bool {
 	_, isWatch := c.Request.(*jorvikv1.WatchOrdersRequest)
-	return isWatch && (c.Code == codes.Unimplemented || c.Code == codes.FailedPrecondition)
+	return (isWatch || c.hasHoldTimeout()) && (c.Code == codes.Unimplemented || c.Code == codes.FailedPrecondition)
 }
 
 // getChangeTS returns the timestamp of an order's placement or latest change.

@@ -74,7 +74,7 @@ func (c *Call) getMethod() string {
 	return name[:len(name)-len("Request")]
 }
 
-func (c *Call) isRefused() bool { return c.Code == codes.ResourceExhausted }
+func (c *Call) isRefused() bool { return c.Code == codes.ResourceExhausted || c.isBeforeUpgrade() }
 
 func (c *Call) isUnknown() bool { return gatewaypool.IsTransient(c.Code) && !c.isRefused() }
 

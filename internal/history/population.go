@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,6 +60,8 @@ type population struct {
 	orders      recentList[*jorvikv1.PlaceOrderRequest]
 	timestamps  recentList[uint64] // Valid values of snapshot_ts.
 	freshReads  readArchive
+	// allowsHoldTimeouts is set once the feed has shown that no gateway would ignore one.
+	allowsHoldTimeouts atomic.Bool
 }
 
 func (p *population) formatID(kind string, number int) string {
@@ -109,6 +112,9 @@ func (p *population) newOrder(random *rand.Rand) *jorvikv1.PlaceOrderRequest {
 			order.CouponCode = p.formatID("coupon", -1)
 		case percentile < 40 && number/ordersPerCoupon < p.couponCount:
 			order.CouponCode = p.formatID("coupon", number/ordersPerCoupon)
+		}
+		if p.allowsHoldTimeouts.Load() && random.IntN(5) == 0 {
+			order.HoldTimeoutMs = 1 + random.Uint32N(maxHoldTimeoutMs>>random.IntN(8))
 		}
 		return order
 	})

@@ -68,6 +68,7 @@ func Start(ctx context.Context, config Config) (*Recording, error) {
 		return nil, fmt.Errorf("creating the catalog: %w", err)
 	}
 	r.epoch = time.Now()
+	r.watchOnce(ctx, 0, 0) // It enables hold timeouts.
 	// Sessions pick from these lists, so they must not be empty.
 	r.timestamps.add(func(int) uint64 { return r.catalogTS })
 	r.sendThrough(0, sessionCallTimeout, r.newOrder(rand.New(rand.NewPCG(config.Seed, 0))))
@@ -181,6 +182,9 @@ func (r *Recording) Finish(ctx context.Context) (*History, error) {
 	r.stopSessions()
 	x := newIndex(r.listCalls())
 	_, err := r.invokeAll(ctx, append(listResolutions(x), r.freshReads.listSample(finalRepeatCount)...))
+	if err == nil {
+		err = r.waitForExpiries(ctx, x)
+	}
 	if err == nil {
 		r.watchOnce(ctx, r.gateways.Pick().Index, 0)
 		err = r.readFinalSnapshot(ctx, x)

@@ -127,7 +127,7 @@ func (r *replay) addOrder(record *jorvikv1.Order) {
 		}
 	}
 	moveUnits(record.CommitTs, 1)
-	if record.State == jorvikv1.OrderState_ORDER_STATE_CANCELLED {
+	if record.State.IsReleased() {
 		moveUnits(record.StateCommitTs, -1)
 	}
 }

@@ -65,6 +65,8 @@ const (
 	// OpCloseOldAttempts closes every attempt up to StartTS, and returns the end of
 	// the shard's range once none of them has a lock (S25).
 	OpCloseOldAttempts
+	// OpSetExpiryCursor raises the shard's expiry cursor to StartTS, and returns the end of its range.
+	OpSetExpiryCursor
 	opCount
 )
 

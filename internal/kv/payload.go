@@ -100,6 +100,9 @@ type Page struct {
 	Rows []Row
 	// Resume is the first key that the scan did not cover.
 	Resume []byte
+	// NextExpiry, unless zero, is the lowest expiry above ScanFilter.ExpiresBy among the
+	// covered keys. It travels as the reply's CommitTS.
+	NextExpiry keyspace.Timestamp
 }
 
 // Encode returns the page's encoding.

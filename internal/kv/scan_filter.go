@@ -5,19 +5,33 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// ScanFilter narrows a scan of values. A shard's work then follows the number of
-// selected rows. Any but the zero filter needs keyspace.ClusterVersion2.
+// ExpiryFunc returns the timestamp at which a key falls due, or zero if it never does. Every
+// version of a key gives the same expiry. isPending says whether this one still waits for it.
+type ExpiryFunc func(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.Timestamp, isPending bool)
+
+// ScanFilter narrows a scan of values, so that a shard can skip most of the others.
+// Any but the zero filter needs keyspace.ClusterVersion2.
 type ScanFilter struct {
 	// ChangedAfter selects the rows whose version at the snapshot has a higher commit_ts.
 	ChangedAfter keyspace.Timestamp
+	// ExpiresBy, if set, selects the pending rows whose expiry is at most that, and above both
+	// ExpiresAfter and the shard's expiry cursor. The page then has a NextExpiry.
+	ExpiresAfter, ExpiresBy keyspace.Timestamp
 	// MaxBytes, if positive, ends a page once its keys and values have that size.
 	MaxBytes int
 }
 
 func (f ScanFilter) append(buffer []byte) []byte {
-	return wire.AppendUvarint(wire.AppendUint64(buffer, f.ChangedAfter), f.MaxBytes)
+	for _, timestamp := range [...]keyspace.Timestamp{f.ChangedAfter, f.ExpiresAfter, f.ExpiresBy} {
+		buffer = wire.AppendUvarint(buffer, timestamp)
+	}
+	return wire.AppendUvarint(buffer, f.MaxBytes)
 }
 
-func readScanFilter(reader *wire.Reader) ScanFilter {
-	return ScanFilter{ChangedAfter: keyspace.Timestamp(reader.Uint64()), MaxBytes: int(min(reader.Uvarint(), MaxPageBytes))}
+func readScanFilter(reader *wire.Reader) (f ScanFilter) {
+	for _, timestamp := range [...]*keyspace.Timestamp{&f.ChangedAfter, &f.ExpiresAfter, &f.ExpiresBy} {
+		*timestamp = keyspace.Timestamp(reader.Uvarint())
+	}
+	f.MaxBytes = int(min(reader.Uvarint(), MaxPageBytes))
+	return f
 }

@@ -8,20 +8,22 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
+	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 // A log entry is a list of effects, each a kind byte and its fields. A commit
 // names its lock by slot, so that the key and value are logged only once.
 const (
-	effectLock          byte = iota + 1 // slot, encoded lock
-	effectUnlock                        // slot
-	effectCommitValue                   // slot, commit_ts - start_ts
-	effectCommitCounter                 // slot, commit_ts - start_ts, value, max commit_ts - commit_ts
-	effectWriteCell                     // key, version, value
-	effectSetSafePoint                  // timestamp
-	effectCollect                       // timestamp
-	effectCommitGated                   // as effectCommitCounter, then the gate before the commit
+	effectLock            byte = iota + 1 // slot, encoded lock
+	effectUnlock                          // slot
+	effectCommitValue                     // slot, commit_ts - start_ts
+	effectCommitCounter                   // slot, commit_ts - start_ts, value, max commit_ts - commit_ts
+	effectWriteCell                       // key, version, value
+	effectSetSafePoint                    // timestamp
+	effectCollect                         // timestamp
+	effectCommitGated                     // as effectCommitCounter, then the gate before the commit
+	effectSetExpiryCursor                 // timestamp
 )
 
 // slotIndex is a lock's index in State.locks. The leader chooses it.
@@ -95,7 +97,7 @@ func (e *effect) decode(reader *wire.Reader) {
 		}
 	case effectWriteCell:
 		e.key, e.number, e.value = reader.Bytes(), reader.Uint64(), reader.Bytes()
-	case effectSetSafePoint, effectCollect:
+	case effectSetSafePoint, effectCollect, effectSetExpiryCursor:
 		e.number = reader.Uint64()
 	default:
 		reader.Fail()
@@ -146,10 +148,13 @@ func (s *State) applyEffect(e *effect) {
 	case effectWriteCell:
 		s.flushDelta()
 		s.active.add(e.key, e.number, e.value)
+		s.observeCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
 	case effectSetSafePoint:
 		s.safePoint = keyspace.Timestamp(e.number)
 	case effectCollect:
 		s.collectPoint = keyspace.Timestamp(e.number)
+	case effectSetExpiryCursor:
+		s.expiryCursor = max(s.expiryCursor, keyspace.Timestamp(e.number))
 	}
 }
 
@@ -161,6 +166,7 @@ func (s *State) applyCommit(e *effect) {
 	if !lock.Kind.IsCounter() {
 		s.scratch = appendVersion(s.scratch[:0], lock.StartTS, commitTS, lock.Value)
 		s.active.add(lock.Key, uint64(commitTS), s.scratch)
+		s.observeVersion(lock.Key, lock.Value, commitTS)
 		return
 	}
 	change := delta{commitTS: commitTS, amount: lock.Delta, creates: lock.Kind == kv.CreateCounter}

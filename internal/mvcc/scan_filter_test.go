@@ -1,8 +1,10 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
 func (h *harness) putValue(key []byte, value string, commitTS keyspace.Timestamp) {
@@ -73,4 +76,45 @@ func TestScanForChangesVisitsOnlyTheEndOfTheBuffer(t *testing.T) {
 	pages := h.scanFiltered(2*keyCount, kv.ScanFilter{ChangedAfter: keyCount})
 	require.Len(t, pages, 1)
 	require.Len(t, pages[0].Rows, 1)
+}
+
+// getTestExpiry reads a value that is its expiry in decimal, negative once it is no longer pending.
+func getTestExpiry(_, value []byte, _ keyspace.Timestamp) (keyspace.Timestamp, bool) {
+	number, _ := strconv.Atoi(string(value))
+	return keyspace.Timestamp(max(number, -number)), number > 0
+}
+
+func TestScanByExpirySelectsPendingRowsAboveTheCursor(t *testing.T) {
+	const keyCount = 2*maxSkippedKeys + 100 // The later ones fill pages.
+	h := newHarnessOnEngine(t, storage.NewEngine(storage.Config{FS: vfs.NewMem(), IsSynchronous: true, GetExpiry: NewCellExpiryFunc(getTestExpiry)}))
+	h.state.GetExpiry = getTestExpiry
+	require.False(t, h.state.HasPendingExpiry())
+	for expiry := 1; expiry <= keyCount; expiry++ {
+		h.putValue(makeKey(fmt.Sprint(expiry)), fmt.Sprint(expiry), 2)
+	}
+	h.putValue(makeKey("12"), "-12", 4)
+	h.evaluator.SetExpiryCursor(10)
+	h.restart()
+	h.state.GetExpiry = getTestExpiry
+	h.putValue(makeKey("13"), "-13", 4)
+	h.putValue(makeKey("14"), "-14", 6)
+
+	pages := h.scanFiltered(5, kv.ScanFilter{ExpiresBy: 15})
+	var values []string
+	nextExpiry := keyspace.Timestamp(keyCount)
+	for _, page := range pages {
+		for _, row := range page.Rows {
+			values = append(values, string(row.Value))
+		}
+		nextExpiry = min(nextExpiry, cmp.Or(page.NextExpiry, nextExpiry))
+	}
+	require.ElementsMatch(t, []string{"11", "14", "15"}, values)
+	require.EqualValues(t, 16, nextExpiry)
+	require.Greater(t, len(pages), 1)
+
+	require.True(t, h.state.HasPendingExpiry())
+	h.evaluator.SetExpiryCursor(keyCount)
+	h.evaluator.SetExpiryCursor(1)
+	h.apply()
+	require.False(t, h.state.HasPendingExpiry())
 }

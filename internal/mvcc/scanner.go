@@ -23,25 +23,27 @@ type Scanner struct {
 	keys    keyspace.Range
 	buffers [2]records
 	view    storage.View
+	expiryState
 }
 
 // NewScanner returns a Scanner.
 func (s *State) NewScanner() *Scanner {
 	s.view.Retain()
-	return &Scanner{keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view}
+	return &Scanner{keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view, expiryState: s.expiryState}
 }
 
 // Scan returns the first rows from start on that exist at snapshotTS.
 func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.Timestamp) (kv.Page, error) {
 	defer s.view.Release()
+	bounds.Filter.ExpiresAfter = max(bounds.Filter.ExpiresAfter, s.expiryCursor)
 	changedAfter := bounds.Filter.ChangedAfter
 	if changedAfter != 0 {
 		s.buffers[0].dropUnchanged(changedAfter)
 		s.buffers[1].dropUnchanged(changedAfter)
 	}
 	end := s.chooseEnd(start, bounds)
-	buffered := s.sortBuffered(start, end, bounds.Filter)
-	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS}
+	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS, getExpiry: s.GetExpiry}
+	buffered := s.sortBuffered(start, end, builder.needsBuffered)
 	err := s.scanStored(start, end, bounds.Filter, func(cell storage.Cell) bool {
 		for len(buffered) > 0 && bytes.Compare(buffered[0].Key, cell.Key) <= 0 && builder.add(buffered[0]) {
 			buffered = buffered[1:]
@@ -67,12 +69,17 @@ func (s *Scanner) scanStored(start, end []byte, filter kv.ScanFilter, visit func
 	if filter.ChangedAfter != 0 {
 		return s.view.ScanAfter(start, end, storage.CommitTime, uint64(filter.ChangedAfter), visit)
 	}
+	if filter.ExpiresBy != 0 {
+		return s.view.ScanAfter(start, end, storage.ExpiryTime, uint64(filter.ExpiresAfter), visit)
+	}
 	return s.view.Scan(start, end, visit)
 }
 
-// isNeeded is the selection of scanStored, for a buffered cell.
-func (s *Scanner) isNeeded(cell storage.Cell, filter kv.ScanFilter) bool {
-	return filter.ChangedAfter == 0 || storage.GetCommitTime(cell.Version) > uint64(filter.ChangedAfter)
+// needsBuffered applies the filter to a buffered cell, before it is sorted.
+func (b *pageBuilder) needsBuffered(cell storage.Cell) bool {
+	filter := &b.bounds.Filter
+	isChanged := filter.ChangedAfter == 0 || storage.GetCommitTime(cell.Version) > uint64(filter.ChangedAfter)
+	return isChanged && (filter.ExpiresBy == 0 || !b.isOutsideWindow(cell))
 }
 
 // chooseEnd narrows the scan to a window that holds a few pages' worth of the
@@ -88,7 +95,7 @@ func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
 }
 
 // sortBuffered returns the buffered cells in [start, end) by key, newest first.
-func (s *Scanner) sortBuffered(start, end []byte, filter kv.ScanFilter) []storage.Cell {
+func (s *Scanner) sortBuffered(start, end []byte, isNeeded func(storage.Cell) bool) []storage.Cell {
 	first := computeSortKey(keyspace.GetPosition(start))
 	width := computeSortKey(keyspace.GetPosition(end)) - first
 	var cells []storage.Cell
@@ -98,7 +105,7 @@ func (s *Scanner) sortBuffered(start, end []byte, filter kv.ScanFilter) []storag
 			if (location.getSortKey()-first)%(1<<sortKeyBits) > width {
 				continue
 			}
-			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 && s.isNeeded(cell, filter) {
+			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 && isNeeded(cell) {
 				cells = append(cells, cell)
 			}
 		}
@@ -111,6 +118,7 @@ func (s *Scanner) sortBuffered(start, end []byte, filter kv.ScanFilter) []storag
 type pageBuilder struct {
 	bounds     kv.ScanBounds
 	snapshotTS keyspace.Timestamp
+	getExpiry  kv.ExpiryFunc
 	page       kv.Page
 	row        kv.Row
 	needsCells bool
@@ -124,7 +132,15 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 	if b.page.Resume != nil || b.err != nil {
 		return false
 	}
-	if !bytes.Equal(cell.Key, b.row.Key) {
+	isNewKey := !bytes.Equal(cell.Key, b.row.Key)
+	if b.bounds.Filter.ExpiresBy != 0 && b.isOutsideWindow(cell) {
+		if b.keyCount++; isNewKey && b.keyCount-len(b.page.Rows) > maxSkippedKeys {
+			b.finishRow()
+			b.page.Resume = bytes.Clone(cell.Key)
+		}
+		return b.page.Resume == nil
+	}
+	if isNewKey {
 		b.finishRow()
 		b.row, b.needsCells = kv.Row{Key: bytes.Clone(cell.Key)}, true
 		if len(b.page.Rows) >= b.bounds.Limit || b.size >= cmp.Or(b.bounds.Filter.MaxBytes, kv.MaxPageBytes) || b.keyCount-len(b.page.Rows) > maxSkippedKeys {
@@ -140,7 +156,7 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 
 func (b *pageBuilder) finishRow() {
 	b.keyCount++
-	if b.row.Kind != kv.RowAbsent && (b.row.Kind != kv.RowFence || b.bounds.IncludeFences) {
+	if b.isSelected() {
 		b.page.Rows = append(b.page.Rows, b.row)
 		b.size += len(b.row.Key) + len(b.row.Value)
 	}

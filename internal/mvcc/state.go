@@ -9,8 +9,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// stateFormat versions the state record, the cells and the log entries.
-const stateFormat = 1
+// stateFormat versions the state record, the cells and the log entries. Format 2 adds expiryState. A shard
+// in which no key has an expiry keeps format 1, which a server of cluster version 1 can receive.
+const stateFormat = 2
 
 // maxSlotIndex rejects a state record that would allocate without bound.
 const maxSlotIndex = 1 << 24
@@ -26,6 +27,7 @@ type State struct {
 	collectPoint keyspace.Timestamp
 	// maxCommitTS is the highest applied commit_ts: a new leader's S9 floor.
 	maxCommitTS keyspace.Timestamp
+	expiryState
 
 	// Cells are in active, frozen and view, from newest to oldest.
 	active, frozen *writeBuffer
@@ -51,7 +53,8 @@ func OpenState(keys keyspace.Range, record []byte, view storage.View) (*State, e
 
 func (s *State) decodeRecord(record []byte) error {
 	reader := wire.NewReader(record)
-	if format := reader.Byte(); format > stateFormat {
+	format := reader.Byte()
+	if format > stateFormat {
 		return fmt.Errorf("format is %d, expected %d", format, stateFormat)
 	} else if format == 0 {
 		reader.Fail()
@@ -59,6 +62,9 @@ func (s *State) decodeRecord(record []byte) error {
 	s.safePoint = keyspace.Timestamp(reader.Uint64())
 	s.collectPoint = keyspace.Timestamp(reader.Uint64())
 	s.maxCommitTS = keyspace.Timestamp(reader.Uint64())
+	if format == stateFormat {
+		s.expiryCursor, s.maxExpiry = keyspace.Timestamp(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
+	}
 	var lock kv.Lock
 	for reader.Len() > 0 {
 		slot, encoded := reader.Uvarint(), reader.Bytes()
@@ -75,8 +81,12 @@ func (s *State) decodeRecord(record []byte) error {
 }
 
 func (s *State) encodeRecord() []byte {
-	record := wire.AppendUint64([]byte{stateFormat}, s.safePoint)
+	record := wire.AppendUint64([]byte{1}, s.safePoint)
 	record = wire.AppendUint64(wire.AppendUint64(record, s.collectPoint), s.maxCommitTS)
+	if s.maxExpiry != 0 {
+		record[0] = stateFormat
+		record = wire.AppendUint64(wire.AppendUint64(record, s.expiryCursor), s.maxExpiry)
+	}
 	for slot, encoded := range s.locks {
 		if encoded != nil {
 			record = wire.AppendBytes(wire.AppendUvarint(record, slot), encoded)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/monitor"
@@ -46,6 +47,9 @@ type Config struct {
 	// Version is meta.ClientConfig.Version.
 	Version    keyspace.ClusterVersion
 	FastLayout txn.FastLayout
+	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
+	GetExpiry  kv.ExpiryFunc
+	NewExpirer func(*txn.Coordinator, *meta.Client) Expirer
 	// AbandonRate is txn.Config.AbandonRate, for the recoveries of fast attempts.
 	AbandonRate float64
 	// TuneHost, if not nil, may change the host's limits and timings.
@@ -53,6 +57,13 @@ type Config struct {
 	// OnFatal reports that the node must stop, because its directory belongs to
 	// another cluster or cannot be written, or its version is too old. It must not block. The default logs.
 	OnFatal func(error)
+}
+
+// Expirer acts on the keys that fall due in the shards that the node leads.
+type Expirer interface {
+	// SetPending is shard.Config.OnPendingExpiry.
+	SetPending(keys keyspace.Range, isPending bool)
+	Close()
 }
 
 // Node is a running storage node. Its methods are safe for concurrent use.
@@ -64,6 +75,7 @@ type Node struct {
 	metaClient  *meta.Client
 	oracle      *tso.Client
 	coordinator *txn.Coordinator
+	expirer     Expirer
 	metaServer  *meta.Server
 	host        *replica.Host
 }
@@ -110,6 +122,9 @@ func (n *Node) start(config *Config) error {
 		Runtime: config.Runtime, Network: n.monitor, Directory: n.metaClient, Oracle: n.oracle,
 		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, IsSlow: n.monitor.IsSuspect,
 	})
+	if config.GetExpiry != nil {
+		n.expirer = config.NewExpirer(n.coordinator, n.metaClient)
+	}
 	if config.Meta.CloseFastAttempts == nil {
 		config.Meta.CloseFastAttempts = n.coordinator.CloseFastAttempts
 	}
@@ -144,6 +159,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
+		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 	hostConfig := replica.Config{
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
@@ -211,6 +227,9 @@ func (n *Node) Close(done func()) {
 }
 
 func (n *Node) closeClients() {
+	if n.expirer != nil {
+		n.expirer.Close()
+	}
 	n.coordinator.Close()
 	n.oracle.Close()
 	n.metaClient.Close()

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -53,6 +54,12 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			respond(err)
 			return
 		}
+		if slices.ContainsFunc(rows, hasHoldTimeout) {
+			if err := s.requireGatewayVersion2("a backup with hold timeouts"); err != nil {
+				respond(err)
+				return
+			}
+		}
 		if len(rows) == 0 && !request.Finish {
 			s.checkRestoring(respond)
 			return
@@ -68,6 +75,11 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			}
 		})
 	})
+}
+
+func hasHoldTimeout(row kv.Row) bool {
+	expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
+	return row.Kind == kv.RowValue && expiry != 0
 }
 
 // checkRestoring keeps a repeated restore from reporting success on a cluster

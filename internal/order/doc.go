@@ -7,10 +7,11 @@
 // modified until its call is done.
 //
 // Invariants at every snapshot:
-//   - An item's stock plus its uncancelled units equals initial plus adjusted.
+//   - An item's stock plus its held and captured units equals initial plus adjusted.
 //     So does an account's balance plus its held and captured amounts. Only
 //     creation writes initial, only adjustments write adjusted, and their sum
 //     fits an int64, so returning stock or funds cannot overflow.
+//   - A capture has a commit_ts before the order's expires_at, and an expiry one at or after it.
 //   - An order record and its hold exist together and have the same state.
 //   - An order ID or request ID ends with a record or a fence, never both. Every
 //     final answer is derived from what the primary returned (S7), and is given

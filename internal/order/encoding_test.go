@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,7 @@ func drawRequest(t *rapid.T) *jorvikv1.PlaceOrderRequest {
 	request := &jorvikv1.PlaceOrderRequest{
 		OrderId: identifiers.Draw(t, "order"), ShopperId: identifiers.Draw(t, "shopper"),
 		CouponCode: optional.Draw(t, "coupon"), SaleId: optional.Draw(t, "sale"), Amount: rapid.Int64Min(0).Draw(t, "amount"),
+		HoldTimeoutMs: rapid.OneOf(rapid.Just[uint32](0), rapid.Uint32()).Draw(t, "timeout"),
 	}
 	for _, itemID := range rapid.SliceOfNDistinct(identifiers, 1, 6, rapid.ID).Draw(t, "items") {
 		request.Lines = append(request.Lines, &jorvikv1.OrderLine{
@@ -41,6 +43,9 @@ func TestRecordRoundTrip(t *testing.T) {
 		expected := &jorvikv1.Order{
 			OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
 			SaleId: request.SaleId, Amount: request.Amount, State: stateHeld, CommitTs: 5, PlacedAt: &timestamppb.Timestamp{},
+		}
+		if request.HoldTimeoutMs != 0 {
+			expected.ExpiresAt = timestamppb.New(time.UnixMilli(int64(request.HoldTimeoutMs)))
 		}
 		row := kv.Row{Key: appendKey(nil, TableOrder, request.OrderId), Value: appendHeldRecord(nil, request), CommitTS: 5}
 		actual, err := decodeOrderRow(row)
@@ -61,6 +66,7 @@ func TestRecordsAndFencesIdentifyContents(t *testing.T) {
 		func(r *jorvikv1.PlaceOrderRequest) { r.CouponCode += "x" },
 		func(r *jorvikv1.PlaceOrderRequest) { r.SaleId += "x" },
 		func(r *jorvikv1.PlaceOrderRequest) { r.Amount ^= 1 },
+		func(r *jorvikv1.PlaceOrderRequest) { r.HoldTimeoutMs ^= 1 },
 		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].ItemId += "x" },
 		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].Quantity ^= 1 },
 		func(r *jorvikv1.PlaceOrderRequest) { r.Lines[0].PerShopperLimit ^= 1 },

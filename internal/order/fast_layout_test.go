@@ -95,6 +95,13 @@ func TestOnlyPlacementsMayCommitFast(t *testing.T) {
 		"cancellation": func() {
 			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))
 		},
+		"expiry": func() {
+			request := newRequest("a", 1)
+			request.HoldTimeoutMs = 1
+			row := kv.Row{Key: appendKey(nil, TableOrder, "a"), Value: appendHeldRecord(nil, request), CommitTS: 1}
+			batch := &expiryBatch{shardExpiry: &shardExpiry{expirer: &expirer{Service: s}}, expiries: make([]orderExpiry, 1)}
+			batch.submitExpiries(txn.ReadResult{SnapshotTS: 1 << keyspace.LogicalBits, Rows: []kv.Row{row}})
+		},
 		"restock": func() {
 			s.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "r", ItemId: "item", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
 		},

@@ -56,6 +56,9 @@ func computeFingerprint(request *jorvikv1.PlaceOrderRequest) uint64 {
 	for _, line := range request.Lines {
 		fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))
 	}
+	if request.HoldTimeoutMs != 0 {
+		fingerprint += xxhash.Sum64(wire.AppendUvarint(buffer[:0], uint64(request.HoldTimeoutMs)))
+	}
 	return fingerprint
 }
 

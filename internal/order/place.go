@@ -50,7 +50,11 @@ func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pl
 	}
 	placements := make([]placement, 0, len(requests))
 	for index, request := range requests {
-		if err := validatePlacement(request); err != nil {
+		err := validatePlacement(request)
+		if err == nil && request.HoldTimeoutMs != 0 {
+			err = s.requireGatewayVersion2("hold_timeout_ms")
+		}
+		if err != nil {
 			handler.FinishPlacement(index, Outcome{}, err)
 			continue
 		}
@@ -98,7 +102,7 @@ func (s *Service) submitPlacements(placements []*placement) {
 func measurePlacement(request *jorvikv1.PlaceOrderRequest) (mutationCount, byteCount int) {
 	const (
 		keyOverhead    = keyspace.PrefixSize + 2
-		recordOverhead = 1 + 3*2 + 9
+		recordOverhead = 1 + 5 + 3*2 + 9
 		holdSize       = 1 + 9
 		lineOverhead   = 2 + 2*9
 	)

@@ -2,7 +2,9 @@ package order
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,8 +18,9 @@ import (
 
 // Stored values. Strings have a length prefix and integers are varints.
 //
-//	order:   state, [commit_ts of the placement, unless held], shopper ID,
-//	         coupon code, sale ID, amount, (item ID, quantity, limit)...
+//	order:   state and flags, [commit_ts of the placement, unless held],
+//	         [hold timeout, if flagged], shopper ID, coupon code,
+//	         sale ID, amount, (item ID, quantity, limit)...
 //	hold:    state, amount
 //	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
 //	initial: the starting stock or balance
@@ -26,12 +29,22 @@ const (
 	stateHeld      = jorvikv1.OrderState_ORDER_STATE_HELD
 	stateCaptured  = jorvikv1.OrderState_ORDER_STATE_CAPTURED
 	stateCancelled = jorvikv1.OrderState_ORDER_STATE_CANCELLED
+	stateExpired   = jorvikv1.OrderState_ORDER_STATE_EXPIRED
+
+	// The first byte of an order record has its state, and flags that need gateway version 2.
+	stateMask      = 0x0f
+	flagHasTimeout = 0x10
 )
 
 // appendHeldRecord appends the record that a placement inserts. Its commit_ts
 // is that of the version.
 func appendHeldRecord(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
-	buffer = appendOrderHeader(append(buffer, byte(stateHeld)), request)
+	if request.HoldTimeoutMs == 0 {
+		buffer = append(buffer, byte(stateHeld))
+	} else {
+		buffer = wire.AppendUvarint(append(buffer, byte(stateHeld)|flagHasTimeout), uint64(request.HoldTimeoutMs))
+	}
+	buffer = appendOrderHeader(buffer, request)
 	for _, line := range request.Lines {
 		buffer = appendLine(buffer, line)
 	}
@@ -51,21 +64,51 @@ func appendLine(buffer []byte, line *jorvikv1.OrderLine) []byte {
 	return wire.AppendUvarint(buffer, uint64(line.PerShopperLimit))
 }
 
-// appendFinalRecord appends the record that replaces held after a capture or a
-// cancellation.
+// appendFinalRecord appends the record that replaces held after a capture, a
+// cancellation or an expiry.
 func appendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []byte {
-	buffer = wire.AppendUint64(append(buffer, byte(state)), held.CommitTS)
+	buffer = wire.AppendUint64(append(buffer, byte(state)|held.Value[0]&^stateMask), held.CommitTS)
 	return append(buffer, held.Value[1:]...)
+}
+
+// readRecordTimes reads what precedes the shopper ID, in the version that committed at versionTS. expiry is zero without a timeout.
+func readRecordTimes(reader *wire.Reader, versionTS keyspace.Timestamp) (state jorvikv1.OrderState, commitTS, expiry keyspace.Timestamp) {
+	first := reader.Byte()
+	if state, commitTS = parseState(first&^flagHasTimeout, reader), versionTS; state != stateHeld {
+		commitTS = keyspace.Timestamp(reader.Uint64())
+	}
+	if first&flagHasTimeout == 0 {
+		return state, commitTS, 0
+	}
+	timeoutMs := reader.Uvarint()
+	if timeoutMs == 0 || timeoutMs > math.MaxUint32 {
+		reader.Fail()
+	}
+	return state, commitTS, keyspace.NewTimestamp(commitTS.Time().Add(time.Duration(timeoutMs) * time.Millisecond))
+}
+
+// GetExpiry is the kv.ExpiryFunc of the cluster: an order falls due at the first timestamp of its
+// expires_at. Stores record its results, so a later release must give the same for the same record.
+func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.Timestamp, isHeld bool) {
+	if keyspace.Table(key[0]) != TableOrder || len(value) == 0 || value[0]&flagHasTimeout == 0 {
+		return 0, false
+	}
+	reader := wire.NewReader(value)
+	state, _, expiry := readRecordTimes(&reader, commitTS)
+	return expiry, state == stateHeld
 }
 
 // decodeOrder decodes the version of an order record that committed at versionTS.
 func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
 	reader := wire.NewReader(record)
-	order := &jorvikv1.Order{OrderId: orderID, State: readState(&reader), CommitTs: uint64(versionTS)}
-	if order.State != stateHeld {
-		order.CommitTs, order.StateCommitTs = reader.Uint64(), uint64(versionTS)
+	state, commitTS, expiry := readRecordTimes(&reader, versionTS)
+	order := &jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: timestamppb.New(commitTS.Time())}
+	if state != stateHeld {
+		order.StateCommitTs = uint64(versionTS)
 	}
-	order.PlacedAt = timestamppb.New(keyspace.Timestamp(order.CommitTs).Time())
+	if expiry != 0 {
+		order.ExpiresAt = timestamppb.New(expiry.Time())
+	}
 	order.ShopperId = string(reader.Bytes())
 	order.CouponCode = string(reader.Bytes())
 	order.SaleId = string(reader.Bytes())
@@ -92,7 +135,7 @@ func decodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
 // the lines is not significant.
 func hasSameContents(order *jorvikv1.Order, request *jorvikv1.PlaceOrderRequest) bool {
 	return order.ShopperId == request.ShopperId && order.CouponCode == request.CouponCode &&
-		order.SaleId == request.SaleId && order.Amount == request.Amount &&
+		order.SaleId == request.SaleId && order.Amount == request.Amount && order.ComputeHoldTimeoutMs() == request.HoldTimeoutMs &&
 		(hasEqualLines(order.Lines, request.Lines) || hasEqualLines(sortLines(order.Lines), sortLines(request.Lines)))
 }
 
@@ -113,7 +156,7 @@ func appendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
 func decodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
 	shopperID, _, orderID := splitKey(row.Key)
 	reader := wire.NewReader(row.Value)
-	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: decodeOrderID(orderID), State: readState(&reader), Amount: int64(reader.Uvarint())}
+	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: decodeOrderID(orderID), State: parseState(reader.Byte(), &reader), Amount: int64(reader.Uvarint())}
 	if reader.Err() != nil {
 		return nil, newCorruptionError("hold of order", hold.OrderId)
 	}
@@ -125,9 +168,10 @@ func decodeCouponRow(row kv.Row) (*jorvikv1.Coupon, error) {
 	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: decodeOrderID(row.Value)}, nil
 }
 
-func readState(reader *wire.Reader) jorvikv1.OrderState {
-	state := jorvikv1.OrderState(reader.Byte())
-	if state < stateHeld || state > stateCancelled {
+// parseState fails reader unless stored is a state.
+func parseState(stored byte, reader *wire.Reader) jorvikv1.OrderState {
+	state := jorvikv1.OrderState(stored)
+	if state < stateHeld || state > stateExpired {
 		reader.Fail()
 	}
 	return state

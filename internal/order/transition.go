@@ -1,6 +1,9 @@
 package order
 
 import (
+	"errors"
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -10,7 +13,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
-var pathTransitionConflict = coverage.NewPath("order_transition_conflict")
+var (
+	pathTransitionConflict = coverage.NewPath("order_transition_conflict")
+	pathCaptureTooLate     = coverage.NewPath("capture_too_late")
+)
 
 // CaptureOrder implements OrderService.CaptureOrder.
 func (s *Service) CaptureOrder(request *jorvikv1.CaptureOrderRequest, done func(*jorvikv1.CaptureOrderResponse, error)) {
@@ -57,6 +63,8 @@ type transition struct {
 	// done gets no record if the order has not committed.
 	done         func(decision)
 	hasSubmitted bool
+	// isLate is set once the record comes from a snapshot at or after its expires_at.
+	isLate bool
 }
 
 func (s *Service) newTransition(orderID string, target jorvikv1.OrderState, done func(decision)) *transition {
@@ -69,23 +77,33 @@ func (t *transition) handleLookup(result txn.Result) {
 		return
 	}
 	switch decided := decodeDecision(t.orderID, result); {
-	case decided.record == nil || decided.record.State == t.target:
+	case decided.record == nil || decided.record.State == t.target || decided.record.State == stateExpired && t.target == stateCancelled:
 		t.done(decided)
 	case decided.record.State != stateHeld:
 		t.done(decision{err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.record.State)})
+	case t.isLate:
+		t.done(decision{err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, decided.record.ExpiresAt.AsTime().Format(time.RFC3339Nano))})
 	case t.hasSubmitted:
 		t.done(decision{err: newCorruptionError("stock, balance or purchase count of order", t.orderID)})
 	default:
 		t.hasSubmitted = true
-		t.service.Coordinator.Submit([]txn.Transaction{{
-			Mutations: t.buildMutations(decided.record, kv.Row{Value: result.Value, CommitTS: result.CommitTS}),
+		change := txn.Transaction{
+			Mutations: buildTransition(new(arena), decided.record, kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}, t.target),
 			Handler:   unfencedHandler(func(result txn.Result) { t.handleResult(decided, result) }),
-		}})
+		}
+		if t.target == stateCaptured {
+			change.CommitDeadline, _ = GetExpiry(t.key, result.Value, result.CommitTS)
+		}
+		t.service.Coordinator.Submit([]txn.Transaction{change})
 	}
 }
 
 func (t *transition) handleResult(decided decision, result txn.Result) {
 	switch {
+	case errors.Is(result.Err, txn.ErrCommitDeadline):
+		// Another capture may have committed in time. Unlike a lookup, a read waits for its lock.
+		pathCaptureTooLate.Record()
+		t.service.Coordinator.Read(0, [][]byte{t.key}, t.handleLateRead)
 	case result.Err != nil:
 		t.done(decision{err: ConvertError(result.Err)})
 	case result.Status == kv.StatusCommitted:
@@ -98,14 +116,23 @@ func (t *transition) handleResult(decided decision, result txn.Result) {
 	}
 }
 
-func (t *transition) buildMutations(order *jorvikv1.Order, held kv.Row) []kv.Mutation {
-	var a arena
-	mutations := []kv.Mutation{
-		{Kind: kv.CompareAndPut, Key: t.key, Expected: held.Value, Value: appendFinalRecord(nil, held, t.target)},
-		// The placement's lock on the hold, if it is still there, keeps the two versions in order.
-		{Kind: kv.InsertDependent, Key: a.buildHoldKey(order.ShopperId, order.OrderId), Value: appendHold(nil, t.target, order.Amount)},
+func (t *transition) handleLateRead(read txn.ReadResult) {
+	if read.Err != nil {
+		// The caller did not choose the snapshot, so no error is about it.
+		t.done(decision{err: status.Error(codes.Unavailable, read.Err.Error())})
+		return
 	}
-	if t.target != stateCancelled {
+	t.isLate = true
+	t.handleLookup(txn.Result{Status: kv.StatusExists, Value: read.Rows[0].Value, CommitTS: read.Rows[0].CommitTS})
+}
+
+// buildTransition returns the mutations that move order, which was decoded from held, to a final state.
+func buildTransition(a *arena, order *jorvikv1.Order, held kv.Row, target jorvikv1.OrderState) []kv.Mutation {
+	mutations := append(make([]kv.Mutation, 0, 3+len(order.Lines)),
+		kv.Mutation{Kind: kv.CompareAndPut, Key: held.Key, Expected: held.Value, Value: a.commit(appendFinalRecord(a.buffer, held, target))},
+		// The placement's lock on the hold, if it is still there, keeps the two versions in order.
+		kv.Mutation{Kind: kv.InsertDependent, Key: a.buildHoldKey(order.ShopperId, order.OrderId), Value: a.commit(appendHold(a.buffer, target, order.Amount))})
+	if !target.IsReleased() {
 		return mutations
 	}
 	mutations = append(mutations, newAddition(a.buildKey(TableShopper, order.ShopperId), order.Amount))

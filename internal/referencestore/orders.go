@@ -7,12 +7,15 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // PlaceOrder implements OrderService.
@@ -72,6 +75,11 @@ func (s *Store) applyOrder(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcom
 	order := &jorvikv1.Order{
 		OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
 		Amount: request.Amount, SaleId: request.SaleId, CommitTs: s.clock, State: jorvikv1.OrderState_ORDER_STATE_HELD,
+	}
+	placedAt := keyspace.Timestamp(s.clock).Time()
+	if order.PlacedAt = timestamppb.New(placedAt); request.HoldTimeoutMs != 0 {
+		order.ExpiresAt = timestamppb.New(placedAt.Add(time.Duration(request.HoldTimeoutMs) * time.Millisecond))
+		s.timedOrders = append(s.timedOrders, order)
 	}
 	s.orders.put(order.OrderId, s.clock, order)
 	s.moveUnits(order, 1)
@@ -156,12 +164,24 @@ func (s *Store) CancelOrder(_ context.Context, request *jorvikv1.CancelOrderRequ
 	return response, err
 }
 
+// expireHolds runs before each call, with a timestamp of its own.
+func (s *Store) expireHolds() {
+	s.timedOrders = slices.DeleteFunc(s.timedOrders, func(order *jorvikv1.Order) bool {
+		isDue := !keyspace.Timestamp(s.clock).Time().Before(order.ExpiresAt.AsTime())
+		if isDue {
+			_, _ = s.changeState(order.OrderId, jorvikv1.OrderState_ORDER_STATE_EXPIRED) // A captured order stays.
+		}
+		return isDue
+	})
+	s.clock++
+}
+
 func (s *Store) changeState(orderID string, state jorvikv1.OrderState) (*jorvikv1.Order, error) {
 	order := s.orders.get(orderID, s.clock)
 	switch {
 	case order == nil:
 		return nil, status.Errorf(codes.NotFound, "order %q has not committed", orderID)
-	case order.State == state:
+	case order.State == state, order.State.IsReleased() && state.IsReleased():
 		return order, nil
 	case order.State != jorvikv1.OrderState_ORDER_STATE_HELD:
 		return nil, status.Errorf(codes.FailedPrecondition, "order %q is %s", orderID, order.State)
@@ -169,7 +189,7 @@ func (s *Store) changeState(orderID string, state jorvikv1.OrderState) (*jorvikv
 	order = proto.CloneOf(order)
 	order.State, order.StateCommitTs = state, s.clock
 	s.orders.put(orderID, s.clock, order)
-	if state == jorvikv1.OrderState_ORDER_STATE_CANCELLED {
+	if state.IsReleased() {
 		s.moveUnits(order, -1)
 	}
 	return order, nil

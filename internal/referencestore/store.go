@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -14,6 +15,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 type version[Row any] struct {
@@ -50,13 +52,15 @@ type Store struct {
 	jorvikv1.UnimplementedOrderServiceServer
 	jorvikv1.UnimplementedCatalogServiceServer
 
-	mutex       sync.Mutex
-	clock       uint64 // The latest timestamp.
-	items       table[jorvikv1.Item]
-	accounts    table[jorvikv1.Account]
-	coupons     table[jorvikv1.Coupon]
-	orders      table[jorvikv1.Order]
-	purchased   map[purchaseKey]int64
+	mutex     sync.Mutex
+	clock     uint64 // The latest timestamp.
+	items     table[jorvikv1.Item]
+	accounts  table[jorvikv1.Account]
+	coupons   table[jorvikv1.Coupon]
+	orders    table[jorvikv1.Order]
+	purchased map[purchaseKey]int64
+	// timedOrders have an expires_at that has not been reached.
+	timedOrders []*jorvikv1.Order
 	decisions   map[string]decision
 	adjustments map[string]uint64 // The commit_ts by request ID, or 0 for a failed adjustment.
 }
@@ -85,7 +89,8 @@ func (s *Store) Serve(t testing.TB, options ...grpc.ServerOption) (address strin
 // lock acquires the mutex and advances the clock, so that each call has a timestamp of its own.
 func (s *Store) lock() (unlock func()) {
 	s.mutex.Lock()
-	s.clock++
+	s.clock = max(s.clock+1, uint64(keyspace.NewTimestamp(time.Now())))
+	s.expireHolds()
 	return s.mutex.Unlock
 }
 

@@ -6,9 +6,9 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// WatchOrders implements OrderService, without partitions.
+// WatchOrders implements OrderService. Its first partition has all orders.
 func (s *Store) WatchOrders(request *jorvikv1.WatchOrdersRequest, stream jorvikv1.OrderService_WatchOrdersServer) error {
-	for response := s.listChanges(request.AfterTs); ; response = s.listChanges(response.ResolvedTs) {
+	for response := s.listChanges(request, request.AfterTs); ; response = s.listChanges(request, response.ResolvedTs) {
 		if err := stream.Send(response); err != nil {
 			return err
 		}
@@ -16,11 +16,11 @@ func (s *Store) WatchOrders(request *jorvikv1.WatchOrdersRequest, stream jorvikv
 	}
 }
 
-func (s *Store) listChanges(afterTS uint64) *jorvikv1.WatchOrdersResponse {
+func (s *Store) listChanges(request *jorvikv1.WatchOrdersRequest, afterTS uint64) *jorvikv1.WatchOrdersResponse {
 	defer s.lock()()
 	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: s.clock}
 	for _, versions := range s.orders {
-		if latest := versions[len(versions)-1]; latest.commitTS > afterTS {
+		if latest := versions[len(versions)-1]; latest.commitTS > afterTS && request.PartitionIndex == 0 {
 			response.Orders = append(response.Orders, latest.row)
 		}
 	}

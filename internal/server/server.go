@@ -86,10 +86,11 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer network.Close()
 	storeFS := monitor.NewTimedFS(vfs.Default, runtime.Now)
-	engine := storage.NewEngine(storage.Config{FS: storeFS, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
+	engine := storage.NewEngine(storage.Config{FS: storeFS, GetExpiry: order.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
 
 	running, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
+		GetExpiry: order.GetExpiry, NewExpirer: order.NewExpirerFactory(runtime, config.Logger, 0),
 		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,

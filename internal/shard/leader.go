@@ -173,6 +173,9 @@ func (l *leader) handleRequest(r *request) {
 	case r.Op == kv.OpCollectGarbage:
 		l.evaluator.CollectGarbage(r.StartTS)
 		l.replyWithRangeEnd(r)
+	case r.Op == kv.OpSetExpiryCursor:
+		l.evaluator.SetExpiryCursor(r.StartTS)
+		l.replyWithRangeEnd(r)
 	case r.Op == kv.OpGetStatistics:
 		l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
 	default:

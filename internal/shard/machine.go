@@ -21,6 +21,8 @@ type machine struct {
 	keys    keyspace.Range
 	// leader is nil on a follower.
 	leader *leader
+	// isExpiryPending is the last value passed to Config.OnPendingExpiry.
+	isExpiryPending bool
 }
 
 func (m *machine) Apply(proposal []byte) {
@@ -32,15 +34,27 @@ func (m *machine) Apply(proposal []byte) {
 	if m.leader != nil {
 		m.leader.finishProposal(len(entry))
 		m.UpdateIndex()
+		m.reportPendingExpiry()
 	}
 }
 
-func (m *machine) StartLeading() { m.leader = newLeader(m) }
+func (m *machine) reportPendingExpiry() {
+	if isPending := m.leader != nil && m.GetExpiry != nil && m.HasPendingExpiry(); isPending != m.isExpiryPending {
+		m.isExpiryPending = isPending
+		m.service.config.OnPendingExpiry(m.keys, isPending)
+	}
+}
+
+func (m *machine) StartLeading() {
+	m.leader = newLeader(m)
+	m.reportPendingExpiry()
+}
 
 func (m *machine) StopLeading() {
 	if m.leader != nil {
 		m.leader.stop()
 		m.leader = nil
+		m.reportPendingExpiry()
 	}
 }
 

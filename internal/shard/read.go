@@ -96,8 +96,8 @@ func (l *leader) unblockReads() {
 }
 
 // addReadReply checks the safe point after the read (S11).
-func (l *leader) addReadReply(replies *outbox, r *read, result []byte) {
-	reply := kv.Reply{Status: kv.StatusOK, Value: result}
+func (l *leader) addReadReply(replies *outbox, r *read, reply kv.Reply) {
+	reply.Status = kv.StatusOK
 	if r.StartTS < l.machine.SafePoint() {
 		reply = kv.Reply{Status: kv.StatusBelowSafePoint}
 	}

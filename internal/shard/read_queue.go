@@ -64,19 +64,19 @@ func (l *leader) executeKeyReads(reads []read) {
 		var encoded []byte
 		for i := range reads {
 			encoded = rows[i].Append(encoded[:0])
-			l.addReadReply(replies, &reads[i], encoded)
+			l.addReadReply(replies, &reads[i], kv.Reply{Value: encoded})
 		}
 	})
 }
 
 func (l *leader) executeScan(r *read) {
 	scanner := l.machine.NewScanner()
-	var encoded []byte
+	var reply kv.Reply
 	l.runRead(scanKeyCount, func() error {
 		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
-		encoded = page.Encode()
+		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
 		return err
-	}, func(replies *outbox) { l.addReadReply(replies, r, encoded) })
+	}, func(replies *outbox) { l.addReadReply(replies, r, reply) })
 }
 
 func (l *leader) runRead(keyCount int, work func() error, addReplies func(*outbox)) {

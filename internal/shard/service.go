@@ -40,6 +40,10 @@ type Config struct {
 	Oracle   Oracle
 	// CounterCacheSize is the most counters that each leader caches, at 64 bytes each.
 	CounterCacheSize int
+	// GetExpiry is that of mvcc.State. If it is set, OnPendingExpiry is called when a shard starts or
+	// ceases to be led here while a key may still fall due. It must not block.
+	GetExpiry       kv.ExpiryFunc
+	OnPendingExpiry func(keys keyspace.Range, isPending bool)
 }
 
 // Service receives the shard requests of one node and hands each batch to its shard.
@@ -68,6 +72,7 @@ func (s *Service) OpenMachine(group replica.Group, record []byte, view storage.V
 	if err != nil {
 		return nil, err
 	}
+	state.GetExpiry = s.config.GetExpiry
 	m := &machine{State: state, service: s, group: group, loop: group.Loop(), id: descriptor.ID, keys: descriptor.Range}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -21,7 +21,7 @@ const memoryFileName = "checkpoint"
 // NewMemoryEngine returns a deterministic engine for simulations and tests. It
 // holds every cell in memory, rewrites one checksummed file per store at each
 // Commit, applies the garbage filter at once, and starts no goroutine.
-// None of its cells has an ExpiryTime.
+// It knows no ExpiryTime, so its ScanAfter by that field visits every cell.
 func NewMemoryEngine(fileSystem vfs.FS) Engine {
 	return &memoryEngine{newDirectoryManager(fileSystem, slog.New(slog.DiscardHandler), true)}
 }
@@ -208,7 +208,9 @@ func (v memoryView) Scan(start, end []byte, visit func(Cell) bool) error {
 }
 
 func (v memoryView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
-	return v.Scan(start, end, func(cell Cell) bool { return ExpiryFunc(nil).getTime(&cell, field) <= afterTime || visit(cell) })
+	return v.Scan(start, end, func(cell Cell) bool {
+		return field == CommitTime && GetCommitTime(cell.Version) <= afterTime || visit(cell)
+	})
 }
 
 func (v memoryView) Retain()  {}

@@ -43,6 +43,10 @@ func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
 }
 
 func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
+	if a.CommitDeadline != 0 && commitTS >= a.CommitDeadline {
+		a.abort(Result{Err: ErrCommitDeadline})
+		return
+	}
 	a.commitTS = commitTS
 	a.askPrimary(kv.OpCommitPrimary, a.getDeadline())
 }

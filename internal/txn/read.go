@@ -127,7 +127,7 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)
 		}
-		read.result.Rows = page.Rows
+		read.result.Rows, read.result.NextExpiry = page.Rows, result.CommitTS
 		if bytes.Compare(page.Resume, request.End) < 0 {
 			read.result.Resume = page.Resume
 		}

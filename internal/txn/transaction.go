@@ -27,8 +27,10 @@ type Transaction struct {
 	// MayCommitFast lets the first attempt be answered once its locks are durable. The
 	// transaction must fit Config.FastLayout, and make no failed condition true again (S16).
 	MayCommitFast bool
-	Class         Class
-	Handler       Handler
+	// CommitDeadline, if set, is the lowest commit_ts that gives ErrCommitDeadline. It excludes MayCommitFast.
+	CommitDeadline keyspace.Timestamp
+	Class          Class
+	Handler        Handler
 }
 
 // Class selects a transaction's admission queue.
@@ -89,6 +91,8 @@ type ReadResult struct {
 	Rows []kv.Row
 	// Resume is the Start of a Scan's next call, or nil at the end of its range.
 	Resume []byte
+	// NextExpiry is that of kv.Page.
+	NextExpiry keyspace.Timestamp
 }
 
 // Oracle issues timestamps (S12). It is safe for concurrent use.

@@ -50,14 +50,15 @@ type orderLine struct {
 
 // order is an order in numeric form. Indexes of orders, shoppers and coupons are local to a worker.
 type order struct {
-	index      int64
-	original   int64 // See getOriginal.
-	due        time.Duration
-	shopper    int64
-	coupon     int64 // The index of the order for which the coupon was created.
-	amount     int64
-	lines      []orderLine
-	duplicated bool
+	index         int64
+	original      int64 // See getOriginal.
+	due           time.Duration
+	shopper       int64
+	coupon        int64 // The index of the order for which the coupon was created.
+	amount        int64
+	holdTimeoutMs uint32
+	lines         []orderLine
+	duplicated    bool
 }
 
 // generator maps indexes to orders and identifiers. It is immutable.
@@ -138,7 +139,7 @@ func (g *generator) generate(index int64, o *order) {
 	original := g.getOriginal(index)
 	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(original))+1))
 	due, phase := g.schedule.locate(g.toGlobal(original))
-	*o = order{index: index, original: original, due: due, coupon: original, lines: o.lines[:0]}
+	*o = order{index: index, original: original, due: due, coupon: original, holdTimeoutMs: g.Spec.getHoldTimeoutMs(due), lines: o.lines[:0]}
 	if original != index {
 		o.due = g.getDue(index)
 	}
@@ -243,7 +244,7 @@ func (g *generator) fillRequest(o *order, request *jorvikv1.PlaceOrderRequest) {
 	couponStart := len(buffer)
 	text := string(g.appendCouponCode(buffer, o.coupon))
 	request.OrderId, request.ShopperId, request.CouponCode = text[:shopperStart], text[shopperStart:couponStart], text[couponStart:]
-	request.Amount = o.amount
+	request.Amount, request.HoldTimeoutMs = o.amount, o.holdTimeoutMs
 	if g.Spec.PerShopperLimit > 0 {
 		request.SaleId = g.saleID
 	}

@@ -133,6 +133,9 @@ func appendOrderJSON(buffer []byte, order *jorvikv1.PlaceOrderRequest) []byte {
 	appendString(`","coupon_code":"`, order.CouponCode)
 	appendString(`","sale_id":"`, order.SaleId)
 	appendInteger(`","amount":`, order.Amount)
+	if order.HoldTimeoutMs != 0 {
+		appendInteger(`,"hold_timeout_ms":`, int64(order.HoldTimeoutMs))
+	}
 	separator := `,"lines":[`
 	for _, line := range order.Lines {
 		appendString(separator, `{"item_id":"`)

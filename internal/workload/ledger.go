@@ -32,7 +32,7 @@ func (v *violations) add(format string, args ...any) {
 type itemLedger struct {
 	ordered             atomic.Int64 // By orders that were sent.
 	sold                atomic.Int64 // By orders whose commit was acknowledged.
-	returnsSent         atomic.Int64 // By restocks and cancellations that were sent.
+	returnsSent         atomic.Int64 // By restocks, cancellations and orders with a timeout that were sent.
 	returnsAcknowledged atomic.Int64
 	restocked           atomic.Int64
 
@@ -62,6 +62,9 @@ func newLedger(g *generator, v *violations) *ledger {
 func (l *ledger) recordSend(o *order) {
 	for _, line := range o.lines {
 		l.items[line.item].ordered.Add(line.quantity)
+		if o.holdTimeoutMs != 0 {
+			l.items[line.item].returnsSent.Add(line.quantity)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -141,7 +142,8 @@ func MatchesRequest(record *jorvikv1.Order, placed *jorvikv1.PlaceOrderRequest) 
 		}
 	}
 	return len(record.GetLines()) == len(placed.Lines) && record.OrderId == placed.OrderId && record.ShopperId == placed.ShopperId &&
-		record.CouponCode == placed.CouponCode && record.Amount == placed.Amount && record.SaleId == placed.SaleId
+		record.CouponCode == placed.CouponCode && record.Amount == placed.Amount && record.SaleId == placed.SaleId &&
+		record.ComputeHoldTimeoutMs() == placed.HoldTimeoutMs
 }
 
 // write retries call to completion, because reconciliation needs its result, and checks the
@@ -153,6 +155,9 @@ func (r *run) write(identifier string, call func(context.Context, *gatewaypool.G
 		commitTS, err = call(ctx, gateway)
 		return err
 	})
+	if errors.Is(err, errNoOrder) {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("%s has no result: %s", identifier, err.Error()) // Not wrapped: it is not transient.
 	}
@@ -186,6 +191,9 @@ func (r *run) captureOrder(number int64, _ time.Duration) error {
 	request := &jorvikv1.CaptureOrderRequest{OrderId: r.getOrderID(held.index)}
 	return r.write(request.OrderId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
 		response, err := gateway.CaptureOrder(ctx, request)
+		if status.Code(err) == codes.FailedPrecondition && r.Spec.awaitsExpiry() {
+			return 0, r.recordTimeout(held)
+		}
 		return checkTransition(response.GetOrder(), err, held, jorvikv1.OrderState_ORDER_STATE_CAPTURED)
 	})
 }
@@ -203,6 +211,9 @@ func (r *run) cancelOrder(number int64, _ time.Duration) error {
 	request := &jorvikv1.CancelOrderRequest{OrderId: r.getOrderID(held.index)}
 	err := r.write(request.OrderId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
 		response, err := gateway.CancelOrder(ctx, request)
+		if response.GetOrder().GetState() == jorvikv1.OrderState_ORDER_STATE_EXPIRED && r.Spec.awaitsExpiry() {
+			return 0, r.recordTimeout(held)
+		}
 		return checkTransition(response.GetOrder(), err, held, jorvikv1.OrderState_ORDER_STATE_CANCELLED)
 	})
 	if err != nil {
@@ -212,6 +223,15 @@ func (r *run) cancelOrder(number int64, _ time.Duration) error {
 		r.ledger.items[line.item].returnsAcknowledged.Add(line.quantity)
 	}
 	return nil
+}
+
+// recordTimeout leaves an order whose capture or cancellation came too late to its expiry.
+func (r *run) recordTimeout(held committedOrder) error {
+	s := r.getSender(held.index)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*s.getStatus(held.index) &^= flagCaptured | flagCancelled
+	return errNoOrder
 }
 
 // checkTransition returns the commit_ts of a capture or a cancellation.

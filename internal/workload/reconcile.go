@@ -20,14 +20,17 @@ const (
 
 // reconcile compares the final state with the answers. No sender is running.
 func (r *run) reconcile(ctx context.Context) (*Report, error) {
-	report := r.newReport()
 	if err := r.resolveUnknowns(ctx); err != nil {
 		return nil, fmt.Errorf("resolving unknown orders: %w", err)
 	}
+	r.recorder.mutex.Lock() // The feed is still recording.
 	for index := range r.orderCount {
-		report.Seconds.getSecond(r.getDue(index)).Counts.addOrder(*r.getFinalStatus(index))
+		r.recorder.seconds.getSecond(r.getDue(index)).Counts.addOrder(*r.getFinalStatus(index))
 	}
+	r.recorder.mutex.Unlock()
 	r.foldCopies()
+	r.reconcileFeed(ctx)
+	report := r.newReport()
 	sold, spent := r.sumActiveOrders()
 	r.reconcileCoupons()
 	r.reconcileFunds()
@@ -246,7 +249,7 @@ func (r *run) reconcileSample(ctx context.Context) error {
 			return err
 		}
 		if status.getResult() == statusCommitted {
-			if !containsEffects(response, placed) || response.Orders[0].State != status.getOrderState() {
+			if !containsEffects(response, placed) || !r.isExpectedState(response.Orders[0].State, status) {
 				r.violations.add("order %s committed and is %s, but a read returned {%v}", placed.OrderId, status.getOrderState(), response)
 			}
 		} else if len(response.Orders)+len(response.Holds) > 0 || len(response.Coupons) != 1 || response.Coupons[0].RedeemedByOrderId == placed.OrderId {
@@ -254,6 +257,11 @@ func (r *run) reconcileSample(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// isExpectedState takes an expiry for a cancellation, as reconcileFeed does after it has counted them.
+func (r *run) isExpectedState(actual jorvikv1.OrderState, status orderStatus) bool {
+	return actual == status.getOrderState() || actual.IsReleased() && status.getOrderState().IsReleased() && r.Spec.awaitsExpiry()
 }
 
 func (r *run) readFinalStock(ctx context.Context, sold []int64, stock *StockReport) error {

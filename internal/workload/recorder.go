@@ -61,3 +61,16 @@ func (r *recorder) recordOperation(name string, due, now time.Duration, succeede
 		calls.Latency.record(now - due)
 	}
 }
+
+// interval is the time that an event took, between two offsets from the start.
+type interval struct{ start, end time.Duration }
+
+func (r *recorder) recordIntervals(name string, intervals []interval) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, each := range intervals {
+		calls := r.seconds.getSecond(each.start).getOperation(name)
+		calls.Count++
+		calls.Latency.record(each.end - each.start)
+	}
+}

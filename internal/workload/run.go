@@ -41,6 +41,8 @@ type run struct {
 	ledger     *ledger
 	copies     *copyTable // Nil unless the workload repeats orders.
 	recorder   *recorder
+	feed       *feed  // Nil unless the workload has consumers, or reconciliation has begun.
+	startTS    uint64 // A snapshot before the first order.
 	violations *violations
 	background sync.WaitGroup // Goroutines that end once ctx is cancelled.
 
@@ -132,6 +134,9 @@ func (r *run) open(ctx context.Context) (err error) {
 }
 
 func (r *run) close() {
+	if r.feed != nil {
+		r.feed.close()
+	}
 	if r.client != nil {
 		r.client.Close()
 	}
@@ -228,6 +233,7 @@ func (r *run) checkLoaded(ctx context.Context) error {
 		CouponCodes: []string{r.getCouponCode(r.couponCount - 1)},
 	}
 	response, err := r.gateways.ReadSnapshot(ctx, request)
+	r.startTS = response.GetSnapshotTs()
 	if err == nil && (len(response.Accounts) == 0 || len(response.Coupons) == 0) {
 		err = fmt.Errorf("prefix %s needs %d accounts and %d coupons, but fewer are loaded", r.Prefix, r.Spec.Accounts, r.FirstOrder+r.schedule.orderCount)
 	}
@@ -249,7 +255,7 @@ func (r *run) waitForStart(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// measure sends the whole schedule and waits for the answers. No goroutine outlives it.
+// measure sends the whole schedule and waits for the answers. Only the feed outlives it.
 func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
@@ -257,6 +263,9 @@ func (r *run) measure(ctx context.Context) {
 	defer time.AfterFunc(r.schedule.duration+drainTimeout-r.getElapsed(), cancel).Stop()
 	if r.httpPool != nil {
 		context.AfterFunc(r.ctx, r.httpPool.close)
+	}
+	if r.Spec.FeedConsumers > 0 {
+		r.feed = r.startFeed(ctx, r.Spec.FeedConsumers, true)
 	}
 	var senders sync.WaitGroup
 	for _, s := range r.senders {

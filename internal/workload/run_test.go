@@ -86,6 +86,15 @@ func TestRunAcceptsCorrectStore(t *testing.T) {
 	}
 }
 
+func TestRunReconcilesExpiriesAndTheFeed(t *testing.T) {
+	for _, fields := range []string{"hold_timeout_ms: 50\nfeed_consumers: 2", "expire_at_second: 0.6"} {
+		report := runWorkload(t, newTestConfig(t, everyFeature+fields, nil))
+		assert.Empty(t, report.Violations)
+		assert.Positive(t, report.Summary.Operations["expiry"].Count)
+		assert.Equal(t, report.Run.Spec.FeedConsumers > 0, report.Summary.Operations["feed"].Count >= report.Summary.Counts.Committed)
+	}
+}
+
 func TestLostRepliesAreRetriedAndCountAsMisses(t *testing.T) {
 	var responseCount atomic.Int64
 	report := runWorkload(t, newTestConfig(t, "", func(response proto.Message) error {
@@ -155,6 +164,11 @@ func TestRunDetectsWrongAnswers(t *testing.T) {
 		{"two outcomes", "duplicate_fraction: 0.05" + noReads, "two outcomes", editResults(func(result *jorvikv1.PlaceOrderResult) {
 			result.Outcome.CommitTs = uniqueTS.Add(1)
 		})},
+		{"feed with a repeated placement", "feed_consumers: 1", "the feed has", func(response proto.Message) {
+			if changes, ok := response.(*jorvikv1.WatchOrdersResponse); ok {
+				changes.Orders = append(changes.Orders, changes.Orders...)
+			}
+		}},
 		{"wrong order ID", "", "has order_id other", editResults(func(result *jorvikv1.PlaceOrderResult) { result.OrderId = "other" })},
 		{"missing hold", "", "a read returned", editReads(func(read *jorvikv1.ReadSnapshotResponse) { read.Holds = nil })},
 		{"stock too high", "", "at snapshot_ts", editReads(func(read *jorvikv1.ReadSnapshotResponse) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
 // IDKind is the format of order IDs.
@@ -62,6 +64,10 @@ type Spec struct {
 	RestockUnits  int64 `yaml:"restock_units" json:"restock_units"`
 	CaptureRate   int64 `yaml:"capture_rate" json:"capture_rate"`
 	CancelRate    int64 `yaml:"cancel_rate" json:"cancel_rate"`
+
+	HoldTimeoutMs  uint32  `yaml:"hold_timeout_ms" json:"hold_timeout_ms,omitempty"`
+	ExpireAtSecond float64 `yaml:"expire_at_second" json:"expire_at_second,omitempty"` // It overrides HoldTimeoutMs.
+	FeedConsumers  uint32  `yaml:"feed_consumers" json:"feed_consumers,omitempty"`
 }
 
 // Phase is an interval with a constant order rate.
@@ -160,6 +166,8 @@ func (s Spec) validate() error {
 	checkRange("restock_units", float64(s.RestockUnits), 1, 1e6)
 	checkRange("capture_rate", float64(s.CaptureRate), 0, 1e7)
 	checkRange("cancel_rate", float64(s.CancelRate), 0, 1e7)
+	checkRange("expire_at_second", s.ExpireAtSecond, 0, 86400)
+	checkRange("feed_consumers", float64(s.FeedConsumers), 0, jorvikv1.MaxPartitionCount)
 	if s.StockPerOrder != nil {
 		checkRange("stock_per_order", *s.StockPerOrder, 0, 1000)
 	}
@@ -200,4 +208,6 @@ func (s Spec) repeatsOrders() bool { return s.Copies > 1 || s.DistinctOrders > 0
 func (s Spec) sharesCoupons() bool { return s.SharedCouponFraction > 0 || s.Coupons > 0 }
 
 // returnsStock reports whether stock can rise during a run.
-func (s Spec) returnsStock() bool { return s.RestockRate > 0 || s.CancelRate > 0 }
+func (s Spec) returnsStock() bool {
+	return s.RestockRate > 0 || s.CancelRate > 0 || s.HoldTimeoutMs > 0 || s.ExpireAtSecond > 0
+}

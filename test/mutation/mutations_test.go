@@ -114,4 +114,27 @@ var mutations = []mutation{
 	{"log truncated past the checkpoint", []edit{
 		{"replica/checkpoint.go", "min(index, r.checkpoint.index)", "min(index, r.applied.Index)"},
 	}},
+	{"time from the leader's clock", []edit{
+		{"tso/clock.go", "o.config.GetClusterVersion() < keyspace.ClusterVersion2", "true"},
+	}},
+	{"feed resolves before its last page", []edit{
+		{"order/watch.go", "len(w.scans) == 0 && ", ""},
+	}},
+	{"feed resolves its newest snapshot", []edit{
+		{"order/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
+	}},
+	{"capture without a deadline", []edit{
+		{"txn/attempt_outcome.go", "a.CommitDeadline != 0 &&", "false &&"},
+	}},
+	{"expiry before the deadline", []edit{
+		{"order/expiry_scan.go", "max(expiry, e.now)", "e.now"},
+		{"order/expiry_queue.go", "expiry <= read.SnapshotTS", "true"},
+	}},
+	{"expiry without a condition", []edit{
+		{"order/expiry_queue.go", "Class: txn.ClassBulk, Handler: handler})", "Class: txn.ClassBulk, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
+	}},
+	{"expiry cursor passes queued orders", []edit{
+		{"order/expiry_scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
+		{"order/expiry_scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},
+	}},
 }

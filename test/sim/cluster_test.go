@@ -164,6 +164,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate, Version: s.version,
+		GetExpiry: order.GetExpiry, NewExpirer: order.NewExpirerFactory(process, process.Logger(), c.scenario.maxScanRows),
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
 		Directory:    dataDirectory,

@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -11,7 +12,7 @@ func (s *simulation) newEngine(process *simenv.Process) storage.Engine {
 	if s.scenario.usesMemoryEngine {
 		return trackedEngine{storage.NewMemoryEngine(process.FS()), s}
 	}
-	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), Logger: process.Logger(), IsSynchronous: true, GenerateSalt: process.Uint64}), s}
+	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), GetExpiry: order.GetCellExpiry, Logger: process.Logger(), IsSynchronous: true, GenerateSalt: process.Uint64}), s}
 }
 
 // trackedEngine records exports. One that a crashed process left open has a

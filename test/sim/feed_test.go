@@ -33,6 +33,9 @@ func (w *workload) startConsumer() {
 	partitionIndex := w.Random().Uint32N(partitionCount)
 	var openStream func(cursor uint64)
 	openStream = func(cursor uint64) {
+		if !w.isRunning {
+			return
+		}
 		request := &jorvikv1.WatchOrdersRequest{AfterTs: cursor, PartitionIndex: partitionIndex, PartitionCount: partitionCount}
 		// A slow consumer lets garbage collection pass the snapshot of its pass.
 		maxDelay := drawElement(w.Random(), 0, 0, 100*time.Millisecond, time.Second)
@@ -40,14 +43,11 @@ func (w *workload) startConsumer() {
 			if response.GetResolvedTs() > cursor {
 				pathFeedResolved.Record()
 			}
-			w.After(w.DrawDuration(0, drawElement(w.Random(), 50*time.Millisecond, time.Second)), func() {
-				if w.isRunning {
-					openStream(max(cursor, response.GetResolvedTs()))
-				}
-			})
+			delay := w.DrawDuration(0, drawElement(w.Random(), 50*time.Millisecond, time.Second))
+			w.After(delay, func() { openStream(max(cursor, response.GetResolvedTs())) })
 		})
 	}
-	openStream(0)
+	w.After(0, func() { openStream(0) })
 }
 
 // resumeFrom reads one whole pass.

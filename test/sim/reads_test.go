@@ -91,7 +91,7 @@ func (w *workload) listRows() {
 			ShopperId:  drawElement(w.Random(), "", w.drawShopperID()),
 			ItemId:     drawElement(w.Random(), "", "", w.drawItemID()),
 			SaleId:     drawElement(w.Random(), "", "", "sale"),
-			State:      drawElement(w.Random(), 0, 0, jorvikv1.OrderState_ORDER_STATE_HELD, jorvikv1.OrderState_ORDER_STATE_CANCELLED),
+			State:      drawElement(w.Random(), 0, 0, jorvikv1.OrderState_ORDER_STATE_HELD, jorvikv1.OrderState_ORDER_STATE_CANCELLED, jorvikv1.OrderState_ORDER_STATE_EXPIRED),
 		})
 	}
 }

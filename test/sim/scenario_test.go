@@ -41,7 +41,9 @@ type scenario struct {
 	couponRate, limitRate                float64
 	readAfterCommitRate                  float64
 	operationCount, maxBurstSize         int
-	maxScanRows                          int
+	// maxHoldTimeout is zero if no order has one.
+	maxHoldTimeout time.Duration
+	maxScanRows    int
 
 	faultDuration time.Duration
 	faultCount    int
@@ -110,6 +112,7 @@ func drawScenario(seed uint64) scenario {
 		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
 		startsAtVersion1:       random.IntN(4) == 0,
 		maxScanRows:            drawElement(random, 0, 1, 5),
+		maxHoldTimeout:         drawElement(random, 0, 50*millisecond, 2*second, 25*second),
 	}
 }
 

@@ -45,7 +45,7 @@ var requiredPaths = []string{
 	"gate_closed", "gate_needed_push", "prewrite_behind_waiting_gate",
 	"order_copy_lookup", "order_copy_submitted", "order_copy_refused",
 	"monitor_server_degraded", "monitor_request_relayed", "replica_degraded_leader_evicted",
-	"sim_feed_resolved", "watch_snapshot_renewed",
+	"sim_feed_resolved", "watch_snapshot_renewed", "capture_too_late", "expiry_found_by_load", "expiry_found_among_changes", "expiry_retried",
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
 	"replica_lost", "recovery_voter_demoted", "recovery_leaving_voter_muted", "recovery_damaged_stop", "recovery_retired_store_deleted",
 	"recovery_log_retained", "recovery_retained_log_deleted",

@@ -89,6 +89,10 @@ func (w *workload) drawOrder() *jorvikv1.PlaceOrderRequest {
 }
 
 func (w *workload) loadCatalog() {
+	w.waitUntil("the open phase, as a gateway's first write does", func() error {
+		_, err := waitForResult(w.simulation, w.cluster.gateways[0].service.OpenCluster)
+		return err
+	})
 	const reservedAmount = 1000
 	items := []*jorvikv1.Item{{ItemId: reservedID, Stock: reservedAmount}}
 	accounts := []*jorvikv1.Account{{ShopperId: reservedID, Balance: reservedAmount}}
@@ -141,6 +145,9 @@ func (w *workload) drawContents(orderID string) *jorvikv1.PlaceOrderRequest {
 		Amount:    w.Random().Int64N(20),
 		SaleId:    drawElement(w.Random(), "", "sale"),
 	}
+	if w.scenario.maxHoldTimeout > 0 && w.DrawBool(0.6) {
+		request.HoldTimeoutMs = 1 + uint32(w.DrawDuration(0, w.scenario.maxHoldTimeout>>w.Random().IntN(4)).Milliseconds())
+	}
 	if w.DrawBool(w.scenario.couponRate) {
 		request.CouponCode = w.drawCouponCode()
 	}
@@ -186,6 +193,7 @@ func (w *workload) placeConflictingOrder() {
 		func() { request.CouponCode = other.CouponCode },
 		func() { request.SaleId = other.SaleId },
 		func() { request.Amount = other.Amount },
+		func() { request.HoldTimeoutMs = other.HoldTimeoutMs },
 		func() { request.Lines = other.Lines },
 		func() { request.Lines[0].Quantity++ },
 		func() { request.Lines[0].PerShopperLimit++ },
@@ -219,6 +227,7 @@ func (w *workload) recordOutcome(request *jorvikv1.PlaceOrderRequest, outcome *j
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		pathOrderCommitted.Record()
 		w.timestamps = append(w.timestamps, outcome.CommitTs)
+		w.closeNearExpiry(request)
 		if w.DrawBool(w.scenario.readAfterCommitRate) {
 			w.readEffects(request)
 		}
@@ -308,6 +317,7 @@ func (w *workload) resolveEverything() {
 	}
 	sendUntilFinal(w, (*order.Service).PlaceOrder, w.addProbeOrder(), ignoreAnswer)
 	w.waitForCalls()
+	w.waitForExpiries()
 	w.listEverything()
 	// A consumer that was absent for all the faults.
 	w.resumeFrom(w.drawCursor())

@@ -153,6 +153,7 @@ const (
 	OrderState_ORDER_STATE_HELD        OrderState = 1
 	OrderState_ORDER_STATE_CAPTURED    OrderState = 2
 	OrderState_ORDER_STATE_CANCELLED   OrderState = 3
+	OrderState_ORDER_STATE_EXPIRED     OrderState = 4
 )
 
 // Enum value maps for OrderState.
@@ -162,12 +163,14 @@ var (
 		1: "ORDER_STATE_HELD",
 		2: "ORDER_STATE_CAPTURED",
 		3: "ORDER_STATE_CANCELLED",
+		4: "ORDER_STATE_EXPIRED",
 	}
 	OrderState_value = map[string]int32{
 		"ORDER_STATE_UNSPECIFIED": 0,
 		"ORDER_STATE_HELD":        1,
 		"ORDER_STATE_CAPTURED":    2,
 		"ORDER_STATE_CANCELLED":   3,
+		"ORDER_STATE_EXPIRED":     4,
 	}
 )
 
@@ -202,7 +205,7 @@ type OrderLine struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ItemId   string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Quantity int64                  `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"` // At least 1.
-	// If positive, the most units of this item that the shopper may have across all uncancelled
+	// If positive, the most units of this item that the shopper may have across all held and captured
 	// orders of the same sale_id that set a limit for it.
 	PerShopperLimit int64 `protobuf:"varint,3,opt,name=per_shopper_limit,json=perShopperLimit,proto3" json:"per_shopper_limit,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -261,13 +264,16 @@ func (x *OrderLine) GetPerShopperLimit() int64 {
 }
 
 type PlaceOrderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	ShopperId     string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Lines         []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`                             // 1 to 100 lines with distinct items.
-	CouponCode    string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"` // Optional.
-	Amount        int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`                          // Moved from the shopper's balance into a hold. At least 0. Required in JSON.
-	SaleId        string                 `protobuf:"bytes,6,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`             // Optional. The scope of per_shopper_limit.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OrderId    string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	ShopperId  string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
+	Lines      []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`                             // 1 to 100 lines with distinct items.
+	CouponCode string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"` // Optional.
+	Amount     int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`                          // Moved from the shopper's balance into a hold. At least 0. Required in JSON.
+	SaleId     string                 `protobuf:"bytes,6,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`             // Optional. The scope of per_shopper_limit.
+	// Optional. If the order is still held this long after placed_at, the cluster expires it, which
+	// returns what a cancellation does. 0 means never. It is part of the order's contents.
+	HoldTimeoutMs uint32 `protobuf:"varint,7,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,11 +350,18 @@ func (x *PlaceOrderRequest) GetSaleId() string {
 	return ""
 }
 
+func (x *PlaceOrderRequest) GetHoldTimeoutMs() uint32 {
+	if x != nil {
+		return x.HoldTimeoutMs
+	}
+	return 0
+}
+
 type PlaceOrderResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// The state of a committed order at some moment during the call. The outcome of a cancelled order
-	// stays committed, so confirm an order only if its state is held or captured.
+	// The state of a committed order at some moment during the call. The outcome of a cancelled or
+	// expired order stays committed, so confirm an order only if its state is held or captured.
 	State         OrderState `protobuf:"varint,2,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -850,9 +863,10 @@ type Order struct {
 	Amount        int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	CommitTs      uint64                 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of the placement.
 	State         OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
-	StateCommitTs uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture or cancellation, if any.
+	StateCommitTs uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture, cancellation or expiry, if any.
 	SaleId        string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
-	PlacedAt      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"` // The physical part of commit_ts.
+	PlacedAt      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`    // The physical part of commit_ts.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"` // placed_at plus hold_timeout_ms, if that is not 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +967,13 @@ func (x *Order) GetSaleId() string {
 func (x *Order) GetPlacedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.PlacedAt
+	}
+	return nil
+}
+
+func (x *Order) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return nil
 }
@@ -3554,7 +3575,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\tOrderLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12*\n" +
-	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\"\xcb\x01\n" +
+	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\"\xf3\x01\n" +
 	"\x11PlaceOrderRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3563,7 +3584,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vcoupon_code\x18\x04 \x01(\tR\n" +
 	"couponCode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x17\n" +
-	"\asale_id\x18\x06 \x01(\tR\x06saleId\"o\n" +
+	"\asale_id\x18\x06 \x01(\tR\x06saleId\x12&\n" +
+	"\x0fhold_timeout_ms\x18\a \x01(\rR\rholdTimeoutMs\"o\n" +
 	"\x12PlaceOrderResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xaf\x01\n" +
@@ -3594,7 +3616,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xea\x02\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xa5\x03\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3608,7 +3630,9 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0fstate_commit_ts\x18\b \x01(\x04R\rstateCommitTs\x12\x17\n" +
 	"\asale_id\x18\t \x01(\tR\x06saleId\x127\n" +
 	"\tplaced_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\"\xe4\x01\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\x129\n" +
+	"\n" +
+	"expires_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xe4\x01\n" +
 	"\x04Item\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05stock\x18\x02 \x01(\x03R\x05stock\x12%\n" +
@@ -3824,13 +3848,14 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1cREJECT_REASON_ITEM_NOT_FOUND\x10\x05\x12\"\n" +
 	"\x1eREJECT_REASON_COUPON_NOT_FOUND\x10\x06\x12#\n" +
 	"\x1fREJECT_REASON_ACCOUNT_NOT_FOUND\x10\a\x12\x1d\n" +
-	"\x19REJECT_REASON_NOT_ON_SALE\x10\b*t\n" +
+	"\x19REJECT_REASON_NOT_ON_SALE\x10\b*\x8d\x01\n" +
 	"\n" +
 	"OrderState\x12\x1b\n" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
-	"\x15ORDER_STATE_CANCELLED\x10\x032\x97\b\n" +
+	"\x15ORDER_STATE_CANCELLED\x10\x03\x12\x17\n" +
+	"\x13ORDER_STATE_EXPIRED\x10\x042\x97\b\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -3955,88 +3980,89 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
 	59, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	59, // 16: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	59, // 17: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
-	2,  // 18: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 19: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 20: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 21: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	28, // 22: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	28, // 23: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	2,  // 24: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	14, // 25: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	6,  // 26: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	18, // 27: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 28: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 29: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 30: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 31: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 32: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 33: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 34: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 35: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 36: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 37: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 38: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 39: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 40: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 41: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 42: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	59, // 43: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	59, // 44: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 45: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 46: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 47: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 48: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 49: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 50: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 51: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	26, // 52: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	29, // 53: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	31, // 54: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	35, // 55: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	37, // 56: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	39, // 57: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	47, // 58: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	49, // 59: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	51, // 60: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	53, // 61: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	57, // 62: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	55, // 63: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	32, // 64: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	33, // 65: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	41, // 66: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	43, // 67: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	45, // 68: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 69: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 70: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 71: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 72: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 73: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 74: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 75: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	27, // 76: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	30, // 77: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 78: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	36, // 79: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	38, // 80: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	40, // 81: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	48, // 82: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	50, // 83: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	52, // 84: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	54, // 85: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	58, // 86: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	56, // 87: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	15, // 88: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	34, // 89: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	42, // 90: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	44, // 91: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	46, // 92: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	69, // [69:93] is the sub-list for method output_type
-	45, // [45:69] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	59, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	59, // 17: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	59, // 18: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,  // 19: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	14, // 20: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	14, // 21: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 22: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	28, // 23: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	28, // 24: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,  // 25: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	14, // 26: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	6,  // 27: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	18, // 28: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	15, // 29: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	16, // 30: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 31: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 32: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	19, // 33: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 34: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 35: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 36: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 37: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	19, // 38: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	15, // 39: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 40: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	17, // 41: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	15, // 42: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	16, // 43: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	59, // 44: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	59, // 45: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 46: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 47: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 48: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 49: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	20, // 50: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	22, // 51: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	24, // 52: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	26, // 53: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	29, // 54: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	31, // 55: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	35, // 56: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	37, // 57: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	39, // 58: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	47, // 59: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	49, // 60: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	51, // 61: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	53, // 62: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	57, // 63: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	55, // 64: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	32, // 65: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	33, // 66: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	41, // 67: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	43, // 68: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	45, // 69: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 70: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 71: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 72: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 73: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	21, // 74: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	23, // 75: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	25, // 76: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	27, // 77: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	30, // 78: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 79: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	36, // 80: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	38, // 81: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	40, // 82: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	48, // 83: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	50, // 84: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	52, // 85: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	54, // 86: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	58, // 87: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	56, // 88: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	15, // 89: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	34, // 90: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	42, // 91: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	44, // 92: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	46, // 93: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	70, // [70:94] is the sub-list for method output_type
+	46, // [46:70] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }

@@ -50,6 +50,7 @@ type OrderServiceClient interface {
 	//
 	//	INVALID_ARGUMENT               the request is malformed; it changed nothing
 	//	ALREADY_EXISTS                 order_id belongs to an order with different contents
+	//	FAILED_PRECONDITION            hold_timeout_ms is set during an upgrade; it changed nothing
 	//	RESOURCE_EXHAUSTED             refused under overload; this call changed nothing
 	//	UNAVAILABLE, DEADLINE_EXCEEDED unknown; repeat the call or call ResolveOrder
 	PlaceOrder(ctx context.Context, in *PlaceOrderRequest, opts ...grpc.CallOption) (*PlaceOrderResponse, error)
@@ -63,10 +64,12 @@ type OrderServiceClient interface {
 	// there is none yet: the order may still commit.
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error)
 	// CaptureOrder consumes the payment hold of a held order. It is idempotent.
-	// A cancelled order gives FAILED_PRECONDITION, and one that has not committed NOT_FOUND.
+	// An order that is cancelled, expired or past its expires_at gives FAILED_PRECONDITION, and one
+	// that has not committed NOT_FOUND.
 	CaptureOrder(ctx context.Context, in *CaptureOrderRequest, opts ...grpc.CallOption) (*CaptureOrderResponse, error)
 	// CancelOrder atomically returns a held order's stock, funds and purchase allowance.
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.
+	// An expired order is returned as it is.
 	// It first resolves order_id as ResolveOrder does, so a delayed PlaceOrder cannot commit after it.
 	CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error)
 	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.
@@ -247,6 +250,7 @@ type OrderServiceServer interface {
 	//
 	//	INVALID_ARGUMENT               the request is malformed; it changed nothing
 	//	ALREADY_EXISTS                 order_id belongs to an order with different contents
+	//	FAILED_PRECONDITION            hold_timeout_ms is set during an upgrade; it changed nothing
 	//	RESOURCE_EXHAUSTED             refused under overload; this call changed nothing
 	//	UNAVAILABLE, DEADLINE_EXCEEDED unknown; repeat the call or call ResolveOrder
 	PlaceOrder(context.Context, *PlaceOrderRequest) (*PlaceOrderResponse, error)
@@ -260,10 +264,12 @@ type OrderServiceServer interface {
 	// there is none yet: the order may still commit.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error)
 	// CaptureOrder consumes the payment hold of a held order. It is idempotent.
-	// A cancelled order gives FAILED_PRECONDITION, and one that has not committed NOT_FOUND.
+	// An order that is cancelled, expired or past its expires_at gives FAILED_PRECONDITION, and one
+	// that has not committed NOT_FOUND.
 	CaptureOrder(context.Context, *CaptureOrderRequest) (*CaptureOrderResponse, error)
 	// CancelOrder atomically returns a held order's stock, funds and purchase allowance.
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.
+	// An expired order is returned as it is.
 	// It first resolves order_id as ResolveOrder does, so a delayed PlaceOrder cannot commit after it.
 	CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error)
 	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.

@@ -20,6 +20,7 @@ const (
 	SingleRedemption   Promise = "a coupon is redeemed at most once"
 	ConsistentSnapshot Promise = "a snapshot holds exactly the commits at or below it"
 	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
+	HoldDeadline       Promise = "a capture precedes expires_at, and an expiry does not"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
 	OnSale             Promise = "an order commits only while its items are on sale"

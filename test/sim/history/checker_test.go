@@ -159,6 +159,11 @@ var invalidHistories = []struct {
 	{"cancelled twice", OneOutcome, func(f *fixture) { f.cancelOrder(newOrder("a", 10), 20); f.cancelOrder(newOrder("a", 10), 30) }},
 	{"adjustment applied twice", OneOutcome, func(f *fixture) { f.adjustStock("x", 1, 20); f.adjustStock("x", 1, 30) }},
 	{"created twice", OneOutcome, func(f *fixture) { f.addCall(f.Calls[0].Request, f.Calls[0].Response) }},
+	{"expiry without a timeout", HoldDeadline, func(f *fixture) {
+		record := newOrder("a", 10)
+		record.State, record.StateCommitTs = stateExpired, 20
+		f.readOrder(record, 30)
+	}},
 	{"feed without an order", CompleteFeed, func(f *fixture) {
 		f.addCall(&jorvikv1.WatchOrdersRequest{AfterTs: 9}, &jorvikv1.WatchOrdersResponse{ResolvedTs: 20})
 	}},

@@ -6,18 +6,28 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // checkOrderErrors checks the parts of an order's answers that are not its outcome.
 func (c *checker) checkOrderErrors(o *order) {
 	for _, call := range o.calls {
-		if call.isInconclusive() {
+		if placement, _ := call.Request.(*jorvikv1.PlaceOrderRequest); call.isInconclusive() || placement.GetHoldTimeoutMs() != 0 && c.isVersionRefusal(call) {
+			continue
+		}
+		if _, isCapture := call.Request.(*jorvikv1.CaptureOrderRequest); isCapture && call.hasCode(codes.FailedPrecondition) && c.mayHaveTimedOut(o, call) {
 			continue
 		}
 		if promise := o.findBrokenPromise(call); promise != "" {
 			c.report(promise, "%v, but the order ends as {%v}, with the outcome from %v", call, o.record, o.outcomeCall)
 		}
 	}
+}
+
+// mayHaveTimedOut reports whether o was never captured, and the oracle can have reached its expires_at during call.
+func (c *checker) mayHaveTimedOut(o *order, call *Call) bool {
+	return o.record.GetExpiresAt() != nil && o.record.State != stateCaptured &&
+		c.timeline.findCeiling(call.End) >= uint64(keyspace.NewTimestamp(o.record.ExpiresAt.AsTime()))
 }
 
 // findBrokenPromise returns the empty Promise if the answer to call is valid.
@@ -51,7 +61,7 @@ func (o *order) findBrokenPromise(call *Call) Promise {
 	case isCapture:
 		return require(call.Response.(*jorvikv1.CaptureOrderResponse).Order.GetState() == stateCaptured, OneOutcome)
 	case isCancel:
-		return require(o.record == nil || call.Response.(*jorvikv1.CancelOrderResponse).Order.GetState() == stateCancelled, OneOutcome)
+		return require(o.record == nil || call.Response.(*jorvikv1.CancelOrderResponse).Order.GetState().IsReleased(), OneOutcome)
 	}
 	return ""
 }

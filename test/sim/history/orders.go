@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/audit"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 	stateHeld      = jorvikv1.OrderState_ORDER_STATE_HELD
 	stateCaptured  = jorvikv1.OrderState_ORDER_STATE_CAPTURED
 	stateCancelled = jorvikv1.OrderState_ORDER_STATE_CANCELLED
+	stateExpired   = jorvikv1.OrderState_ORDER_STATE_EXPIRED
 )
 
 type orderRequest interface{ GetOrderId() string }
@@ -88,7 +90,7 @@ func (c *checker) collectRecord(o *order, call *Call, record *jorvikv1.Order) {
 func (o *order) findPlacements() []*Call {
 	return slices.DeleteFunc(slices.Clone(o.calls), func(call *Call) bool {
 		request, isPlacement := call.Request.(*jorvikv1.PlaceOrderRequest)
-		return !isPlacement || call.Start > o.outcomeCall.End || call.hasCode(codes.ResourceExhausted) ||
+		return !isPlacement || call.Start > o.outcomeCall.End || call.hasCode(codes.ResourceExhausted) || call.hasCode(codes.FailedPrecondition) ||
 			o.placement != nil && !haveSameContents(call, o.placement) ||
 			o.record != nil && !proto.Equal(request, getContents(o.record))
 	})
@@ -107,7 +109,7 @@ func haveSameContents(a, b *Call) bool {
 func getContents(record *jorvikv1.Order) *jorvikv1.PlaceOrderRequest {
 	return &jorvikv1.PlaceOrderRequest{
 		OrderId: record.OrderId, ShopperId: record.ShopperId, Lines: record.Lines,
-		CouponCode: record.CouponCode, Amount: record.Amount, SaleId: record.SaleId,
+		CouponCode: record.CouponCode, Amount: record.Amount, SaleId: record.SaleId, HoldTimeoutMs: record.ComputeHoldTimeoutMs(),
 	}
 }
 
@@ -142,14 +144,22 @@ func (c *checker) collectPlacement(o *order) {
 	}
 }
 
-// collectTransition collects the capture or cancellation of a committed order.
+// collectTransition collects the capture, cancellation or expiry of a committed order.
 func (c *checker) collectTransition(o *order) {
+	if !audit.HasTimelyState(o.record) {
+		c.report(HoldDeadline, "{%v}", o.record)
+	}
 	if o.record.State == stateHeld {
 		return
 	}
 	requestInstant := findFirstStart[*jorvikv1.CaptureOrderRequest](o.calls)
 	if o.record.State == stateCancelled {
 		requestInstant = findFirstStart[*jorvikv1.CancelOrderRequest](o.calls)
+	}
+	if o.record.State == stateExpired {
+		requestInstant = o.findPlacements()[0].Start
+	}
+	if o.record.State.IsReleased() {
 		c.addOrderChanges(o, o.record.StateCommitTs, +1)
 	}
 	if requestInstant > o.recordCall.End {

@@ -1,0 +1,14 @@
+package jorvikv1
+
+// IsReleased reports whether an order in this state has returned its stock, funds and purchase allowance.
+func (x OrderState) IsReleased() bool {
+	return x == OrderState_ORDER_STATE_CANCELLED || x == OrderState_ORDER_STATE_EXPIRED
+}
+
+// ComputeHoldTimeoutMs returns the hold_timeout_ms with which the order was placed.
+func (x *Order) ComputeHoldTimeoutMs() uint32 {
+	if x.GetExpiresAt() == nil {
+		return 0
+	}
+	return uint32(x.ExpiresAt.AsTime().Sub(x.PlacedAt.AsTime()).Milliseconds())
+}

@@ -1,0 +1,182 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/metrics"
+	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	// expirySlotSpan groups the deadlines of 32 ms.
+	expirySlotSpan = 32 << keyspace.LogicalBits
+	// A shard expires its share of tableExpiryRate a second, and at least minShardExpiryRate. Without
+	// a limit, holds that fall due together would take the capacity that new orders need (journal/expiry.md).
+	tableExpiryRate    = 300_000
+	minShardExpiryRate = 25_000
+	// Each expiryBatchInterval starts a batch, unless maxOpenExpiryBatches are open, as on a saturated cluster.
+	expiryBatchInterval  = 10 * time.Millisecond
+	maxOpenExpiryBatches = 6
+	// expiryRetryDelay lets other holds pass one whose shard or key is unavailable.
+	expiryRetryDelay = 500 << keyspace.LogicalBits
+)
+
+var (
+	pathExpiryRetried = coverage.NewPath("expiry_retried")
+
+	expiryDelay = metrics.Server.NewHistogram(prometheus.HistogramOpts{
+		Name: "jorvik_expiry_delay_seconds", Help: "Time from the expires_at of each hold that this server expired to the commit of its expiry.",
+		Buckets: prometheus.ExponentialBuckets(0.25, 2, 10),
+	})
+)
+
+// expiryQueue holds the keys of orders by the time at which they are tried.
+type expiryQueue struct {
+	// slots is sorted by dueAt.
+	slots       []*expirySlot
+	queuedBytes int
+	// openKeyCount counts the keys of the open batches.
+	openKeyCount int
+	nextBatchAt  time.Duration
+	isTimerSet   bool
+}
+
+// expirySlot stays queued until all its keys are finished, and so holds back the cursor.
+type expirySlot struct {
+	dueAt, minExpiry keyspace.Timestamp
+	// keys have length prefixes.
+	keys           []byte
+	openBatchCount int
+}
+
+// enqueue adds an order whose expiry is at least minExpiry, to be tried at dueAt or just after.
+func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp) {
+	dueAt += expirySlotSpan - dueAt%expirySlotSpan
+	index, isFound := slices.BinarySearchFunc(q.slots, dueAt, func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) })
+	if !isFound {
+		q.slots = slices.Insert(q.slots, index, &expirySlot{dueAt: dueAt, minExpiry: minExpiry})
+	}
+	slot := q.slots[index]
+	slot.keys, slot.minExpiry = wire.AppendBytes(slot.keys, key), min(slot.minExpiry, minExpiry)
+	q.queuedBytes += len(key)
+}
+
+// expireDueOrders starts the batches that the rate allows, and repeats itself while a key is due.
+func (e *shardExpiry) expireDueOrders() {
+	share := float64(e.keys.End-e.keys.Start) / float64(TableOrder.Range().End-TableOrder.Range().Start)
+	rate, now := max(share*tableExpiryRate, minShardExpiryRate), e.Runtime.Now()
+	batchSize := e.limitScanRows(int(rate * expiryBatchInterval.Seconds()))
+	// Timers fire late, so one interval may be made up for.
+	e.nextBatchAt = max(e.nextBatchAt, now-expiryBatchInterval)
+	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= e.now && !e.isStopped; {
+		switch slot := e.slots[index]; {
+		case len(slot.keys) == 0:
+			index++
+		case e.nextBatchAt <= now && e.openKeyCount < maxOpenExpiryBatches*batchSize:
+			e.nextBatchAt += time.Duration(float64(e.startBatch(slot, batchSize)) / rate * float64(time.Second))
+		case !e.isTimerSet:
+			e.isTimerSet = true
+			e.loop.After(expiryBatchInterval, func() {
+				e.isTimerSet = false
+				e.expireDueOrders()
+			})
+		default:
+			return
+		}
+	}
+}
+
+// expiryBatch is some orders of one slot, each of which expires in its own transaction.
+type expiryBatch struct {
+	*shardExpiry
+	slot     *expirySlot
+	keys     [][]byte
+	expiries []orderExpiry
+	// openCount counts the unfinished transactions.
+	openCount atomic.Int64
+}
+
+// orderExpiry is the txn.Handler of one order.
+type orderExpiry struct {
+	batch      *expiryBatch
+	expiry     keyspace.Timestamp
+	needsRetry bool
+}
+
+// startBatch returns the number of keys that it has taken from slot.
+func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
+	b, reader := &expiryBatch{shardExpiry: e, slot: slot}, wire.NewReader(slot.keys)
+	for reader.Len() > 0 && len(b.keys) < maxKeyCount {
+		key := reader.Bytes()
+		b.keys, e.queuedBytes = append(b.keys, key), e.queuedBytes-len(key)
+	}
+	slot.keys = reader.Rest()
+	slot.openBatchCount++
+	e.openKeyCount += len(b.keys)
+	b.expiries = make([]orderExpiry, len(b.keys))
+	e.Coordinator.Read(e.now, b.keys, postResult(e, b.submitExpiries))
+	return len(b.keys)
+}
+
+// submitExpiries takes a read at or after each order's expiry. The commit_ts of a classic transaction is later still,
+// and its condition fails if a capture or a cancellation has replaced the record.
+func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
+	transactions := make([]txn.Transaction, 0, len(b.keys))
+	var keys arena
+	for index := range b.expiries {
+		handler := &b.expiries[index]
+		if handler.batch, handler.needsRetry = b, read.Err != nil; read.Err != nil {
+			continue
+		}
+		row := read.Rows[index]
+		expiry, isHeld := GetExpiry(row.Key, row.Value, row.CommitTS)
+		if !isHeld {
+			continue
+		}
+		order, err := decodeOrderRow(row)
+		if handler.expiry, handler.needsRetry = expiry, true; err != nil {
+			b.logger.Error("cannot expire a hold", "error", err)
+		} else if expiry <= read.SnapshotTS {
+			transactions = append(transactions, txn.Transaction{Mutations: buildTransition(&keys, order, row, stateExpired), Class: txn.ClassBulk, Handler: handler})
+		}
+	}
+	if b.openCount.Store(int64(len(transactions))); len(transactions) == 0 {
+		b.finish()
+	}
+	b.Coordinator.Submit(transactions)
+}
+
+func (*orderExpiry) BuildFence(int, kv.Status) []byte { return nil }
+
+// Finish leaves any result but a commit to another read.
+func (o *orderExpiry) Finish(result txn.Result) {
+	if result.Status == kv.StatusCommitted {
+		o.needsRetry = false
+		expiryDelay.Observe(result.CommitTS.Time().Sub(o.expiry.Time()).Seconds())
+	}
+	if b := o.batch; b.openCount.Add(-1) == 0 {
+		b.loop.Post(b.finish)
+	}
+}
+
+func (b *expiryBatch) finish() {
+	for index, key := range b.keys {
+		if b.expiries[index].needsRetry {
+			pathExpiryRetried.Record()
+			b.enqueue(key, b.slot.minExpiry, b.now+expiryRetryDelay)
+		}
+	}
+	b.openKeyCount -= len(b.keys)
+	if b.slot.openBatchCount--; b.slot.openBatchCount == 0 && len(b.slot.keys) == 0 {
+		b.slots = slices.DeleteFunc(b.slots, func(slot *expirySlot) bool { return slot == b.slot })
+	}
+}
