@@ -52,6 +52,15 @@ func newBatch(orderCount, lineCount int) func() encodedMessage {
 	}
 }
 
+// newPacedBatch is newBatch for ten messages a second.
+func newPacedBatch(orderCount, lineCount int) func() encodedMessage {
+	buildMessage := newBatch(orderCount, lineCount)
+	return func() encodedMessage {
+		time.Sleep(100 * time.Millisecond)
+		return buildMessage()
+	}
+}
+
 func repeatUntilDone(ctx context.Context, run func()) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		run()

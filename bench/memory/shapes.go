@@ -73,6 +73,12 @@ var shapes = map[string]func(l load){
 			sendUnreadCall(l.ctx, connection, healthpb.Health_Watch_FullMethodName, new(healthpb.HealthCheckRequest))
 		})
 	},
+	"unread-watches": func(l load) {
+		l.runStreams(1, 1, newPacedBatch(20, jorvikv1.MaxLineCount), true)
+		l.runGRPCClients(20, 1000, func(connection *grpc.ClientConn) {
+			sendUnreadCall(l.ctx, connection, jorvikv1.OrderService_WatchOrders_FullMethodName, new(jorvikv1.WatchOrdersRequest))
+		})
+	},
 
 	"server-headers": func(l load) { l.runHTTPClients(l.Servers[0], 8000, newIncompleteHeader()) },
 	"server-metrics": func(l load) { l.runHTTPWriters(l.Servers[0], 8000, bytes.Repeat(newGet("/metrics"), 1000)) },
