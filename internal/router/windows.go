@@ -42,6 +42,13 @@ func (r *Router) FindKeyWindow(key []byte) *flow.Window {
 	return nil
 }
 
+// HasRecentWaiter reports whether a new command on key would probably wait too.
+func (r *Router) HasRecentWaiter(key []byte) bool {
+	const maxNoticeAge = 50 * time.Millisecond
+	contended := r.contendedKeys[string(key)]
+	return contended != nil && r.now-contended.noticedAt < maxNoticeAge
+}
+
 // handleWaitNotice moves a write from its shard's window to its key's, because a
 // waiter is no backlog of the shard.
 func (r *Router) handleWaitNotice(waiter *request) {

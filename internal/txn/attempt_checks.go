@@ -13,11 +13,15 @@ var (
 	pathCheckFailed    = coverage.NewPath("check_failed")
 )
 
-// checkExhaustedKey reports whether it has sent the check of a key that was at its bound.
+// checkExhaustedKey reports whether it has sent checks, because a key was at its bound.
 func (a *attempt) checkExhaustedKey() bool {
 	index := a.worker.exhausted.find(a.Mutations)
 	if index == noKey || !a.worker.hasVersion2() {
 		return false
+	}
+	if a.worker.router.HasRecentWaiter(a.Mutations[index].Key) { // Its own check would only answer StatusBlocked.
+		a.firstKey = index
+		return a.checkOtherKeys()
 	}
 	pathExhaustedCheck.Record()
 	a.sendCheck(index)

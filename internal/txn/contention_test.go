@@ -85,6 +85,16 @@ func TestOverlappingRestocksDoNotStarveContenders(t *testing.T) {
 	statuses := c.countStatuses(contenders...)
 	require.Equal(t, len(contenders), statuses[kv.StatusCommitted]+statuses[kv.StatusFenced])
 	require.InDelta(t, roundCount, statuses[kv.StatusCommitted], roundCount/4)
+
+	restock.Delta = 1000
+	c.countStatuses(submitTransaction(c.coordinator, "large restock", restock))
+	c.RunFor(time.Second)
+	for i := range 4 { // Each worker learns that the key is free.
+		c.countStatuses(submitTransaction(c.coordinator, fmt.Sprint("first-", i), takeUnit))
+	}
+	counts := c.countCommands()
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 10}, c.countStatuses(submitMany(c.coordinator, 10, takeUnit)...))
+	require.Zero(t, counts[kv.OpCheck]+counts[kv.OpPrewriteFirst])
 }
 
 func TestVersion1ClusterGetsNoNewCommand(t *testing.T) {
