@@ -16,6 +16,9 @@ http:
     - selector: jorvik.v1.OrderService.CancelOrder
       post: /v1/orders:cancel
       body: "*"
+    - selector: jorvik.v1.OrderService.RefundOrder
+      post: /v1/orders:refund
+      body: "*"
     - selector: jorvik.v1.OrderService.BatchCaptureOrders
       post: /v1/orders:batchCapture
       body: "*"

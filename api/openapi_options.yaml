@@ -28,6 +28,8 @@ openapiOptions:
       option: {jsonSchema: {required: [shopper_id, balance]}}
     - message: jorvik.v1.AdjustStockRequest
       option: {jsonSchema: {required: [request_id, item_id, delta]}}
+    - message: jorvik.v1.RefundOrderRequest
+      option: {jsonSchema: {required: [request_id, order_id]}}
     - message: jorvik.v1.SetAvailabilityRequest
       option: {jsonSchema: {required: [request_id, item_ids]}}
     - message: jorvik.v1.AdjustBalanceRequest

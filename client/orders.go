@@ -77,6 +77,12 @@ func (c *Client) cancelAlone(ctx context.Context, orderID string) (*jorvikv1.Can
 	return c.orderService.CancelOrder(ctx, &jorvikv1.CancelOrderRequest{OrderId: orderID}, writeCall{})
 }
 
+// RefundOrder returns funds and units of a captured order, atomically and once per request ID, and returns
+// the current order. codes.NotFound and codes.FailedPrecondition are final for that request ID.
+func (c *Client) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
+	return c.orderService.RefundOrder(ctx, request, writeCall{})
+}
+
 // ReadSnapshot reads up to 10,000 keys at one snapshot, and omits those that do not exist.
 func (c *Client) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
 	if isSharable(request) {

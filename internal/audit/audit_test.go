@@ -58,6 +58,15 @@ func TestAuditFindsAnUntimelyCaptureOrExpiry(t *testing.T) {
 	assert.Equal(t, 2, strings.Count(strings.Join(report.Violations, "\n"), "expires_at"))
 }
 
+func TestAuditFindsRefundsThatReturnedNothing(t *testing.T) {
+	report := auditEdited(t, newStore(t, 2), func(page *jorvikv1.ListOrdersResponse) {
+		for _, order := range page.Orders {
+			order.RefundedAmount, order.ReturnedLines = 1, []*jorvikv1.ReturnedLine{{ItemId: "lamp", Quantity: 1}}
+		}
+	})
+	assert.Regexp(t, `^account "alice".* are 18\nitem "lamp".* have 2 units\norder "order-0" is not captured.*$`, strings.Join(report.Violations, "\n"))
+}
+
 func TestAuditPagesThroughConsistentStore(t *testing.T) {
 	const orderCount = 2*pageSize + 500
 	store := newStore(t, orderCount)

@@ -13,8 +13,8 @@ import (
 type relation int
 
 const (
-	relationStock  relation = iota // By item: total_supplied − stock, and held or captured units.
-	relationFunds                  // By shopper: total_funded − balance, and held or captured amounts.
+	relationStock  relation = iota // By item: total_supplied − stock, and held or captured units that were not returned.
+	relationFunds                  // By shopper: total_funded − balance, and held or captured amounts, less refunds.
 	relationHold                   // By shopper, order, amount and state: orders, and holds.
 	relationCoupon                 // By code and order: orders, and coupons.
 	relationCount
@@ -98,6 +98,7 @@ func (v *visitor) visitOrder(order *jorvikv1.Order) {
 	if order.CouponCode != "" {
 		v.addTerm(relationCoupon, left, 1, order.CouponCode, order.OrderId)
 	}
+	v.visitRefunds(order)
 	for _, line := range order.Lines {
 		if line.Quantity < 1 {
 			v.violations.add("order %q has quantity %d of item %q", order.OrderId, line.Quantity, line.ItemId)
@@ -105,6 +106,22 @@ func (v *visitor) visitOrder(order *jorvikv1.Order) {
 		if !order.State.IsReleased() {
 			v.addTerm(relationStock, right, line.Quantity, line.ItemId)
 		}
+	}
+}
+
+func (v *visitor) visitRefunds(order *jorvikv1.Order) {
+	if order.RefundedAmount == 0 && len(order.ReturnedLines) == 0 {
+		return
+	}
+	isWithinOrder := order.State == jorvikv1.OrderState_ORDER_STATE_CAPTURED && 0 <= order.RefundedAmount && order.RefundedAmount <= order.Amount
+	v.addTerm(relationFunds, right, -order.RefundedAmount, order.ShopperId)
+	for _, line := range order.Lines {
+		quantity := jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+		isWithinOrder = isWithinOrder && 0 <= quantity && quantity <= line.Quantity
+		v.addTerm(relationStock, right, -quantity, line.ItemId)
+	}
+	if !isWithinOrder {
+		v.violations.add("order %q is not captured, or its refunds exceed it", order.OrderId)
 	}
 }
 

@@ -64,7 +64,7 @@ func newExportOrdersCommand() *cobra.Command {
 		name: "orders",
 		header: []string{
 			"order_id", "shopper_id", "sale_id", "state", "line_number", "item_id", "quantity", "per_shopper_limit",
-			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at", "expires_at",
+			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at", "expires_at", "refunded_amount", "returned_quantity",
 		},
 		list: func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Order, error] {
 			return store.ListOrders(ctx, snapshotTS, *filter)
@@ -74,7 +74,7 @@ func newExportOrdersCommand() *cobra.Command {
 			return followOrders(cmd, store, table, *filter, asJSON)
 		},
 	}.newCommand()
-	cmd.Long += "\nCSV has one row per order line. The order's amount is on line_number 1, and 0 on the others."
+	cmd.Long += "\nCSV has one row per order line. The order's amounts are on line_number 1, and 0 on the others."
 	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json\n  jorvik export orders --changed-after-ts 471699918956003329 --follow"
 	cmd.Flags().Uint64Var(&filter.ChangedAfterTS, "changed-after-ts", 0, "only orders that were placed or changed after `TIMESTAMP`, which an earlier export printed")
 	addOrderFilterFlags(cmd, filter)
@@ -82,7 +82,7 @@ func newExportOrdersCommand() *cobra.Command {
 }
 
 func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
-	amount := order.Amount
+	amount, refundedAmount := order.Amount, order.RefundedAmount
 	for index, line := range order.Lines {
 		records = append(records, []string{
 			csvimport.EscapeText(order.OrderId), csvimport.EscapeText(order.ShopperId), csvimport.EscapeText(order.SaleId),
@@ -90,8 +90,9 @@ func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 			csvimport.EscapeText(line.ItemId), formatInteger(line.Quantity), formatInteger(line.PerShopperLimit),
 			formatInteger(amount), csvimport.EscapeText(order.CouponCode),
 			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10), formatTimestamp(order.CommitTs), formatExpiry(order),
+			formatInteger(refundedAmount), formatInteger(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)),
 		})
-		amount = 0 // So that the sum of the column is the sum over orders.
+		amount, refundedAmount = 0, 0 // So that the sum of a column is the sum over orders.
 	}
 	return records
 }

@@ -24,6 +24,7 @@ func newOrderCommand() *cobra.Command {
 		newOrderIDCommand("get", "Show an order, or its rejected or aborted outcome", getOrder),
 		newOrderIDCommand("capture", "Consume the payment hold of a committed order", captureOrder),
 		newOrderIDCommand("cancel", "Return an order's stock and funds; abort the order if it has no outcome", cancelOrder),
+		newOrderRefundCommand(),
 		newOrderBatchCommand("capture", (*client.Client).BatchCaptureOrders),
 		newOrderBatchCommand("cancel", (*client.Client).BatchCancelOrders),
 	)
@@ -124,7 +125,7 @@ func formatOrder(order *jorvikv1.Order) string {
 		fmt.Sprintf("\nstate\t%s\nshopper_id\t%s\nitems\t%s\namount\t%d",
 			formatOrderState(order.State), order.ShopperId, formatOrderLines(order.Lines), order.Amount) +
 		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId) +
-		formatOptionalField("expires_at", formatExpiry(order))
+		formatOptionalField("expires_at", formatExpiry(order)) + formatRefunds(order)
 }
 
 // formatExpiry returns nothing for a hold without a timeout.
@@ -142,10 +143,15 @@ func formatOptionalField(name, value string) string {
 	return "\n" + name + "\t" + value
 }
 
-func formatOrderLines(lines []*jorvikv1.OrderLine) string {
+type orderLine interface {
+	GetItemId() string
+	GetQuantity() int64
+}
+
+func formatOrderLines[Line orderLine](lines []Line) string {
 	texts := make([]string, len(lines))
 	for index, line := range lines {
-		texts[index] = fmt.Sprintf("%s=%d", line.ItemId, line.Quantity)
+		texts[index] = fmt.Sprintf("%s=%d", line.GetItemId(), line.GetQuantity())
 	}
 	return strings.Join(texts, " ")
 }

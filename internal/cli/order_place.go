@@ -63,11 +63,9 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 
 func parseOrderLines(items, limits []string) (lines []*jorvikv1.OrderLine, err error) {
 	for _, item := range items {
-		line := &jorvikv1.OrderLine{ItemId: item, Quantity: 1}
-		if strings.Contains(item, "=") {
-			if line.ItemId, line.Quantity, err = parseItemCount(item); err != nil {
-				return nil, fmt.Errorf("--item %q: %w", item, err)
-			}
+		line, err := parseOrderLine(item)
+		if err != nil {
+			return nil, fmt.Errorf("--item %q: %w", item, err)
 		}
 		lines = append(lines, line)
 	}
@@ -83,6 +81,14 @@ func parseOrderLines(items, limits []string) (lines []*jorvikv1.OrderLine, err e
 		lines[index].PerShopperLimit = count
 	}
 	return lines, nil
+}
+
+func parseOrderLine(text string) (line *jorvikv1.OrderLine, err error) {
+	line = &jorvikv1.OrderLine{ItemId: text, Quantity: 1}
+	if strings.Contains(text, "=") {
+		line.ItemId, line.Quantity, err = parseItemCount(text)
+	}
+	return line, err
 }
 
 // parseItemCount splits at the last "=", because an item ID may contain one.

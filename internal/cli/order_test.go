@@ -57,6 +57,19 @@ func TestOrderLifecycle(t *testing.T) {
 	assert.Equal(t, s.expand("@4"), captured[0].OrderID)
 }
 
+func TestRefundShowsInTheOrderAndPassesTheAudit(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "order place --order-id @1 --shopper-id @alice --item @lamp=2 --item @rug --amount 300")
+	s.run(0, "order capture --order-id @1")
+	for range 2 {
+		assert.Regexp(t, `refunded_amount +100\nreturned_items +\S*rug=1\n`, s.run(0, "order refund --request-id @1 --order-id @1 --amount 100 --item @rug").stdout)
+	}
+	assert.Contains(t, s.run(1, "order refund --request-id @2 --order-id @1 --item @lamp=3").stderr, "would have exceeded")
+	assert.Regexp(t, `,refunded_amount,returned_quantity\n.*lamp.*,100,0\n.*rug.*,0,1\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
+	s.run(0, "audit")
+}
+
 func TestAdjustIsAppliedOncePerRequestID(t *testing.T) {
 	s := newShell(t)
 	s.importCatalog()

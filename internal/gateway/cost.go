@@ -56,7 +56,7 @@ func estimateReadCost[Request any](request Request) int64 {
 	switch request := any(request).(type) {
 	case *jorvikv1.PlaceOrderRequest:
 		return 0
-	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest:
+	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.RefundOrderRequest:
 		return storedOrderCost
 	case order.BatchRequest:
 		if request.GetIncludeOrders() {

@@ -42,7 +42,7 @@ func getRequiredRole(method string) security.Role {
 	}
 	for prefix, role := range map[string]security.Role{
 		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "Watch": security.RoleRead, "ServerReflection": security.RoleRead,
-		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder, "Batch": security.RoleOrder,
+		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder, "Refund": security.RoleOrder, "Batch": security.RoleOrder,
 	} {
 		if strings.HasPrefix(method, prefix) {
 			return role

@@ -63,6 +63,10 @@ func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.Ba
 	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.BatchCancelOrders, request)
 }
 
+func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.RefundOrder, request)
+}
+
 func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
 	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
 }

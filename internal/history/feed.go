@@ -56,11 +56,6 @@ func (c *Call) isBeforeUpgrade() bool {
 	return (isWatch || c.hasHoldTimeout()) && (c.Code == codes.Unimplemented || c.Code == codes.FailedPrecondition)
 }
 
-// getChangeTS returns the timestamp of an order's placement or latest change.
-func getChangeTS(record *jorvikv1.Order) uint64 {
-	return max(record.GetCommitTs(), record.GetStateCommitTs())
-}
-
 type orderChange struct {
 	ts      uint64
 	orderID string
@@ -68,7 +63,7 @@ type orderChange struct {
 
 func listOrderChanges(orders []*orderCalls) (changes []orderChange) {
 	for _, order := range orders {
-		changes = append(changes, orderChange{order.record.GetCommitTs(), order.id}, orderChange{getChangeTS(order.record), order.id})
+		changes = append(changes, orderChange{order.record.GetCommitTs(), order.id}, orderChange{order.record.GetChangeTS(), order.id})
 	}
 	slices.SortFunc(changes, func(a, b orderChange) int { return cmp.Compare(a.ts, b.ts) })
 	return changes
@@ -88,7 +83,7 @@ func checkFeed(a *analysis, result *Result) {
 		}
 		afterTS, sentTS := call.Request.(*jorvikv1.WatchOrdersRequest).AfterTs, map[string]uint64{}
 		for _, record := range response.Orders {
-			ts := getChangeTS(record)
+			ts := record.GetChangeTS()
 			result.expect(ts > afterTS && ts >= sentTS[record.OrderId] && proto.Equal(record, a.getRecord(record.OrderId, ts)),
 				"{%v} is not a state of the order, or is too old, in %v", record, call)
 			sentTS[record.OrderId] = ts

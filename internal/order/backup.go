@@ -54,8 +54,8 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			respond(err)
 			return
 		}
-		if slices.ContainsFunc(rows, hasHoldTimeout) {
-			if err := s.requireGatewayVersion2("a backup with hold timeouts"); err != nil {
+		if slices.ContainsFunc(rows, isFlaggedOrder) {
+			if err := s.requireGatewayVersion2("a backup with hold timeouts or refunds"); err != nil {
 				respond(err)
 				return
 			}
@@ -77,9 +77,8 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 	})
 }
 
-func hasHoldTimeout(row kv.Row) bool {
-	expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
-	return row.Kind == kv.RowValue && expiry != 0
+func isFlaggedOrder(row kv.Row) bool {
+	return keyspace.Table(row.Key[0]) == TableOrder && row.Kind == kv.RowValue && row.Value[0]&^stateMask != 0
 }
 
 // checkRestoring keeps a repeated restore from reporting success on a cluster

@@ -137,8 +137,10 @@ func isStorableRow(row kv.Row) bool {
 		return err == nil && table == TableStock && tag == tagNone && row.Counter >= 0
 	case isLedger && row.Kind == kv.RowCounter:
 		return tag == tagAdjusted || row.Counter >= 0 && (tag == tagNone || tag == tagPurchased && table == TableShopper)
+	case table == TableAdjustment:
+		return row.Kind != kv.RowCounter && (tag == tagNone || tag == tagRefund && len(row.Key) == len(untaggedKey)+1)
 	default:
-		return tag == tagNone && (table == TableCoupon && row.Kind == kv.RowValue || table == TableAdjustment && row.Kind != kv.RowCounter)
+		return tag == tagNone && table == TableCoupon && row.Kind == kv.RowValue
 	}
 	return err == nil
 }

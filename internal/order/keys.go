@@ -41,6 +41,7 @@ const (
 	tagInitial                 // Value: the starting stock or balance.
 	tagHold                    // Value, followed by the order ID.
 	tagPurchased               // Counter, followed by the sale ID, 0x00 and the item ID.
+	tagRefund                  // Value or fence, in TableAdjustment: the result of a refund.
 )
 
 // GetStockPosition returns the position of the keys of itemID.
@@ -97,7 +98,7 @@ func splitKey(key []byte) (identifier []byte, tag keyTag, suffix []byte) {
 		return identifier, tagNone, nil
 	}
 	for index, character := range identifier {
-		if keyTag(character) <= tagPurchased {
+		if keyTag(character) <= tagRefund {
 			return identifier[:index], keyTag(character), identifier[index+1:]
 		}
 	}

@@ -19,8 +19,9 @@ import (
 // Stored values. Strings have a length prefix and integers are varints.
 //
 //	order:   state and flags, [commit_ts of the placement, unless held],
-//	         [hold timeout, if flagged], shopper ID, coupon code,
-//	         sale ID, amount, (item ID, quantity, limit)...
+//	         [hold timeout, if flagged], [refunds, if flagged], shopper ID,
+//	         coupon code, sale ID, amount, (item ID, quantity, limit)...
+//	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
 //	hold:    state, amount
 //	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
 //	initial: the starting stock or balance
@@ -34,6 +35,7 @@ const (
 	// The first byte of an order record has its state, and flags that need gateway version 2.
 	stateMask      = 0x0f
 	flagHasTimeout = 0x10
+	flagHasRefunds = 0x20
 )
 
 // appendHeldRecord appends the record that a placement inserts. Its commit_ts
@@ -71,10 +73,38 @@ func appendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []
 	return append(buffer, held.Value[1:]...)
 }
 
-// readRecordTimes reads what precedes the shopper ID, in the version that committed at versionTS. expiry is zero without a timeout.
+// encodeRefundedRecord returns the record that replaces captured, with the refunds of order.
+func encodeRefundedRecord(captured []byte, order *jorvikv1.Order) []byte {
+	refunds := wire.AppendUvarint(wire.AppendUint64(nil, order.StateCommitTs), uint64(order.RefundedAmount))
+	for _, line := range order.Lines {
+		refunds = wire.AppendUvarint(refunds, uint64(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)))
+	}
+	reader := wire.NewReader(captured)
+	readRecordTimes(&reader, 0)
+	record := append([]byte{captured[0] | flagHasRefunds}, captured[1:len(captured)-reader.Len()]...)
+	if captured[0]&flagHasRefunds != 0 {
+		reader.Bytes()
+	}
+	return append(wire.AppendBytes(record, refunds), reader.Rest()...)
+}
+
+// decodeRefunds completes order, whose latest change is a refund, and reports whether refunds are well formed.
+func decodeRefunds(order *jorvikv1.Order, refunds []byte) bool {
+	reader := wire.NewReader(refunds)
+	order.RefundCommitTs, order.StateCommitTs = order.StateCommitTs, reader.Uint64()
+	order.RefundedAmount = int64(reader.Uvarint())
+	for _, line := range order.Lines {
+		if quantity := int64(reader.Uvarint()); quantity != 0 {
+			order.ReturnedLines = append(order.ReturnedLines, &jorvikv1.ReturnedLine{ItemId: line.ItemId, Quantity: quantity})
+		}
+	}
+	return reader.Err() == nil && reader.Len() == 0 && order.State == stateCaptured
+}
+
+// readRecordTimes reads what precedes the refunds, in the version that committed at versionTS. expiry is zero without a timeout.
 func readRecordTimes(reader *wire.Reader, versionTS keyspace.Timestamp) (state jorvikv1.OrderState, commitTS, expiry keyspace.Timestamp) {
 	first := reader.Byte()
-	if state, commitTS = parseState(first&^flagHasTimeout, reader), versionTS; state != stateHeld {
+	if state, commitTS = parseState(first&^(flagHasTimeout|flagHasRefunds), reader), versionTS; state != stateHeld {
 		commitTS = keyspace.Timestamp(reader.Uint64())
 	}
 	if first&flagHasTimeout == 0 {
@@ -109,6 +139,11 @@ func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 	if expiry != 0 {
 		order.ExpiresAt = timestamppb.New(expiry.Time())
 	}
+	var refunds []byte
+	hasRefunds := len(record) > 0 && record[0]&flagHasRefunds != 0
+	if hasRefunds {
+		refunds = reader.Bytes()
+	}
 	order.ShopperId = string(reader.Bytes())
 	order.CouponCode = string(reader.Bytes())
 	order.SaleId = string(reader.Bytes())
@@ -120,7 +155,7 @@ func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 			PerShopperLimit: int64(reader.Uvarint()),
 		})
 	}
-	if reader.Err() != nil || len(order.Lines) == 0 {
+	if reader.Err() != nil || len(order.Lines) == 0 || hasRefunds && !decodeRefunds(order, refunds) {
 		return nil, newCorruptionError("order record", orderID)
 	}
 	return order, nil

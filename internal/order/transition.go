@@ -137,12 +137,17 @@ func buildTransition(a *arena, order *jorvikv1.Order, held kv.Row, target jorvik
 	}
 	mutations = append(mutations, newAddition(a.buildKey(TableShopper, order.ShopperId), order.Amount))
 	for _, line := range order.Lines {
-		mutations = append(mutations, newAddition(a.buildKey(TableStock, line.ItemId), line.Quantity))
-		if line.PerShopperLimit > 0 {
-			// Unlike Add, it waits for the placement's lock if that has yet to create the counter.
-			key := a.buildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId)
-			mutations = append(mutations, kv.Mutation{Kind: kv.AddOrCreate, Key: key, Delta: -line.Quantity})
-		}
+		mutations = appendLineReturn(mutations, a, order, line, line.Quantity)
 	}
 	return mutations
+}
+
+// appendLineReturn appends the mutations that return quantity units of line to stock and to the purchase allowance.
+func appendLineReturn(mutations []kv.Mutation, a *arena, order *jorvikv1.Order, line *jorvikv1.OrderLine, quantity int64) []kv.Mutation {
+	mutations = append(mutations, newAddition(a.buildKey(TableStock, line.ItemId), quantity))
+	if line.PerShopperLimit == 0 {
+		return mutations
+	}
+	// Unlike Add, it waits for the placement's lock if that has yet to create the counter.
+	return append(mutations, kv.Mutation{Kind: kv.AddOrCreate, Key: a.buildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity})
 }

@@ -101,7 +101,7 @@ func (f *feed) recordOrders(orders []*jorvikv1.Order, afterTS uint64, isLive boo
 		if !f.isOwnOrder(order) {
 			continue
 		}
-		changedAt := getOffset(keyspace.Timestamp(max(order.CommitTs, order.StateCommitTs)).Time())
+		changedAt := getOffset(keyspace.Timestamp(order.GetChangeTS()).Time())
 		if order.CommitTs > afterTS {
 			pass.placedCount++
 		}

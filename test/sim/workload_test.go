@@ -52,6 +52,7 @@ func newWorkload(c *cluster) *workload {
 		{1, w.lookUpOutcome},
 		{1, w.captureOrder},
 		{2, w.cancelOrder},
+		{1, w.refundOrder},
 		{2, w.adjustStock},
 		{1, w.adjustBalance},
 		{1, w.setAvailability},

@@ -12,3 +12,18 @@ func (x *Order) ComputeHoldTimeoutMs() uint32 {
 	}
 	return uint32(x.ExpiresAt.AsTime().Sub(x.PlacedAt.AsTime()).Milliseconds())
 }
+
+// GetChangeTS returns the timestamp of the order's placement or latest change.
+func (x *Order) GetChangeTS() uint64 {
+	return max(x.GetCommitTs(), x.GetStateCommitTs(), x.GetRefundCommitTs())
+}
+
+// GetReturnedQuantity returns the quantity of itemID in lines, or 0.
+func GetReturnedQuantity(lines []*ReturnedLine, itemID string) int64 {
+	for _, line := range lines {
+		if line.ItemId == itemID {
+			return line.Quantity
+		}
+	}
+	return 0
+}

@@ -855,20 +855,23 @@ func (x *GetOutcomeResponse) GetState() OrderState {
 }
 
 type Order struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	ShopperId     string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Lines         []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
-	CouponCode    string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"`
-	Amount        int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	CommitTs      uint64                 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of the placement.
-	State         OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
-	StateCommitTs uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture, cancellation or expiry, if any.
-	SaleId        string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
-	PlacedAt      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`    // The physical part of commit_ts.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"` // placed_at plus hold_timeout_ms, if that is not 0.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OrderId        string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	ShopperId      string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
+	Lines          []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
+	CouponCode     string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"`
+	Amount         int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	CommitTs       uint64                 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of the placement.
+	State          OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
+	StateCommitTs  uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture, cancellation or expiry, if any.
+	SaleId         string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
+	PlacedAt       *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`                      // The physical part of commit_ts.
+	ExpiresAt      *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`                   // placed_at plus hold_timeout_ms, if that is not 0.
+	RefundedAmount int64                  `protobuf:"varint,12,opt,name=refunded_amount,json=refundedAmount,proto3" json:"refunded_amount,omitempty"`   // The sum over all refunds.
+	ReturnedLines  []*ReturnedLine        `protobuf:"bytes,13,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`       // The sums over all refunds, in the order of lines.
+	RefundCommitTs uint64                 `protobuf:"varint,14,opt,name=refund_commit_ts,json=refundCommitTs,proto3" json:"refund_commit_ts,omitempty"` // Of the latest refund, if any.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -978,6 +981,79 @@ func (x *Order) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Order) GetRefundedAmount() int64 {
+	if x != nil {
+		return x.RefundedAmount
+	}
+	return 0
+}
+
+func (x *Order) GetReturnedLines() []*ReturnedLine {
+	if x != nil {
+		return x.ReturnedLines
+	}
+	return nil
+}
+
+func (x *Order) GetRefundCommitTs() uint64 {
+	if x != nil {
+		return x.RefundCommitTs
+	}
+	return 0
+}
+
+type ReturnedLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	Quantity      int64                  `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"` // At least 1.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnedLine) Reset() {
+	*x = ReturnedLine{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnedLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnedLine) ProtoMessage() {}
+
+func (x *ReturnedLine) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnedLine.ProtoReflect.Descriptor instead.
+func (*ReturnedLine) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReturnedLine) GetItemId() string {
+	if x != nil {
+		return x.ItemId
+	}
+	return ""
+}
+
+func (x *ReturnedLine) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
@@ -992,7 +1068,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1080,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1093,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{12}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Item) GetItemId() string {
@@ -1073,7 +1149,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1161,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1174,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{13}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Account) GetShopperId() string {
@@ -1132,7 +1208,7 @@ type Coupon struct {
 
 func (x *Coupon) Reset() {
 	*x = Coupon{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1220,7 @@ func (x *Coupon) String() string {
 func (*Coupon) ProtoMessage() {}
 
 func (x *Coupon) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1233,7 @@ func (x *Coupon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coupon.ProtoReflect.Descriptor instead.
 func (*Coupon) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{14}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Coupon) GetCouponCode() string {
@@ -1184,7 +1260,7 @@ type HoldKey struct {
 
 func (x *HoldKey) Reset() {
 	*x = HoldKey{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1272,7 @@ func (x *HoldKey) String() string {
 func (*HoldKey) ProtoMessage() {}
 
 func (x *HoldKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1285,7 @@ func (x *HoldKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldKey.ProtoReflect.Descriptor instead.
 func (*HoldKey) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{15}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldKey) GetShopperId() string {
@@ -1238,7 +1314,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1326,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1339,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{16}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetShopperId() string {
@@ -1303,7 +1379,7 @@ type CaptureOrderRequest struct {
 
 func (x *CaptureOrderRequest) Reset() {
 	*x = CaptureOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1391,7 @@ func (x *CaptureOrderRequest) String() string {
 func (*CaptureOrderRequest) ProtoMessage() {}
 
 func (x *CaptureOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1404,7 @@ func (x *CaptureOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureOrderRequest.ProtoReflect.Descriptor instead.
 func (*CaptureOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{17}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CaptureOrderRequest) GetOrderId() string {
@@ -1347,7 +1423,7 @@ type CaptureOrderResponse struct {
 
 func (x *CaptureOrderResponse) Reset() {
 	*x = CaptureOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1435,7 @@ func (x *CaptureOrderResponse) String() string {
 func (*CaptureOrderResponse) ProtoMessage() {}
 
 func (x *CaptureOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1448,7 @@ func (x *CaptureOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureOrderResponse.ProtoReflect.Descriptor instead.
 func (*CaptureOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{18}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CaptureOrderResponse) GetOrder() *Order {
@@ -1391,7 +1467,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1479,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1492,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{19}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelOrderRequest) GetOrderId() string {
@@ -1424,6 +1500,126 @@ func (x *CancelOrderRequest) GetOrderId() string {
 		return x.OrderId
 	}
 	return ""
+}
+
+type RefundOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Apart from the request IDs of adjustments.
+	OrderId       string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`                                   // Returns to the balance.
+	ReturnedLines []*ReturnedLine        `protobuf:"bytes,4,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"` // Return to stock and to the purchase allowance.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefundOrderRequest) Reset() {
+	*x = RefundOrderRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefundOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefundOrderRequest) ProtoMessage() {}
+
+func (x *RefundOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefundOrderRequest.ProtoReflect.Descriptor instead.
+func (*RefundOrderRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RefundOrderRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RefundOrderRequest) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *RefundOrderRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *RefundOrderRequest) GetReturnedLines() []*ReturnedLine {
+	if x != nil {
+		return x.ReturnedLines
+	}
+	return nil
+}
+
+type RefundOrderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`                        // The current order, which may include later refunds.
+	CommitTs      uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of this refund.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefundOrderResponse) Reset() {
+	*x = RefundOrderResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefundOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefundOrderResponse) ProtoMessage() {}
+
+func (x *RefundOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefundOrderResponse.ProtoReflect.Descriptor instead.
+func (*RefundOrderResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RefundOrderResponse) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *RefundOrderResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
 }
 
 type CancelOrderResponse struct {
@@ -1436,7 +1632,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1644,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1657,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{20}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelOrderResponse) GetOrder() *Order {
@@ -1489,7 +1685,7 @@ type BatchCaptureOrdersRequest struct {
 
 func (x *BatchCaptureOrdersRequest) Reset() {
 	*x = BatchCaptureOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1697,7 @@ func (x *BatchCaptureOrdersRequest) String() string {
 func (*BatchCaptureOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1710,7 @@ func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchCaptureOrdersRequest) GetOrderIds() []string {
@@ -1540,7 +1736,7 @@ type BatchCaptureOrdersResponse struct {
 
 func (x *BatchCaptureOrdersResponse) Reset() {
 	*x = BatchCaptureOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1748,7 @@ func (x *BatchCaptureOrdersResponse) String() string {
 func (*BatchCaptureOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1761,7 @@ func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchCaptureOrdersResponse) GetResults() []*BatchResult {
@@ -1585,7 +1781,7 @@ type BatchCancelOrdersRequest struct {
 
 func (x *BatchCancelOrdersRequest) Reset() {
 	*x = BatchCancelOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1793,7 @@ func (x *BatchCancelOrdersRequest) String() string {
 func (*BatchCancelOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1806,7 @@ func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchCancelOrdersRequest) GetOrderIds() []string {
@@ -1636,7 +1832,7 @@ type BatchCancelOrdersResponse struct {
 
 func (x *BatchCancelOrdersResponse) Reset() {
 	*x = BatchCancelOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1844,7 @@ func (x *BatchCancelOrdersResponse) String() string {
 func (*BatchCancelOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1857,7 @@ func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchCancelOrdersResponse) GetResults() []*BatchResult {
@@ -1685,7 +1881,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1893,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1906,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchResult) GetOrderId() string {
@@ -1772,7 +1968,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1980,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1993,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotTs() uint64 {
@@ -1857,7 +2053,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2065,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2078,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadSnapshotResponse) GetSnapshotTs() uint64 {
@@ -1937,7 +2133,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2145,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2158,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetOrderRequest) GetOrderId() string {
@@ -1991,7 +2187,7 @@ type GetItemRequest struct {
 
 func (x *GetItemRequest) Reset() {
 	*x = GetItemRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2199,7 @@ func (x *GetItemRequest) String() string {
 func (*GetItemRequest) ProtoMessage() {}
 
 func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2212,7 @@ func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItemRequest.ProtoReflect.Descriptor instead.
 func (*GetItemRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetItemRequest) GetItemId() string {
@@ -2049,7 +2245,7 @@ type WatchItemsRequest struct {
 
 func (x *WatchItemsRequest) Reset() {
 	*x = WatchItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2257,7 @@ func (x *WatchItemsRequest) String() string {
 func (*WatchItemsRequest) ProtoMessage() {}
 
 func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2270,7 @@ func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
 func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchItemsRequest) GetItemIds() []string {
@@ -2094,7 +2290,7 @@ type WatchItemsResponse struct {
 
 func (x *WatchItemsResponse) Reset() {
 	*x = WatchItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2302,7 @@ func (x *WatchItemsResponse) String() string {
 func (*WatchItemsResponse) ProtoMessage() {}
 
 func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2315,7 @@ func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
 func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchItemsResponse) GetItems() []*Item {
@@ -2159,7 +2355,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2367,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2380,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -2268,7 +2464,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2476,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2489,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -2330,7 +2526,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2538,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2551,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -2389,7 +2585,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2597,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2610,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -2444,7 +2640,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2652,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2665,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -2518,7 +2714,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2726,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2739,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2580,7 +2776,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2788,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2801,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -2654,7 +2850,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2862,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2875,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -2716,7 +2912,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2924,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2937,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -2790,7 +2986,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2998,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +3011,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -2852,7 +3048,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3060,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3073,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -2926,7 +3122,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3134,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3147,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -2984,7 +3180,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3192,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3205,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -3028,7 +3224,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3236,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3249,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -3072,7 +3268,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3280,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3293,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -3116,7 +3312,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3324,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3337,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -3160,7 +3356,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3368,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3381,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -3204,7 +3400,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3412,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3425,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -3250,7 +3446,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3458,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3471,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -3308,7 +3504,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3516,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3529,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -3356,7 +3552,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3564,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3577,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3428,7 +3624,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3636,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3649,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -3474,7 +3670,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3682,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3695,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -3532,7 +3728,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3740,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3753,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3616,7 +3812,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xa5\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xb8\x04\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3632,7 +3828,13 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\tplaced_at\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\bplacedAt\x129\n" +
 	"\n" +
-	"expires_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xe4\x01\n" +
+	"expires_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12'\n" +
+	"\x0frefunded_amount\x18\f \x01(\x03R\x0erefundedAmount\x12>\n" +
+	"\x0ereturned_lines\x18\r \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12(\n" +
+	"\x10refund_commit_ts\x18\x0e \x01(\x04R\x0erefundCommitTs\"C\n" +
+	"\fReturnedLine\x12\x17\n" +
+	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
+	"\bquantity\x18\x02 \x01(\x03R\bquantity\"\xe4\x01\n" +
 	"\x04Item\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05stock\x18\x02 \x01(\x03R\x05stock\x12%\n" +
@@ -3664,7 +3866,16 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x14CaptureOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\"/\n" +
 	"\x12CancelOrderRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"k\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xa6\x01\n" +
+	"\x12RefundOrderRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
+	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12>\n" +
+	"\x0ereturned_lines\x18\x04 \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\"Z\n" +
+	"\x13RefundOrderResponse\x12&\n" +
+	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12\x1b\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"k\n" +
 	"\x13CancelOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"_\n" +
@@ -3855,7 +4066,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
 	"\x15ORDER_STATE_CANCELLED\x10\x03\x12\x17\n" +
-	"\x13ORDER_STATE_EXPIRED\x10\x042\x97\b\n" +
+	"\x13ORDER_STATE_EXPIRED\x10\x042\xe5\b\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -3866,7 +4077,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\fCaptureOrder\x12\x1e.jorvik.v1.CaptureOrderRequest\x1a\x1f.jorvik.v1.CaptureOrderResponse\x12L\n" +
 	"\vCancelOrder\x12\x1d.jorvik.v1.CancelOrderRequest\x1a\x1e.jorvik.v1.CancelOrderResponse\x12a\n" +
 	"\x12BatchCaptureOrders\x12$.jorvik.v1.BatchCaptureOrdersRequest\x1a%.jorvik.v1.BatchCaptureOrdersResponse\x12^\n" +
-	"\x11BatchCancelOrders\x12#.jorvik.v1.BatchCancelOrdersRequest\x1a$.jorvik.v1.BatchCancelOrdersResponse\x12O\n" +
+	"\x11BatchCancelOrders\x12#.jorvik.v1.BatchCancelOrdersRequest\x1a$.jorvik.v1.BatchCancelOrdersResponse\x12L\n" +
+	"\vRefundOrder\x12\x1d.jorvik.v1.RefundOrderRequest\x1a\x1e.jorvik.v1.RefundOrderResponse\x12O\n" +
 	"\fReadSnapshot\x12\x1e.jorvik.v1.ReadSnapshotRequest\x1a\x1f.jorvik.v1.ReadSnapshotResponse\x128\n" +
 	"\bGetOrder\x12\x1a.jorvik.v1.GetOrderRequest\x1a\x10.jorvik.v1.Order\x12I\n" +
 	"\n" +
@@ -3900,7 +4112,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
@@ -3917,51 +4129,54 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*GetOutcomeRequest)(nil),          // 12: jorvik.v1.GetOutcomeRequest
 	(*GetOutcomeResponse)(nil),         // 13: jorvik.v1.GetOutcomeResponse
 	(*Order)(nil),                      // 14: jorvik.v1.Order
-	(*Item)(nil),                       // 15: jorvik.v1.Item
-	(*Account)(nil),                    // 16: jorvik.v1.Account
-	(*Coupon)(nil),                     // 17: jorvik.v1.Coupon
-	(*HoldKey)(nil),                    // 18: jorvik.v1.HoldKey
-	(*Hold)(nil),                       // 19: jorvik.v1.Hold
-	(*CaptureOrderRequest)(nil),        // 20: jorvik.v1.CaptureOrderRequest
-	(*CaptureOrderResponse)(nil),       // 21: jorvik.v1.CaptureOrderResponse
-	(*CancelOrderRequest)(nil),         // 22: jorvik.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),        // 23: jorvik.v1.CancelOrderResponse
-	(*BatchCaptureOrdersRequest)(nil),  // 24: jorvik.v1.BatchCaptureOrdersRequest
-	(*BatchCaptureOrdersResponse)(nil), // 25: jorvik.v1.BatchCaptureOrdersResponse
-	(*BatchCancelOrdersRequest)(nil),   // 26: jorvik.v1.BatchCancelOrdersRequest
-	(*BatchCancelOrdersResponse)(nil),  // 27: jorvik.v1.BatchCancelOrdersResponse
-	(*BatchResult)(nil),                // 28: jorvik.v1.BatchResult
-	(*ReadSnapshotRequest)(nil),        // 29: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),       // 30: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),            // 31: jorvik.v1.GetOrderRequest
-	(*GetItemRequest)(nil),             // 32: jorvik.v1.GetItemRequest
-	(*WatchItemsRequest)(nil),          // 33: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),         // 34: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),          // 35: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),         // 36: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),         // 37: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),        // 38: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),           // 39: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 40: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),           // 41: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 42: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),        // 43: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 44: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),         // 45: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),        // 46: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),         // 47: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),        // 48: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),      // 49: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),     // 50: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),       // 51: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),      // 52: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),         // 53: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),        // 54: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),     // 55: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil),    // 56: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),       // 57: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),      // 58: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),      // 59: google.protobuf.Timestamp
+	(*ReturnedLine)(nil),               // 15: jorvik.v1.ReturnedLine
+	(*Item)(nil),                       // 16: jorvik.v1.Item
+	(*Account)(nil),                    // 17: jorvik.v1.Account
+	(*Coupon)(nil),                     // 18: jorvik.v1.Coupon
+	(*HoldKey)(nil),                    // 19: jorvik.v1.HoldKey
+	(*Hold)(nil),                       // 20: jorvik.v1.Hold
+	(*CaptureOrderRequest)(nil),        // 21: jorvik.v1.CaptureOrderRequest
+	(*CaptureOrderResponse)(nil),       // 22: jorvik.v1.CaptureOrderResponse
+	(*CancelOrderRequest)(nil),         // 23: jorvik.v1.CancelOrderRequest
+	(*RefundOrderRequest)(nil),         // 24: jorvik.v1.RefundOrderRequest
+	(*RefundOrderResponse)(nil),        // 25: jorvik.v1.RefundOrderResponse
+	(*CancelOrderResponse)(nil),        // 26: jorvik.v1.CancelOrderResponse
+	(*BatchCaptureOrdersRequest)(nil),  // 27: jorvik.v1.BatchCaptureOrdersRequest
+	(*BatchCaptureOrdersResponse)(nil), // 28: jorvik.v1.BatchCaptureOrdersResponse
+	(*BatchCancelOrdersRequest)(nil),   // 29: jorvik.v1.BatchCancelOrdersRequest
+	(*BatchCancelOrdersResponse)(nil),  // 30: jorvik.v1.BatchCancelOrdersResponse
+	(*BatchResult)(nil),                // 31: jorvik.v1.BatchResult
+	(*ReadSnapshotRequest)(nil),        // 32: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),       // 33: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),            // 34: jorvik.v1.GetOrderRequest
+	(*GetItemRequest)(nil),             // 35: jorvik.v1.GetItemRequest
+	(*WatchItemsRequest)(nil),          // 36: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 37: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 38: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 39: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 40: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 41: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 42: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 43: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),           // 44: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 45: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 46: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 47: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 48: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 49: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 50: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 51: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 52: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 53: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 54: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 55: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),         // 56: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 57: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 58: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 59: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 60: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 61: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),      // 62: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -3979,90 +4194,95 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	59, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	59, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
-	59, // 17: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	59, // 18: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
-	2,  // 19: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 20: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 21: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 22: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	28, // 23: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	28, // 24: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	2,  // 25: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	14, // 26: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	6,  // 27: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	18, // 28: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	15, // 29: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	16, // 30: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 31: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 32: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	19, // 33: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 34: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 35: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 36: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 37: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	19, // 38: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	15, // 39: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 40: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	17, // 41: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	15, // 42: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	16, // 43: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	59, // 44: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	59, // 45: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 46: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 47: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 48: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 49: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	20, // 50: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	22, // 51: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	24, // 52: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	26, // 53: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	29, // 54: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	31, // 55: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	35, // 56: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	37, // 57: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	39, // 58: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	47, // 59: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	49, // 60: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	51, // 61: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	53, // 62: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	57, // 63: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	55, // 64: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	32, // 65: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	33, // 66: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	41, // 67: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	43, // 68: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	45, // 69: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 70: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 71: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 72: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 73: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	21, // 74: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	23, // 75: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	25, // 76: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	27, // 77: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	30, // 78: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 79: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	36, // 80: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	38, // 81: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	40, // 82: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	48, // 83: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	50, // 84: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	52, // 85: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	54, // 86: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	58, // 87: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	56, // 88: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	15, // 89: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	34, // 90: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	42, // 91: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	44, // 92: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	46, // 93: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	70, // [70:94] is the sub-list for method output_type
-	46, // [46:70] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	62, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	62, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 17: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	62, // 18: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	62, // 19: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,  // 20: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	14, // 21: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	15, // 22: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	14, // 23: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
+	14, // 24: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 25: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	31, // 26: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	31, // 27: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,  // 28: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	14, // 29: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	6,  // 30: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	19, // 31: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	16, // 32: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	17, // 33: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	18, // 34: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	14, // 35: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	20, // 36: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	16, // 37: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 38: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 39: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 40: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	20, // 41: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	16, // 42: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	17, // 43: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	18, // 44: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	16, // 45: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	17, // 46: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	62, // 47: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	62, // 48: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 49: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 50: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 51: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 52: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	21, // 53: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	23, // 54: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	27, // 55: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	29, // 56: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	24, // 57: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	32, // 58: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	34, // 59: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	38, // 60: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	40, // 61: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	42, // 62: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	50, // 63: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	52, // 64: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	54, // 65: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	56, // 66: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	60, // 67: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	58, // 68: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	35, // 69: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	36, // 70: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	44, // 71: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	46, // 72: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	48, // 73: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 74: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 75: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 76: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 77: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	22, // 78: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	26, // 79: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	28, // 80: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	30, // 81: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	25, // 82: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	33, // 83: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 84: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	39, // 85: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	41, // 86: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	43, // 87: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	51, // 88: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	53, // 89: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	55, // 90: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	57, // 91: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	61, // 92: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	59, // 93: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	16, // 94: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	37, // 95: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	45, // 96: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	47, // 97: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	49, // 98: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	74, // [74:99] is the sub-list for method output_type
+	49, // [49:74] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -4076,7 +4296,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -32,6 +32,7 @@ const (
 	OrderService_CancelOrder_FullMethodName        = "/jorvik.v1.OrderService/CancelOrder"
 	OrderService_BatchCaptureOrders_FullMethodName = "/jorvik.v1.OrderService/BatchCaptureOrders"
 	OrderService_BatchCancelOrders_FullMethodName  = "/jorvik.v1.OrderService/BatchCancelOrders"
+	OrderService_RefundOrder_FullMethodName        = "/jorvik.v1.OrderService/RefundOrder"
 	OrderService_ReadSnapshot_FullMethodName       = "/jorvik.v1.OrderService/ReadSnapshot"
 	OrderService_GetOrder_FullMethodName           = "/jorvik.v1.OrderService/GetOrder"
 	OrderService_ListOrders_FullMethodName         = "/jorvik.v1.OrderService/ListOrders"
@@ -75,6 +76,9 @@ type OrderServiceClient interface {
 	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.
 	BatchCaptureOrders(ctx context.Context, in *BatchCaptureOrdersRequest, opts ...grpc.CallOption) (*BatchCaptureOrdersResponse, error)
 	BatchCancelOrders(ctx context.Context, in *BatchCancelOrdersRequest, opts ...grpc.CallOption) (*BatchCancelOrdersResponse, error)
+	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
+	// A failure is final for its request_id. The coupon stays redeemed.
+	RefundOrder(ctx context.Context, in *RefundOrderRequest, opts ...grpc.CallOption) (*RefundOrderResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -180,6 +184,16 @@ func (c *orderServiceClient) BatchCancelOrders(ctx context.Context, in *BatchCan
 	return out, nil
 }
 
+func (c *orderServiceClient) RefundOrder(ctx context.Context, in *RefundOrderRequest, opts ...grpc.CallOption) (*RefundOrderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RefundOrderResponse)
+	err := c.cc.Invoke(ctx, OrderService_RefundOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *orderServiceClient) ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadSnapshotResponse)
@@ -275,6 +289,9 @@ type OrderServiceServer interface {
 	// The Batch calls run CaptureOrder or CancelOrder for each order_id, in its own transaction.
 	BatchCaptureOrders(context.Context, *BatchCaptureOrdersRequest) (*BatchCaptureOrdersResponse, error)
 	BatchCancelOrders(context.Context, *BatchCancelOrdersRequest) (*BatchCancelOrdersResponse, error)
+	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
+	// A failure is final for its request_id. The coupon stays redeemed.
+	RefundOrder(context.Context, *RefundOrderRequest) (*RefundOrderResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -320,6 +337,9 @@ func (UnimplementedOrderServiceServer) BatchCaptureOrders(context.Context, *Batc
 }
 func (UnimplementedOrderServiceServer) BatchCancelOrders(context.Context, *BatchCancelOrdersRequest) (*BatchCancelOrdersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchCancelOrders not implemented")
+}
+func (UnimplementedOrderServiceServer) RefundOrder(context.Context, *RefundOrderRequest) (*RefundOrderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RefundOrder not implemented")
 }
 func (UnimplementedOrderServiceServer) ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSnapshot not implemented")
@@ -490,6 +510,24 @@ func _OrderService_BatchCancelOrders_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OrderService_RefundOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RefundOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).RefundOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_RefundOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).RefundOrder(ctx, req.(*RefundOrderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OrderService_ReadSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadSnapshotRequest)
 	if err := dec(in); err != nil {
@@ -607,6 +645,10 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchCancelOrders",
 			Handler:    _OrderService_BatchCancelOrders_Handler,
+		},
+		{
+			MethodName: "RefundOrder",
+			Handler:    _OrderService_RefundOrder_Handler,
 		},
 		{
 			MethodName: "ReadSnapshot",

@@ -15,6 +15,8 @@ type adjustment struct {
 	delta int64
 	// availability replaces key and delta for a SetAvailability.
 	availability *jorvikv1.SetAvailabilityRequest
+	// refund does the same for a RefundOrder.
+	refund *jorvikv1.RefundOrderRequest
 	// sendInstant is the start of the first call that was not refused.
 	sendInstant Instant
 	// result is the first call to end with a final result.
@@ -60,6 +62,10 @@ func (c *checker) collectAdjustmentCommit(a *adjustment) {
 	if commitTS := getAdjustmentCommitTS(a.result); commitTS != 0 {
 		c.timeline.addObservation(a.result, commitTS)
 		c.timeline.addIssue(a.result, a.sendInstant, commitTS)
+		if a.refund != nil {
+			c.collectRefundCommit(a, commitTS)
+			return
+		}
 		for _, changed := range c.listAdjustedEntities(a) {
 			changed.addChange(change{timestamp: commitTS, delta: a.delta}, a.result.End)
 			if a.availability != nil {
@@ -80,6 +86,10 @@ func (c *checker) listAdjustedEntities(a *adjustment) (entities []*entity) {
 }
 
 func (c *checker) checkAdjustmentRejection(a *adjustment) {
+	if a.refund != nil {
+		c.checkRefundRejection(a)
+		return
+	}
 	adjusted := c.listAdjustedEntities(a)
 	interval := c.timeline.findWindow(a.sendInstant, a.result.End)
 	lowest, _ := adjusted[0].getValueRange(interval)

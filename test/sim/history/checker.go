@@ -21,6 +21,7 @@ const (
 	ConsistentSnapshot Promise = "a snapshot holds exactly the commits at or below it"
 	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
 	HoldDeadline       Promise = "a capture precedes expires_at, and an expiry does not"
+	RefundWithinOrder  Promise = "refunds follow a capture, and do not exceed the order"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
 	OnSale             Promise = "an order commits only while its items are on sale"
@@ -77,6 +78,8 @@ func (c *checker) collectCalls() {
 		case *jorvikv1.SetAvailabilityRequest:
 			c.collectAdjustment(call, request.RequestId, entityKey{}, 0)
 			c.adjustments[request.RequestId].availability = request
+		case *jorvikv1.RefundOrderRequest:
+			c.collectRefund(call, request)
 		case *jorvikv1.CreateItemsRequest, *jorvikv1.CreateAccountsRequest, *jorvikv1.CreateCouponsRequest:
 			c.collectCreation(call)
 		case *jorvikv1.WatchOrdersRequest:
@@ -107,6 +110,7 @@ func (c *checker) checkReplay() {
 	}
 	for _, each := range getSortedValues(c.orders) {
 		c.checkLimits(each)
+		c.checkRefundTotals(each)
 		c.checkAvailability(each)
 	}
 }
@@ -118,6 +122,8 @@ func (c *checker) checkAnswers() {
 			c.checkWatch(call, request)
 		case readRequest:
 			c.checkRead(call, request)
+		default:
+			c.checkAnsweredRefunds(call)
 		}
 	}
 	for _, each := range getSortedValues(c.orders) {

@@ -7,11 +7,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// getChangeTS returns the timestamp of the placement or the latest change.
-func getChangeTS(record *jorvikv1.Order) uint64 {
-	return max(record.GetCommitTs(), record.GetStateCommitTs())
-}
-
 func getCursor(request readRequest) uint64 {
 	listing, _ := request.(*jorvikv1.ListOrdersRequest)
 	return listing.GetChangedAfterTs()
@@ -43,7 +38,7 @@ func (c *checker) checkWatch(call *Call, request *jorvikv1.WatchOrdersRequest) {
 	}
 	response, sentTS := call.Response.(*jorvikv1.WatchOrdersResponse), map[string]uint64{}
 	for _, record := range response.Orders {
-		changeTS := getChangeTS(record)
+		changeTS := record.GetChangeTS()
 		if changeTS <= request.AfterTs || changeTS < sentTS[record.OrderId] || !isInPartition(record.OrderId, request) {
 			c.report(CompleteFeed, "{%v} is too old, or in another partition, for %v", record, call)
 		}
@@ -54,7 +49,7 @@ func (c *checker) checkWatch(call *Call, request *jorvikv1.WatchOrdersRequest) {
 	}
 	for _, o := range getSortedValues(c.orders) {
 		record := o.getRecordAt(response.ResolvedTs)
-		if getChangeTS(record) > max(request.AfterTs, sentTS[o.id]) && isInPartition(o.id, request) {
+		if record.GetChangeTS() > max(request.AfterTs, sentTS[o.id]) && isInPartition(o.id, request) {
 			c.report(CompleteFeed, "{%v} is missing from %v", record, call)
 		}
 	}

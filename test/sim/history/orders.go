@@ -37,6 +37,8 @@ type order struct {
 	recordCall *Call
 	// placement is a PlaceOrder call that received a commit or a rejection.
 	placement *Call
+	// refunds are the committed ones, which record leaves out.
+	refunds []*adjustment
 }
 
 func (c *checker) getOrder(id string) *order {
@@ -75,6 +77,11 @@ func (c *checker) collectOutcome(o *order, call *Call, outcome *jorvikv1.Outcome
 
 func (c *checker) collectRecord(o *order, call *Call, record *jorvikv1.Order) {
 	c.collectOutcome(o, call, &jorvikv1.Outcome{Status: statusCommitted, CommitTs: record.CommitTs})
+	if record.RefundCommitTs != 0 {
+		c.timeline.addObservation(call, record.RefundCommitTs)
+		record = proto.CloneOf(record)
+		record.RefundedAmount, record.ReturnedLines, record.RefundCommitTs = 0, nil, 0
+	}
 	switch {
 	case o.record == nil, o.record.State == stateHeld && record.State != stateHeld:
 		o.record, o.recordCall = record, call
@@ -138,7 +145,7 @@ func (c *checker) collectPlacement(o *order) {
 	commitTS := o.record.CommitTs
 	c.timeline.addObservation(o.outcomeCall, commitTS)
 	c.timeline.addIssue(o.outcomeCall, o.findPlacements()[0].Start, commitTS)
-	c.addOrderChanges(o, commitTS, -1)
+	c.addOrderChanges(o, getContents(o.record), commitTS, -1)
 	if o.record.CouponCode != "" {
 		c.getEntity(entityKey{kindCoupon, o.record.CouponCode}).addChange(change{commitTS, -1, o.id}, o.outcomeCall.End)
 	}
@@ -160,7 +167,7 @@ func (c *checker) collectTransition(o *order) {
 		requestInstant = o.findPlacements()[0].Start
 	}
 	if o.record.State.IsReleased() {
-		c.addOrderChanges(o, o.record.StateCommitTs, +1)
+		c.addOrderChanges(o, getContents(o.record), o.record.StateCommitTs, +1)
 	}
 	if requestInstant > o.recordCall.End {
 		c.report(RequestedEffect, "order %q is %v before any call requested that: %v", o.id, o.record.State, o.recordCall)
@@ -172,12 +179,11 @@ func (c *checker) collectTransition(o *order) {
 	c.timeline.addIssue(o.recordCall, requestInstant, o.record.StateCommitTs)
 }
 
-// addOrderChanges takes (sign -1) or returns (sign +1) the order's stock, funds and allowance.
-func (c *checker) addOrderChanges(o *order, timestamp uint64, sign int64) {
+// addOrderChanges takes (sign -1) or returns (sign +1) the stock, funds and allowance of contents.
+func (c *checker) addOrderChanges(o *order, contents *jorvikv1.PlaceOrderRequest, timestamp uint64, sign int64) {
 	addChange := func(key entityKey, delta int64) {
 		c.getEntity(key).addChange(change{timestamp, delta, o.id}, o.outcomeCall.End)
 	}
-	contents := getContents(o.record)
 	addChange(entityKey{kindAccount, contents.ShopperId}, sign*contents.Amount)
 	for _, line := range contents.Lines {
 		addChange(entityKey{kindItem, line.ItemId}, sign*line.Quantity)
@@ -206,7 +212,7 @@ func (o *order) getRecordAt(timestamp uint64) *jorvikv1.Order {
 		return nil
 	}
 	if o.record.State != stateHeld && timestamp >= o.record.StateCommitTs {
-		return o.record
+		return o.addRefundsUpTo(timestamp)
 	}
 	held := proto.CloneOf(o.record)
 	held.State, held.StateCommitTs = stateHeld, 0

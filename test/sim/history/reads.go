@@ -122,7 +122,7 @@ func (c *checker) getEntityIDs(kind entityKind) []string {
 
 func matchesFilters(record *jorvikv1.Order, filters *jorvikv1.ListOrdersRequest) bool {
 	hasItem := func(line *jorvikv1.OrderLine) bool { return line.ItemId == filters.ItemId }
-	return getChangeTS(record) > filters.ChangedAfterTs &&
+	return record.GetChangeTS() > filters.ChangedAfterTs &&
 		(filters.ShopperId == "" || filters.ShopperId == record.ShopperId) &&
 		(filters.SaleId == "" || filters.SaleId == record.SaleId) &&
 		(filters.State == 0 || filters.State == record.State) &&
