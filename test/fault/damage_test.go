@@ -147,7 +147,7 @@ func (s *storedOrders) corruptBlocks(serverCount int) (shardID uint64, contents 
 	for rank := range serverCount {
 		name := names[(slices.Index(names, s.findName(shard.Leader))+rank)%len(names)]
 		path := s.findLastFile(s.findPaths(name, fmt.Sprintf("stores/%d-*/*.segment", shard.Id)), os.FileInfo.Size)
-		s.flipBit(path, 100+10_000*rank)
+		s.flipBit(path, 100+rank*len(s.readFile(path))/4)
 		contents[name] = s.readFile(path)
 	}
 	return shard.Id, contents
