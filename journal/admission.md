@@ -13,3 +13,5 @@ Orders are refused only at the gateway, before their first prewrite. The questio
 
 The mistake was the same both times: treating "old" as "stuck". Only the router knows whether a shard has
 failed or is slow.
+
+[flow-control.md](flow-control.md) replaces all of these.

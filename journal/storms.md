@@ -13,7 +13,7 @@ fault. Three servers, one gateway, and 2,000 unrelated orders a second on other 
 
 The target is an answer at p99 ≤ 50 ms, with no unrelated order refused. The next three sections were reconstructed
 from their commits. No measurement of those changes one by one survives, only of all together (Results).
-That waiters no longer count as their shard's backlog is in [admission.md](admission.md).
+That waiters no longer count as their shard's backlog is in [flow-control.md](flow-control.md).
 
 ## Copies of an order (dcd58b1)
 

@@ -1,0 +1,107 @@
+# One design for flow control
+
+## Problem
+
+In 71cff9e, eleven mechanisms in four packages fed each other ([admission.md](admission.md) has their history), and all
+tests passed with them disabled. Admission counted orders, so 100-line carts overloaded the shards. A wait for one key
+counted as its shard's backlog. Large clusters ended an overload in unknowns, and bulk reads delayed every order.
+
+## Design
+
+One rule replaces the worker's window and the router's congestion check: a shard, or a contended key, gets as many open
+commands from a loop as it answered for that loop in the last 150 ms, plus a floor. By Little's law the backlog is then
+150 ms for any number of loops. `internal/flow` holds the decisions, and `docs/architecture.md` lists them.
+
+The simulation got a service time per command (`test/sim/overload_test.go`).
+
+## What each rule gains by itself
+
+`go test ./test/mutation -run EachFlowRule -flow -v` disables one rule at a time. These are simulated figures for seed 1,
+mostly at four times the capacity, from before the batching delays followed rates ([round-trips.md](round-trips.md)).
+
+| Rule | With it | Without it |
+|---|---|---|
+| The window | 96% or more of the capacity, p99 0.2 to 1.5 s | No steady state; the trace ends without refusals or without outcomes |
+| It grows with the answers | Nothing is refused on a network with delays up to 25 ms | Refusals below the capacity |
+| Floors shrink at 450 ms | 16 gateways: p99 1.3 s | As without the window |
+| Floors return only below 150 ms | Hot shard: every half second has over half of the capacity | 26 orders/s for half a second, every 3 s |
+| An overloaded window refuses at once | Median refusal after 0.05 ms | After 1 s |
+| A silence is a failover only after 450 ms more | p99 1.3 to 1.5 s | 3.6 and 4.9 s |
+| No abort of a fast attempt within a backlog | Hot shard: 560 of 569 orders/s | 402 to 423 |
+| Fewer probes into a backlog | 16 gateways: 1,239 orders/s, 3,900 probes. Hot shard: 560 | 1,127 and 7,800. Hot shard: 525 |
+| A key's waiters are bounded | Other orders' p99 below 50 ms | 630 and 690 ms |
+| Orders that will wait count against the key | Fewer than 640 waiters | 1,584 |
+| A wait for a key ends after 3 s, as a refusal | No unknown | 12 s; unknown |
+| Imports fill half a window | Orders' p99 266 ms | 504 ms |
+| Scans yield | Orders' p99 below 50 ms | 66 ms |
+
+Without the queues for bursts and failovers, or with waiters as a shard's backlog, orders below the capacity are refused.
+The bounds on memory, the inbox's states and the scan limit's growth have unit tests instead of traces: simulated loops
+cost no time. The client's gather time has only a benchmark ([client-batching.md](client-batching.md)).
+
+## What failed
+
+### Fast commit aborted into its own backlog
+
+A fast attempt gave up on a shard after 200 ms of silence. With 16 gateways a backlog is such a silence, and the abort
+and the classic retry double the attempt's commands: 785 of 987 orders/s. The first guess, that commits after the
+answer no longer held the window, was wrong: the router counts them. The timeout now grows with the shard's recent latency.
+
+### Many gateways oscillated
+
+The hot-shard trace passed at 80% to 99%, by seed. Counts per 200 ms showed a second without any commit in every three.
+Each prompt answer restored a unit of floor, and "prompt" meant below 450 ms, so all windows tripled per round trip until
+the backlog had overshot. Each prewrite then becomes a commit, which doubles it. An average over 3 s had hidden this.
+
+### The coordinator's own queue, which the simulation cannot overload
+
+All traces passed, and real processes collapsed. At 1,200,000 orders/s a run had not ended after 300 s; at 900,000 nothing
+committed for 20 s. Submissions and replies shared the loop's unbounded queue, in front of admission. Each waiting order
+also lengthened the chains of the table of copies, which took 54% of the gateway's CPU, so a longer queue drained more slowly.
+
+| Option | Verdict |
+|---|---|
+| A larger table of copies | Not built. The loop would still spend its time on refusals at some load. |
+| Publish closed windows, and refuse by key before the loop | Not built. It needs the keys, which are most of a refusal's cost, and windows change every millisecond. |
+| An inbox that the loop empties 4,096 keys at a time, between replies; its overflow is refused before validation (chosen) | No collapse. |
+| The inbox's limit returns once it is empty | It refilled after each pause: slowest answers 1.3 to 2.8 s on a busy machine. The limit now stays low for 1 s. |
+
+Two smaller changes were not timed alone: ring buffers (regrowing the queue was 29% of the gateway's allocations under
+overload), and one allocation for all lines of a batch.
+
+The first measurement after the inbox, one run each, in thousands of commits a second. 6 servers, 2 gateways and the load
+generator shared 32 vCPUs of a busy host.
+
+| Offered | 400 | 600 | 1,600 | Gateways' memory |
+|---|---|---|---|---|
+| 71cff9e | 339 to 390 | 206 to 345 | 63 to 192 | 6.8 GiB |
+| With the inbox | 339 to 371 | 310 to 382 | 337 to 389 | 1.5 GiB |
+
+`docs/performance.md` has the alternating runs.
+
+### The monitor of degraded servers demoted saturated ones
+
+24 servers of one core and 8 gateways of two, on separate virtual machines, with `bench --streams 64`. Single runs; the mean
+over 10 s at 800,000 orders/s, or 12 s at 32,000 carts/s of 100 lines. The machines' speeds vary between runs.
+
+| Build | Orders/s | Carts/s |
+|---|---|---|
+| 71cff9e | 314,000 | 8,200, then 13 s without a commit; 34,319 unknown |
+| With the monitor | 228,000 | 6,700 |
+| It suspects no server | 358,000 | 11,200 |
+| The same, with a horizon of 400 ms | 367,000, with the slowest answer at 5.4 s instead of 3.3 | |
+| It relays, but demotes no server | | 8,400 |
+| It demotes, but relays nothing | | 5,600, with 3 s at zero |
+
+The first guess was that 150 ms is too short for such slow machines. It was not. Saturated servers answer probes after 20 to
+200 ms, each in turn, so one is always twice as late as the baseline, and its leaderships then overload its peers.
+Now only a second of silence is late while the baseline is above 20 ms. The price: during an overload, a degraded server keeps leading.
+
+With one stream for each gateway instead of eight, orders waited up to 15 s in the client, and 11% were never sent. The likely
+cause is that a stream carries 128 KiB per round trip at a budget below 8 GiB, so the excess never reached a gateway that could refuse it.
+
+## Left open
+
+- Scans yield to the orders of their own gateway. An export, a backup and an audit through a gateway without orders raised the
+  others' p99 to 82 ms at 20,000 orders/s, with no refusal. A limit in each server would cover that case.
+- The floors of many loops admit about 2 s of backlog before the first late answer arrives. The second in which its commits drain has few outcomes.
