@@ -61,15 +61,17 @@ func (r *records) getRecord(location locator) []byte {
 	return r.chunks[location>>chunkBits%maxChunkCount][location&(1<<chunkBits-1):]
 }
 
-func (r *records) getCell(location locator) storage.Cell {
+// getFields is getCell for inner loops: the compiler keeps no storage.Cell in registers.
+func (r *records) getFields(location locator) (key []byte, version uint64, value []byte) {
 	record := r.getRecord(location)
 	keyEnd := recordHeaderSize + int(binary.LittleEndian.Uint16(record))
 	valueEnd := keyEnd + int(binary.LittleEndian.Uint32(record[2:]))
-	return storage.Cell{
-		Key:     record[recordHeaderSize:keyEnd:keyEnd],
-		Version: binary.LittleEndian.Uint64(record[6:]),
-		Value:   record[keyEnd:valueEnd:valueEnd],
-	}
+	return record[recordHeaderSize:keyEnd:keyEnd], binary.LittleEndian.Uint64(record[6:]), record[keyEnd:valueEnd:valueEnd]
+}
+
+func (r *records) getCell(location locator) storage.Cell {
+	key, version, value := r.getFields(location)
+	return storage.Cell{Key: key, Version: version, Value: value}
 }
 
 // visitChain visits a key's records from head back, and reports whether visit

@@ -149,16 +149,11 @@ func (c counterState) readDelta(reader *wire.Reader) delta {
 	return change
 }
 
-// appendMergedCounter appends one cell value with the deltas of cells, which
-// are one counter's cells, newest first.
-func appendMergedCounter(buffer []byte, cells []storage.Cell) []byte {
-	newest, _ := decodeCounter(cells[0].Value)
-	buffer = newest.appendHeader(buffer)
-	for _, cell := range cells {
-		state, deltas := decodeCounter(cell.Value)
-		for deltas.Len() > 0 {
-			buffer = newest.appendDelta(buffer, state.readDelta(&deltas))
-		}
+// appendDeltasOf appends the deltas in the value of an older cell of the counter.
+func (c counterState) appendDeltasOf(buffer, olderValue []byte) []byte {
+	older, deltas := decodeCounter(olderValue)
+	for deltas.Len() > 0 {
+		buffer = c.appendDelta(buffer, older.readDelta(&deltas))
 	}
 	return buffer
 }

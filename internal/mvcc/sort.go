@@ -34,51 +34,39 @@ func (b *writeBuffer) sortCells(index uint64) storage.Cells {
 
 func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
 	sorted := sortByHash(s.locators)
-	var group []storage.Cell
+	groupStart := 0
 	for i, location := range sorted {
 		if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
 			record := s.getRecord(sorted[ahead])
 			prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
 		}
-		group = append(group, s.getCell(location))
 		if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
 			continue
 		}
-		if !s.yieldGroup(group, yield) {
+		if !s.yieldGroup(sorted[groupStart:i+1], yield) {
 			return
 		}
-		group = group[:0]
+		groupStart = i + 1
 	}
 }
 
-// yieldGroup sorts and yields cells that share a sort key and are in
-// the order of their arrival.
-func (s *cellSorter) yieldGroup(group []storage.Cell, yield func(storage.Cell) bool) bool {
-	if len(group) > 1 {
-		slices.Reverse(group)
-		slices.SortStableFunc(group, compareCells)
+// yieldGroup sorts and yields records that share a sort key and are in the order of their arrival.
+func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) bool {
+	// Most large groups are the deltas of one counter, and so are in order.
+	if len(group) > 1 && !slices.IsSortedFunc(group, s.compareRecords) {
+		slices.SortStableFunc(group, s.compareRecords)
 	}
 	for len(group) > 0 {
-		// Equal cells are a counter's records, or a version that was committed twice.
-		cell, count := group[0], 1
-		for count < len(group) && compareCells(cell, group[count]) == 0 {
+		// Equal records are a counter's, or a version that was committed twice.
+		count := 1
+		for count < len(group) && s.compareRecords(group[0], group[count]) == 0 {
 			count++
 		}
-		if getCellKind(cell) == cellCounter {
-			cell.Version = s.index
-			if count > 1 {
-				s.scratch = appendMergedCounter(s.scratch[:0], group[:count])
-				cell.Value = s.scratch
+		if key, version, value := s.getFields(group[count-1]); value[0] != cellCounter {
+			if !yield(storage.Cell{Key: key, Version: version, Value: value}) {
+				return false
 			}
-			if len(cell.Value) > maxUndividedCounterSize && s.hasSpareIndex {
-				_, deltas := decodeCounter(cell.Value)
-				if !yield(storage.Cell{Key: cell.Key, Version: s.index, Value: cell.Value[:len(cell.Value)-deltas.Len()]}) {
-					return false
-				}
-				cell.Version--
-			}
-		}
-		if !yield(cell) {
+		} else if !s.yieldCounter(key, s.mergeCounter(value, group[:count-1]), yield) {
 			return false
 		}
 		group = group[count:]
@@ -86,11 +74,37 @@ func (s *cellSorter) yieldGroup(group []storage.Cell, yield func(storage.Cell) b
 	return true
 }
 
-func compareCells(a, b storage.Cell) int {
-	if order := bytes.Compare(a.Key, b.Key); order != 0 {
+// mergeCounter returns the value of a counter's newest record, followed by the deltas of its older records.
+func (s *cellSorter) mergeCounter(newest []byte, older []locator) []byte {
+	if len(older) == 0 {
+		return newest
+	}
+	state, _ := decodeCounter(newest)
+	s.scratch = append(s.scratch[:0], newest...)
+	for _, location := range slices.Backward(older) {
+		_, _, value := s.getFields(location)
+		s.scratch = state.appendDeltasOf(s.scratch, value)
+	}
+	return s.scratch
+}
+
+func (s *cellSorter) yieldCounter(key, value []byte, yield func(storage.Cell) bool) bool {
+	if len(value) <= maxUndividedCounterSize || !s.hasSpareIndex {
+		return yield(storage.Cell{Key: key, Version: s.index, Value: value})
+	}
+	_, deltas := decodeCounter(value)
+	return yield(storage.Cell{Key: key, Version: s.index, Value: value[:len(value)-deltas.Len()]}) &&
+		yield(storage.Cell{Key: key, Version: s.index - 1, Value: value})
+}
+
+// compareRecords orders records by key ascending, then by version descending.
+func (r *records) compareRecords(a, b locator) int {
+	keyA, versionA, _ := r.getFields(a)
+	keyB, versionB, _ := r.getFields(b)
+	if order := bytes.Compare(keyA, keyB); order != 0 {
 		return order
 	}
-	return cmp.Compare(b.Version, a.Version)
+	return cmp.Compare(versionB, versionA)
 }
 
 // sortByHash returns a copy of locators, stably radix sorted by sort key.
