@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed reports input that ends early or holds an invalid field.
@@ -92,6 +93,17 @@ func (r *Reader) Uvarint() uint64 {
 	if r.offset < len(r.data) && r.data[r.offset] < 0x80 {
 		r.offset++
 		return uint64(r.data[r.offset-1])
+	}
+	if r.Len() >= 8 {
+		// Sizes vary at random, so a loop over the bytes would mispredict its exit.
+		word := binary.LittleEndian.Uint64(r.data[r.offset:])
+		if lastBytes := ^word & 0x8080808080808080; lastBytes != 0 {
+			r.offset += bits.TrailingZeros64(lastBytes)/8 + 1
+			word &= (lastBytes - 1) ^ lastBytes
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
 	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 {
