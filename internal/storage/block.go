@@ -39,7 +39,6 @@ type blockDecoder struct {
 	cell     Cell
 	position keyspace.Position
 
-	block  []byte
 	reader wire.Reader
 	// templates is nil in a block of format version 1.
 	templates *templateSet
@@ -49,7 +48,7 @@ type blockDecoder struct {
 
 // startBlock prepares to read a block whose first distance counts from basePosition.
 func (d *blockDecoder) startBlock(block []byte, templates *templateSet, basePosition keyspace.Position) {
-	d.block, d.reader, d.templates, d.position, d.key = block, wire.NewReader(block), templates, basePosition, d.key[:0]
+	d.reader, d.templates, d.position, d.key = wire.NewReader(block), templates, basePosition, d.key[:0]
 }
 
 // decodeCell moves to the next cell at minPosition or above. It returns false at
@@ -74,7 +73,7 @@ func (d *blockDecoder) decodeCell(minPosition keyspace.Position) bool {
 		}
 		if d.position >= minPosition {
 			if id != literalID {
-				stored = d.templates.expandRecord(&d.record, id, d.block[len(d.block)-reader.Len()-len(stored):])
+				stored = d.templates.expandRecord(&d.record, id, stored)
 			}
 			return d.decodeRecord(stored)
 		}

@@ -2,45 +2,39 @@ package storage
 
 import (
 	"bytes"
-	"math"
-	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
-
-// cursorIndexBits leaves room for a position in the rest of a word.
-const cursorIndexBits = 24
 
 // scanRuns visits the cells of runs from the key start on, in order, until
 // visit returns false. A cell that several runs hold is visited once. The
 // blocks in which filter selects no cell may be left out.
 func scanRuns(runs []*run, start []byte, filter timeFilter, visit func(Cell) bool) error {
-	cursors, err := openCursors(runs, start, filter)
+	heap, err := openCursors(runs, start, filter)
 	if err != nil {
 		return err
 	}
-	positions := make([]keyspace.Position, len(cursors))
-	for index, next := range cursors {
-		positions[index] = next.position
-	}
-	for len(cursors) > 0 {
-		index, isDuplicate := findFirstCursor(cursors, positions)
-		first := cursors[index]
-		if !isDuplicate && !visit(first.cell) {
+	for len(heap) > 0 {
+		top := heap[0]
+		if !heap.isTopDuplicated() && !visit(top.cell) {
 			return nil
 		}
-		if first.advance() {
-			positions[index] = first.position
-		} else if first.err != nil {
-			return first.err
-		} else {
-			cursors, positions = slices.Delete(cursors, index, index+1), slices.Delete(positions, index, index+1)
+		if !top.advance() {
+			if top.err != nil {
+				return top.err
+			}
+			heap[0], heap = heap[len(heap)-1], heap[:len(heap)-1]
 		}
+		heap.siftDown(0)
 	}
 	return nil
 }
 
-func openCursors(runs []*run, start []byte, filter timeFilter) (cursors []*cursor, err error) {
+// cursorHeap is a binary min-heap of cursors, ordered by their cells.
+type cursorHeap []*cursor
+
+func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, error) {
+	heap := make(cursorHeap, 0, len(runs))
 	for _, run := range runs {
 		// The first key of a range is a whole prefix, and any shorter start is padded to one.
 		key := run.keys.Start.Key()
@@ -49,35 +43,37 @@ func openCursors(runs []*run, start []byte, filter timeFilter) (cursors []*curso
 		}
 		position, next := keyspace.GetPosition(key), &cursor{filter: filter}
 		if next.seekKey(run, run.findPartition(key, position), key, position) {
-			cursors = append(cursors, next)
+			heap = append(heap, next)
 		} else if next.err != nil {
 			return nil, next.err
 		}
 	}
-	return cursors, nil
+	for index := len(heap)/2 - 1; index >= 0; index-- {
+		heap.siftDown(index)
+	}
+	return heap, nil
 }
 
-// findFirstCursor returns the index of a cursor at the smallest cell, and whether another is
-// at that cell too. Positions are random, so a pass without branches is faster than a heap.
-func findFirstCursor(cursors []*cursor, positions []keyspace.Position) (firstIndex int, isDuplicate bool) {
-	var lowest, second uint64 = math.MaxUint64, math.MaxUint64
-	for index, position := range positions {
-		entry := uint64(position)<<cursorIndexBits | uint64(index)
-		lowest, second = min(lowest, entry), min(second, max(lowest, entry))
+func (c *cursor) isBefore(other *cursor) bool {
+	if c.position != other.position {
+		return c.position < other.position
 	}
-	firstIndex = int(lowest % (1 << cursorIndexBits))
-	if second>>cursorIndexBits != lowest>>cursorIndexBits {
-		return firstIndex, false
-	}
-	for index := int(second % (1 << cursorIndexBits)); index < len(cursors); index++ {
-		if positions[index] != positions[firstIndex] {
-			continue
+	return compareCells(c.cell, other.cell) < 0
+}
+
+// isTopDuplicated reports whether another cursor will return the smallest cell too.
+func (h cursorHeap) isTopDuplicated() bool {
+	return (len(h) > 1 && !h[0].isBefore(h[1])) || (len(h) > 2 && !h[0].isBefore(h[2]))
+}
+
+func (h cursorHeap) siftDown(index int) {
+	for child := 2*index + 1; child < len(h); index, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].isBefore(h[child]) {
+			child++
 		}
-		if order := compareCells(cursors[index].cell, cursors[firstIndex].cell); order < 0 {
-			firstIndex, isDuplicate = index, false
-		} else if order == 0 {
-			isDuplicate = true
+		if !h[child].isBefore(h[index]) {
+			return
 		}
+		h[index], h[child] = h[child], h[index]
 	}
-	return firstIndex, isDuplicate
 }

@@ -49,7 +49,7 @@ type templateSet struct {
 
 // addTemplate adds the template that has the bytes of record where mask is 0xff.
 func (s *templateSet) addTemplate(record, mask []byte) {
-	added, id := template{pattern: make([]byte, len(record), len(record)+maxSpanSize), mask: mask}, uint8(len(s.templates)+1)
+	added, id := template{pattern: make([]byte, len(record)), mask: mask}, uint8(len(s.templates)+1)
 	added.words = make([]maskedWord, (len(record)+wordSize-1)/wordSize)
 	for offset, maskByte := range mask {
 		added.pattern[offset] = record[offset] & maskByte
@@ -100,20 +100,11 @@ func (s *templateSet) appendVariableBytes(buffer []byte, id uint8, record *padde
 }
 
 // expandRecord is the inverse of appendVariableBytes. The result aliases record.
-// Other bytes may follow those of the record in variableBytes.
 func (s *templateSet) expandRecord(record *paddedRecord, id uint8, variableBytes []byte) []byte {
 	source := &s.templates[id-1]
 	size := copy(record[:], source.pattern)
 	for _, span := range source.spans {
-		if len(variableBytes) < maxSpanSize {
-			copy(record[span.offset:], variableBytes[:span.size])
-		} else {
-			// Two moves of a fixed size are faster than a call. The second undoes the excess of the first.
-			end := int(span.offset) + int(span.size)
-			*(*[maxSpanSize]byte)(record[span.offset:]) = [maxSpanSize]byte(variableBytes)
-			*(*[maxSpanSize]byte)(record[end:]) = [maxSpanSize]byte(source.pattern[end : end+maxSpanSize])
-		}
-		variableBytes = variableBytes[span.size:]
+		variableBytes = variableBytes[copy(record[span.offset:], variableBytes[:span.size]):]
 	}
 	return record[:size:size]
 }

@@ -9,8 +9,6 @@ import (
 const (
 	// minTemplateRecords is the least number of sampled records from which a template is derived.
 	minTemplateRecords = 4
-	// maxGroupSize is the number of records of one size that suffices to find their layouts.
-	maxGroupSize = 400
 	// maxTemplatesPerSize bounds the templates that a record is tested against.
 	maxTemplatesPerSize = 10
 )
@@ -32,7 +30,6 @@ func trainTemplates(sample [][]byte) *templateSet {
 	slices.SortStableFunc(groups, func(a, b [][]byte) int { return cmp.Compare(len(b), len(a)) })
 	set := new(templateSet)
 	for _, group := range groups {
-		group = group[:min(len(group), maxGroupSize)]
 		whole := newLayout(group)
 		layouts := findLayouts(whole)
 		// The last template takes the records of the layouts that the sample lacks.
