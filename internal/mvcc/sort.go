@@ -52,26 +52,37 @@ func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
 
 // yieldGroup sorts and yields records that share a sort key and are in the order of their arrival.
 func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) bool {
-	// Most large groups are the deltas of one counter, and so are in order.
-	if len(group) > 1 && !slices.IsSortedFunc(group, s.compareRecords) {
+	// Most groups are one record, the deltas of one counter, or a balance and a hold.
+	count, order := s.countEqualRecords(group)
+	if order > 0 || order < 0 && len(group) > 2 {
 		slices.SortStableFunc(group, s.compareRecords)
+		count, _ = s.countEqualRecords(group)
 	}
-	for len(group) > 0 {
+	for {
 		// Equal records are a counter's, or a version that was committed twice.
-		count := 1
-		for count < len(group) && s.compareRecords(group[0], group[count]) == 0 {
-			count++
-		}
-		if key, version, value := s.getFields(group[count-1]); value[0] != cellCounter {
+		if key, version, value := s.getFields(group[count-1]); getCellKind(storage.Cell{Value: value}) != cellCounter {
 			if !yield(storage.Cell{Key: key, Version: version, Value: value}) {
 				return false
 			}
 		} else if !s.yieldCounter(key, s.mergeCounter(value, group[:count-1]), yield) {
 			return false
 		}
-		group = group[count:]
+		if group = group[count:]; len(group) == 0 {
+			return true
+		}
+		count, _ = s.countEqualRecords(group)
 	}
-	return true
+}
+
+// countEqualRecords returns the length of the prefix of group that equals its first
+// record, and how that compares with the next record: zero if there is none.
+func (r *records) countEqualRecords(group []locator) (count, order int) {
+	for count = 1; count < len(group); count++ {
+		if order = r.compareRecords(group[0], group[count]); order != 0 {
+			break
+		}
+	}
+	return count, order
 }
 
 // mergeCounter returns the value of a counter's newest record, followed by the deltas of its older records.
