@@ -21,6 +21,7 @@ type run struct {
 	// size estimates the bytes within keys. fileSize is the size of the segments.
 	size, fileSize int64
 	density        density
+	timeBounds     timeBounds
 }
 
 // density predicts the index of a position among evenly filled intervals.
@@ -117,6 +118,9 @@ func (r *run) restrictKeys(keys keyspace.Range) *run {
 		first, end := part.partitions[index].firstPosition, part.slots[index].lastPosition+1
 		fraction := float64(min(end, keys.End)-max(first, keys.Start)) / float64(end-first)
 		part.size += int64(fraction * float64(part.partitions[index].getSize()))
+		for field, bound := range part.partitions[index].timeBounds {
+			part.timeBounds[field] = max(part.timeBounds[field], bound)
+		}
 	}
 	return part
 }

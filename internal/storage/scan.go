@@ -36,6 +36,9 @@ type cursorHeap []*cursor
 func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, error) {
 	heap := make(cursorHeap, 0, len(runs))
 	for _, run := range runs {
+		if run.timeBounds[filter.field] < filter.minTime {
+			continue
+		}
 		// The first key of a range is a whole prefix, and any shorter start is padded to one.
 		key := run.keys.Start.Key()
 		if bytes.Compare(start, key) > 0 {
