@@ -106,4 +106,4 @@ nothing is copied and 71cff9e reads the result. `-bench ReadIdleCounter`, one ru
 
 This needs a merge. In an idle store with less than a quarter of garbage, the cell keeps its deltas. A
 separate header cell at each checkpoint would not wait, but it needs a second version number per log
-index, which a 71cff9e replica that received the snapshot would later undercut. That is left to a change of the cell format.
+index, which a 71cff9e replica that received the snapshot would later undercut. [storage-format-2.md](storage-format-2.md#counters) found one.
