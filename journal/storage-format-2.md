@@ -133,7 +133,7 @@ One comparison of three changes, told apart by the profile:
 | Sort locators instead of copies of cells: one replica's checkpoint, µs | 1.49, 1.52, 1.29 | 1.30, 1.25, 1.17 | yes |
 | The same in the cluster | 7.0 (first run), 5.7, 5.5 | 5.4, 5.6, 5.4 | |
 | A `uvarint` without a loop: its µs in the cluster | 1.52, 1.71, 1.66 | 1.49, 1.45, 1.48 | yes |
-| Merge by a branchless pass instead of a heap, and expand records by fixed moves: one replica's merge, µs | 1.99, 1.58, 1.52 | 1.75, 1.92, 1.59 | no: `MERGEHASH`, reverted |
+| Merge by a branchless pass instead of a heap, and expand records by fixed moves: one replica's merge, µs | 1.99, 1.58, 1.52 | 1.75, 1.92, 1.59 | no: `c3afc22`, reverted |
 
 ## Left
 
