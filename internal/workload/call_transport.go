@@ -7,21 +7,21 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// maxCallsInFlight bounds a pool. Later tasks wait, and the wait counts in their latency.
+// maxCallsInFlight bounds a sender's calls. Later tasks wait, and the wait counts in their latency.
 const maxCallsInFlight = 4096
 
 // pool runs tasks on goroutines that it reuses, because growing a new stack for each gRPC call
 // costs several microseconds. One goroutine submits.
 type pool[T any] struct {
-	ctx         context.Context
-	group       *sync.WaitGroup
-	handle      func(T)
-	tasks       chan T
-	workerCount int
+	ctx                         context.Context
+	group                       *sync.WaitGroup
+	handle                      func(T)
+	tasks                       chan T
+	workerCount, maxWorkerCount int
 }
 
-func newPool[T any](ctx context.Context, group *sync.WaitGroup, handle func(T)) *pool[T] {
-	return &pool[T]{ctx: ctx, group: group, handle: handle, tasks: make(chan T)}
+func newPool[T any](ctx context.Context, group *sync.WaitGroup, maxWorkerCount int, handle func(T)) *pool[T] {
+	return &pool[T]{ctx: ctx, group: group, handle: handle, tasks: make(chan T), maxWorkerCount: maxWorkerCount}
 }
 
 func (p *pool[T]) submit(task T) {
@@ -30,7 +30,7 @@ func (p *pool[T]) submit(task T) {
 		return
 	default:
 	}
-	if p.workerCount == maxCallsInFlight {
+	if p.workerCount == p.maxWorkerCount {
 		select {
 		case p.tasks <- task:
 		case <-p.ctx.Done():
@@ -58,7 +58,7 @@ func newCallTransport(owner *sender, place placeFunc) *callTransport {
 	// Each gRPC call registers with its context under a mutex, so the senders do not share one.
 	ctx, cancel := context.WithCancel(owner.ctx)
 	context.AfterFunc(owner.ctx, cancel)
-	return &callTransport{newPool(owner.ctx, &owner.background, func(s send) {
+	return &callTransport{newPool(owner.ctx, &owner.background, maxCallsInFlight, func(s send) {
 		var o order
 		request := &jorvikv1.PlaceOrderRequest{}
 		owner.generate(int64(s.index), &o)

@@ -46,7 +46,11 @@ func convertClientError(result client.Result) error {
 // openClient turns the client's retries off, so that every refusal and unknown counts as a miss.
 func (r *run) openClient() (err error) {
 	config := r.Connection
-	config.DisableRetries, config.Timeout = true, gatewaypool.CallTimeout
+	config.Timeout = gatewaypool.CallTimeout
+	if r.callClient, err = client.New(config); err != nil {
+		return err
+	}
+	config.DisableRetries = true
 	r.client, err = client.New(config)
 	return err
 }

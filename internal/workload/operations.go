@@ -44,7 +44,8 @@ func (r *run) repeatOperation(op operation) {
 		return time.Duration(float64(r.toGlobal(number)) / float64(op.rate) * float64(time.Second))
 	}
 	var group sync.WaitGroup
-	calls := newPool(r.ctx, &group, func(number int64) {
+	// The bound delays no call while each takes less than 125 ms.
+	calls := newPool(r.ctx, &group, max(maxCallsInFlight, int(op.rate/r.WorkerCount/8)), func(number int64) {
 		due := getDue(number)
 		if r.getElapsed() > r.schedule.duration+lateSendLimit {
 			r.recorder.recordOperation(op.name, due, 0, false)
@@ -82,11 +83,26 @@ func (r *run) pickItemAt(number int64, due time.Duration) int {
 
 func (r *run) readStock(number int64, due time.Duration) error {
 	before := r.ledger.getBaseline(r.pickItemAt(number, due))
-	response, err := r.gateways.Pick().ReadSnapshot(r.ctx, &jorvikv1.ReadSnapshotRequest{ItemIds: r.itemIDs[before.item : before.item+1]})
+	response, err := r.sendRead(&jorvikv1.ReadSnapshotRequest{ItemIds: r.itemIDs[before.item : before.item+1]})
 	if err == nil {
 		r.ledger.checkStockRead(before, response)
 	}
 	return err
+}
+
+func (r *run) sendRead(request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
+	if r.callClient != nil {
+		return r.callClient.ReadSnapshot(r.ctx, request)
+	}
+	return r.gateways.Pick().ReadSnapshot(r.ctx, request)
+}
+
+func (r *run) sendCapture(ctx context.Context, gateway *gatewaypool.Gateway, orderID string) (*jorvikv1.Order, error) {
+	if r.callClient != nil {
+		return r.callClient.CaptureOrder(ctx, orderID)
+	}
+	response, err := gateway.CaptureOrder(ctx, &jorvikv1.CaptureOrderRequest{OrderId: orderID})
+	return response.GetOrder(), err
 }
 
 // readOrder checks that the record, hold and coupon of a just acknowledged order are visible.
@@ -96,7 +112,7 @@ func (r *run) readOrder(number int64, _ time.Duration) error {
 		return errNoOrder
 	}
 	expected := r.newRequest(latest.index)
-	response, err := r.gateways.Pick().ReadSnapshot(r.ctx, newEffectsRequest(expected))
+	response, err := r.sendRead(newEffectsRequest(expected))
 	if err != nil {
 		return err
 	}
@@ -188,13 +204,13 @@ func (r *run) captureOrder(number int64, _ time.Duration) error {
 	if !exists {
 		return errNoOrder
 	}
-	request := &jorvikv1.CaptureOrderRequest{OrderId: r.getOrderID(held.index)}
-	return r.write(request.OrderId, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
-		response, err := gateway.CaptureOrder(ctx, request)
+	orderID := r.getOrderID(held.index)
+	return r.write(orderID, func(ctx context.Context, gateway *gatewaypool.Gateway) (uint64, error) {
+		record, err := r.sendCapture(ctx, gateway, orderID)
 		if status.Code(err) == codes.FailedPrecondition && r.Spec.awaitsExpiry() {
 			return 0, r.recordTimeout(held)
 		}
-		return checkTransition(response.GetOrder(), err, held, jorvikv1.OrderState_ORDER_STATE_CAPTURED)
+		return checkTransition(record, err, held, jorvikv1.OrderState_ORDER_STATE_CAPTURED)
 	})
 }
 

@@ -37,6 +37,7 @@ type run struct {
 	gateways   *gatewaypool.Pool
 	httpPool   *httpPool      // For InterfaceHTTP.
 	client     *client.Client // For InterfaceClient.
+	callClient *client.Client // The same with retries, without which reads and captures are not batched.
 	senders    []*sender
 	ledger     *ledger
 	copies     *copyTable // Nil unless the workload repeats orders.
@@ -137,8 +138,10 @@ func (r *run) close() {
 	if r.feed != nil {
 		r.feed.close()
 	}
-	if r.client != nil {
-		r.client.Close()
+	for _, opened := range []*client.Client{r.client, r.callClient} {
+		if opened != nil {
+			opened.Close()
+		}
 	}
 	if r.httpPool != nil {
 		r.httpPool.close()
