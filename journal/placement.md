@@ -38,3 +38,9 @@ All 180,000 orders committed, none was refused or unknown, and the audit was cle
 
 Load is not measured, so a node that leads the one hot item gets no relief. Shards never merge.
 Copysets are exact only at `init`; later moves merely prefer nodes that are already peers.
+
+## A learner behind a late link
+
+An independent check found that under load a learner whose acknowledgements took more than 100 ms was never promoted: it had to hold
+what was committed 50 to 100 ms before. A restarted server 130 ms away stayed demoted, and one late link stalled a decommission for
+three minutes. A learner may now trail by 600 ms. Voters keep the strict rule, which selects the successor of a leader.

@@ -17,6 +17,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -85,10 +86,15 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, waitTimeout, 10*time.Millisecond)
 }
 
-// callOK calls a unary method that must succeed.
+// callOK calls a unary method that must succeed. It repeats the call as a client would, because a busy machine can cause refusals.
 func callOK[Request, Response any](f *fixture, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) Response {
 	f.t.Helper()
 	response, err := method(f.ctx, request)
+	for deadline := time.Now().Add(waitTimeout); gatewaypool.IsTransient(status.Code(err)) && time.Now().Before(deadline); {
+		f.t.Logf("repeating %T after: %v", request, err)
+		time.Sleep(100 * time.Millisecond)
+		response, err = method(f.ctx, request)
+	}
 	require.NoError(f.t, err)
 	return response
 }

@@ -52,7 +52,7 @@ func (h *Host) checkDisk() {
 // comparison is with them, so nothing changes hands when all disks are slow.
 func (r *replica) checkDiskLag() {
 	l := r.leadership
-	if l.durableIndex >= min(l.settledCommit, r.commitIndex) {
+	if l.durableIndex >= min(l.pastCommits[1], r.commitIndex) {
 		l.diskLag = max(l.diskLag-r.config.getRetryInterval(), 0)
 	} else if l.diskLag += r.config.getRetryInterval(); l.diskLag >= r.config.DiskStallTimeout {
 		pathSlowDisk.Record()

@@ -12,8 +12,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
-// maxUnansweredCount is the number of heartbeats that a caught-up follower may have yet to answer.
-const maxUnansweredCount = 2
+const (
+	// maxUnansweredCount is the number of heartbeats that a caught-up follower may have yet to answer.
+	maxUnansweredCount = 2
+	// maxLearnerLag is the number of retry intervals by which a caught-up learner may trail the commit index.
+	maxLearnerLag = 12
+)
 
 // follower is a leader's state for one other member.
 type follower struct {
@@ -94,9 +98,15 @@ func (r *replica) isWithheld(f *follower, message *raftpb.Message) bool {
 	return f.IsLearner && len(message.Entries) > 0 && message.GetCommit() < r.leadership.urgentIndex
 }
 
-// isCaughtUp reports that f has what was committed one or two retry intervals ago.
+// isCaughtUp reports that f has what was committed one or two retry intervals ago. A learner may trail
+// by more: behind a late link it would never be promoted, and its shard would stay without a third voter.
 func (r *replica) isCaughtUp(f *follower) bool {
-	return f.isReplicating && f.match >= r.leadership.settledCommit && f.unansweredCount <= maxUnansweredCount && !r.goneReplicas[f.ID]
+	commits := r.leadership.pastCommits
+	requiredIndex := commits[1]
+	if f.IsLearner {
+		requiredIndex = commits[maxLearnerLag]
+	}
+	return f.isReplicating && f.match >= requiredIndex && f.unansweredCount <= maxUnansweredCount && !r.goneReplicas[f.ID]
 }
 
 // isAwaited reports that f owes a response and may be expected to send it.
@@ -121,8 +131,11 @@ func (r *replica) retransmit() {
 		return
 	}
 	r.refreshFollowers()
-	isStalled := r.commitIndex < l.lastIndex && r.commitIndex == l.recentCommit
-	l.settledCommit, l.recentCommit = max(l.recentCommit, l.firstIndex), r.commitIndex
+	isStalled := r.commitIndex < l.lastIndex && r.commitIndex == l.pastCommits[0]
+	for age := maxLearnerLag; age > 0; age-- {
+		l.pastCommits[age] = max(l.pastCommits[age-1], l.firstIndex)
+	}
+	l.pastCommits[0] = r.commitIndex
 	r.checkDiskLag()
 	r.demoteFailedVoter()
 	for _, f := range l.followers {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,10 +38,10 @@ type leadership struct {
 	roundAtRetry uint64
 
 	followers []*follower
-	// recentCommit and settledCommit are the commit index at the last two runs of the retry timer.
-	recentCommit, settledCommit uint64
-	isFetching                  bool
-	snapshotCount               uint64
+	// pastCommits has the commit index at the last runs of the retry timer, the newest first.
+	pastCommits   [maxLearnerLag + 1]uint64
+	isFetching    bool
+	snapshotCount uint64
 
 	transferTarget   keyspace.ReplicaID
 	transferDeadline time.Duration
@@ -58,7 +59,7 @@ func (r *replica) beginLeadership() {
 	lastIndex := r.log.getLastIndex()
 	r.leadership = &leadership{
 		firstIndex: lastIndex, lastIndex: lastIndex, urgentIndex: lastIndex,
-		recentCommit: lastIndex, settledCommit: lastIndex, startTick: r.host.tickCount.Load(),
+		pastCommits: [maxLearnerLag + 1]uint64(slices.Repeat([]uint64{lastIndex}, maxLearnerLag+1)), startTick: r.host.tickCount.Load(),
 	}
 	r.updateFollowerList()
 	electionsWon.Inc()

@@ -53,3 +53,23 @@ func TestServersThatEachFindThemselvesDegradedTradeLeadershipRarely(t *testing.T
 	require.InDelta(t, 4, c.nodes[0].getStatus(firstShard).Term-formerTerm, 3)
 	c.write(0)
 }
+
+func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
+	for delay, isPromoted := range map[time.Duration]bool{300 * time.Millisecond: true, 800 * time.Millisecond: false} {
+		c := newCluster(t, clusterOptions{nodeCount: 4})
+		learner := c.nodes[3]
+		c.changeMember(AddLearner, learner)
+		c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
+		c.Intercept(func(message simenv.Message) bool {
+			if message.To == learner.Address() {
+				c.After(delay, func() { c.Deliver(message) })
+			}
+			return message.To != learner.Address()
+		})
+		stopLoad := c.startLoad(10*time.Millisecond, 10)
+		c.RunFor(3 * time.Second)
+		err := c.tryChange(c.waitForLeader(0).node, Change{Kind: Promote, NodeID: learner.id, Address: learner.Address()})
+		require.Equal(t, isPromoted, err == nil, "delay %v: %v", delay, err)
+		stopLoad()
+	}
+}
