@@ -32,7 +32,7 @@ and clears a request's entries after the step. `status` warns of the disk.
 
 ## Shapes written after those fixes
 
-Twenty-three shapes exist now. With `--memory 1GiB` on every process, for 8 to 10 s, one run for each figure:
+There are now 23 shapes, eleven of them new. With `--memory 1GiB` on every process, for 8 to 10 s, one run for each figure:
 
 | Shape | Process | Before, MiB | After | Cause and change |
 |---|---|---|---|---|
@@ -67,10 +67,18 @@ cleanup ran 2.5 s late. Any process whose heap grew suddenly could overshoot in 
 A fixed `GOMEMLIMIT` had been rejected, because a process above it collects continuously. The limit is now seven
 eighths of the budget, or an eighth above the planned heap if that is more, and is set again after each collection.
 
+## Results
+
+[performance.md](../docs/performance.md#memory) has the figures at 4 GiB. All 23 shapes stay within the budget. At 1 GiB, the highest
+peaks were 948 MiB in the gateway (`amplified-replies`) and 950 in a server (`paused-server`). Servers with 1 GiB held 812 MiB after
+100 s of 50,000 orders a second.
+
 ## What remains
 
 - Memory is bounded per connection, but admission is first come, first served. Clients that overload the shards make
-  every order queue for up to a second, or be refused.
+  every order queue for up to a second, or be refused. Two remedies were considered and not built. A limit per stream that
+  shrinks on refusals would let one unavailable shard refuse the stream's other orders. A priority for connections with few
+  orders in progress would let many HTTP connections starve the streams, and must pass the coordinator's inbox.
 - Thousands of clients that reconnect ten times a second take the CPU and overflow the kernel's accept queue. Some
   health checks then miss a timeout of 1 s. Connections that merely stay open do not have that effect.
 - A server sizes its caches from the budget but reserves nothing, so a budget of a few hundred MiB is exceeded under

@@ -67,3 +67,56 @@ One run each, of 5 s, on a 32-core VM at a load average of 46, where unrelated o
 
 The price is a slower restock or cancellation while its item is contended. A cycle is about eight round trips, because
 both the restock and the winning order hold the key for the four of a classic attempt.
+
+A third change skips that check while the key has had a waiter in the last 50 ms. In `TestOrdersForRestockedItemsAreAnswered`,
+in simulated time, with three seeds:
+
+| An order skips the check | p50, ms | p99 |
+|---|---|---|
+| Never | 28, 28, 28 | 46, 42, 43 |
+| If the key's last rejection had waited | 28, 29, 27 | 48, 49, 48 |
+| While the key has a window, which lasts 2 s | 23, 24, 23 | 36, 37, 37 |
+| For 50 ms after a waiter (chosen) | 23, 24, 23 | 36, 37, 37 |
+
+The flag gained nothing, probably because the key is free for a moment in most cycles, which cleared it. The window would
+triple the commands of every rejection for 2 s after an ordinary sell-out.
+
+## A wrong suspect
+
+Copies of 100-line carts took seconds, while the gateway used 0.7 cores. The load generator took 218 µs an order,
+searching a cart's lines for each item that it drew. With a bitmap it takes 78.
+
+## Results
+
+`DURATION=5s bench/storms.sh ./jorvik` on an idle 32-core VM, three runs of 8695723, which precedes the third change. No order of
+any run was refused or unknown. The unrelated orders' p99 was 4.3 to 14 ms. The last four on the right were written after the deferral.
+
+| Storm | p99, ms | Storm | p99, ms |
+|---|---|---|---|
+| `one-id-5000` | 6.2, 5.9, 5.7 | `one-shopper` | 13, 12, 12 |
+| `one-id` | 6.1, 5.8, 5.6 | `last-funds` | 10, 10, 9.5 |
+| `last-unit-limit` | 21, 20, 19 | `coupon-sold-out` | 16, 16, 15 |
+| `last-unit-funds` | 19, 19, 18 | `rare-funds` | 19, 18, 20 |
+| `one-coupon-funds` | 23, 18, 18 | `last-unit-carts` | 20, 18, 20 |
+| `one-coupon-burst` | 25, 19, 19 | `unit-and-coupon` | 19, 17, 19 |
+| `one-coupon-race` | 13, 12, 11 | `restocked-unit` | 47, 45, 47 |
+| `100-copies` | 7.1, 6.7, 6.9 | `restocked-limit` | 44, 40, 44 |
+| `resent-5000` | 6.6, 6.4, 7.5 | `cancelled-units` | **50.2**, 48, **58** |
+| `rejected-id` | 4.2, 4.1, 4.4 | `fast-restocks` | **84**, **54**, **57** |
+| `copied-carts` | 14, 7.7, 8.3 | `restocked-carts` | **130**, **148**, **168** |
+
+The third change (8826de4) by itself, alternately with its parent, by the same command:
+
+| p99, ms | Parent | 8826de4 |
+|---|---|---|
+| `restocked-unit` | 49, 44, 45 | 41, 38, 37 |
+| `restocked-limit` | 49, 45, 41 | 37, 38, 38 |
+| `cancelled-units` | **70**, 49, 47 | 41, 42, 38 |
+| `fast-restocks` | **56**, **64**, **53** | 42, 43, 43 |
+| `restocked-carts` | **171**, **166**, **647** | **146**, **140**, **133** |
+
+`restocked-carts` still misses. An order waits for one item, and yields it if an older order holds the other, so a unit can pass
+through several waiters before it is sold. A waiter also notices only every 100 ms that its other item has run out. That is read
+from the code; the two were not separated by measurement.
+
+These storms take nine times the unrelated orders' median. On a network where an order takes 20 ms they would miss too (calculated).
