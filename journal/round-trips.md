@@ -93,6 +93,16 @@ Machines whose hosts withhold cores. On the quiet cluster one server lost 1.3 of
 0.5 cores or more, and two bare round trips took 8 / 23 ms. At 250,000/s seven gateways then had a p99 of 48 to 55 ms, and the one
 that lost 3.2 of 8 cores had 102. A slow follower does not show, since a round needs only the faster of two.
 
+On the cluster of the ten-minute sale, 1,200,000/s took 22.7 / 52.5 ms. All gateways had their bad seconds together, so servers caused them: six to
+eight had rounds of 7 to 10 ms at the median, against 3. The monitor took the leaderships from the worst for 10 s at a time. A lower
+threshold than its 2 x baseline + 10 ms is the next thing to try, and was not measured. With 12 gateways the result was the same, and with 10 worse.
+
+## Fast against classic commit
+
+[docs/scale.md](../docs/scale.md#fast-and-classic-commit) has the runs. Fast commit halves the median and p99, commits as much with a dead shard, and
+stays the default. Its worst run with abandoned attempts (29 / 115 ms) was worse than every classic one; a server was found degraded in it, and the
+cause was not traced. Recovery makes an abandoned order's retry slower (137 against 79 ms), but half as many orders need one.
+
 ## With 10 ms between processes
 
 `hot` at 2,000 orders/s with 100 captures a second, behind a proxy that delays each direction by 5 ms. Medians in ms, three runs each,
