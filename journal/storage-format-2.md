@@ -135,10 +135,14 @@ One comparison of three changes, told apart by the profile:
 | A `uvarint` without a loop: its µs in the cluster | 1.52, 1.71, 1.66 | 1.49, 1.45, 1.48 | yes |
 | Merge by a branchless pass instead of a heap, and expand records by fixed moves: one replica's merge, µs | 1.99, 1.58, 1.52 | 1.75, 1.92, 1.59 | no: `c3afc22`, reverted |
 
+Afterwards `015b5e6` halved the comparisons of a counter's records, which took 0.7 µs in that profile. It was not timed in the cluster. One
+replica's checkpoint, which has no stock counters, did not change on a busy machine: 1.64 to 1.98 µs before, 1.53 to 1.93 after.
+
 ## Left
 
 - **Checkpoints miss 4 µs.** The profile is flat: of 5.4 µs, gathering and sorting records take 1.1, comparing them 0.7, joining counters' deltas 0.5, the filter 0.5,
   templates 0.8, the order check 0.3 and the kernel 0.55. An order is five records on three replicas, so that is 0.36 µs a record.
 - **1,400 bytes with merges is missed.** The log writes 870, checkpoints 490, and each merge of a cell up to 460 more (calculated). Two thirds of a stored order are random: its UUID three times, its coupon code twice, and timestamps.
+- **No timed run was long enough to merge.** By the benchmark of one replica, each merge of an order adds about 5 µs on three replicas.
 - **A machine's first run** spends 2.5 to 2.8 µs an order in `pwrite` instead of 0.6, in both formats, and both first runs missed the rate. The page cache then grows into memory that the
   host has never mapped. Direct writes would avoid that, but merges, captures and a new leader would then read from the disk. Not tried.
