@@ -96,6 +96,7 @@ over 10 s at 800,000 orders/s, or 12 s at 32,000 carts/s of 100 lines. The machi
 The first guess was that 150 ms is too short for such slow machines. It was not. Saturated servers answer probes after 20 to
 200 ms, each in turn, so one is always twice as late as the baseline, and its leaderships then overload its peers.
 Now only a second of silence is late while the baseline is above 20 ms. The price: during an overload, a degraded server keeps leading.
+On 24 other machines that gave 344,000 orders/s against 298,000 for 71cff9e, and 12,300 carts/s at 40,000 offered.
 
 With one stream for each gateway instead of eight, orders waited up to 15 s in the client, and 11% were never sent. The likely
 cause is that a stream carries 128 KiB per round trip at a budget below 8 GiB, so the excess never reached a gateway that could refuse it.
@@ -104,4 +105,6 @@ cause is that a stream carries 128 KiB per round trip at a budget below 8 GiB, s
 
 - Scans yield to the orders of their own gateway. An export, a backup and an audit through a gateway without orders raised the
   others' p99 to 82 ms at 20,000 orders/s, with no refusal. A limit in each server would cover that case.
+- When the bottleneck moves between a server's shards, a window leaves the overloaded state and queues for a second again. With seed 11 the
+  trace of rejections fails on that: its median refusal takes 516 ms. Holding the state for a second, as the inbox does, was not tried.
 - The floors of many loops admit about 2 s of backlog before the first late answer arrives. The second in which its commits drain has few outcomes.

@@ -205,6 +205,7 @@ func TestBulkReadsYieldToOrders(t *testing.T) {
 func TestCommandsShareMessagesAndEntriesUnderLoad(t *testing.T) {
 	runOverload(t, 3, 4, time.Microsecond, func(o *overload) {
 		const orderCount = 10_000
+		o.RunFor(5 * time.Second) // The trace is too short to include a new cluster's leadership transfers.
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 3 * time.Millisecond})
 		counts := o.countMessages()
 		o.startStream(oneLine, orderCount, time.Second/4).requireUnaffected(0, latencyTarget)
