@@ -2,7 +2,10 @@ package sim
 
 import (
 	"math"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/coverage"
@@ -82,4 +85,38 @@ func (w *workload) concatenateResponses(maxCount int, maxDelay time.Duration) me
 		}
 		watch.ReadNext(receive)
 	}
+}
+
+// The history's checker compares the resumed stream with the orders.
+func TestCursorOutlastsAWeekASplitAndGarbageCollection(t *testing.T) {
+	settings := quietScenario
+	settings.usesMemoryEngine, settings.meta.Retention, settings.meta.GCInterval = false, time.Second, 500*time.Millisecond
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		w := f.workload
+		w.stopTraffic()
+		unchangedID, cancelledID := w.placeTimedOrder(0), w.placeTimedOrder(0)
+		cursor := w.readOrder(cancelledID).CommitTs
+		w.closeOrder(cancelledID, false)
+		expiredID := w.placeTimedOrder(24 * time.Hour)
+		f.splitAt(order.TableOrder.Range().Start + 1<<30)
+		for _, s := range f.servers {
+			s.JumpClock(7 * 24 * time.Hour)
+			f.oracleMonitor.jumpedHosts[s.Address()] = true
+		}
+		f.RunFor(10 * time.Second)
+		f.restartAfterPowerLoss()
+
+		sendUntilFinal(w, w.concatenateResponses(math.MaxInt, 0), &jorvikv1.WatchOrdersRequest{AfterTs: cursor}, func(response *jorvikv1.WatchOrdersResponse, err error) {
+			require.NoError(t, err)
+			states := map[string]jorvikv1.OrderState{}
+			for _, changed := range response.Orders {
+				states[changed.OrderId] = changed.State
+			}
+			require.NotContains(t, states, unchangedID)
+			require.Contains(t, states, cancelledID)
+			require.Equal(t, jorvikv1.OrderState_ORDER_STATE_EXPIRED, states[expiredID])
+		})
+		w.waitForCalls()
+	})
+	require.NoError(t, err)
 }
