@@ -99,6 +99,8 @@ func (s *Scanner) sortBuffered(start, end []byte, isNeeded func(storage.Cell) bo
 	first := computeSortKey(keyspace.GetPosition(start))
 	width := computeSortKey(keyspace.GetPosition(end)) - first
 	var cells []storage.Cell
+	// Each rank is a sort key and an index of cells.
+	var ranks []uint64
 	for i := range s.buffers {
 		buffer := &s.buffers[i]
 		for _, location := range slices.Backward(buffer.locators) {
@@ -106,12 +108,18 @@ func (s *Scanner) sortBuffered(start, end []byte, isNeeded func(storage.Cell) bo
 				continue
 			}
 			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 && isNeeded(cell) {
-				cells = append(cells, cell)
+				cells, ranks = append(cells, cell), append(ranks, location.getSortKey()<<addressBits|uint64(len(cells)))
 			}
 		}
 	}
-	slices.SortStableFunc(cells, func(a, b storage.Cell) int { return bytes.Compare(a.Key, b.Key) })
-	return cells
+	// Sorting integers leaves the slow, stable sort only the keys that share a sort key.
+	slices.Sort(ranks)
+	sorted := make([]storage.Cell, len(cells))
+	for i, rank := range ranks {
+		sorted[i] = cells[rank%(1<<addressBits)]
+	}
+	slices.SortStableFunc(sorted, func(a, b storage.Cell) int { return bytes.Compare(a.Key, b.Key) })
+	return sorted
 }
 
 // pageBuilder folds cells, grouped by key, into rows.

@@ -25,7 +25,7 @@ const (
 	minShardExpiryRate = 25_000
 	// Each expiryBatchInterval starts a batch, unless maxOpenExpiryBatches are open, as on a saturated cluster.
 	expiryBatchInterval  = 10 * time.Millisecond
-	maxOpenExpiryBatches = 6
+	maxOpenExpiryBatches = 8
 	// expiryRetryDelay lets other holds pass one whose shard or key is unavailable.
 	expiryRetryDelay = 500 << keyspace.LogicalBits
 )
@@ -179,4 +179,5 @@ func (b *expiryBatch) finish() {
 	if b.slot.openBatchCount--; b.slot.openBatchCount == 0 && len(b.slot.keys) == 0 {
 		b.slots = slices.DeleteFunc(b.slots, func(slot *expirySlot) bool { return slot == b.slot })
 	}
+	b.expireDueOrders()
 }

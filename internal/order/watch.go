@@ -24,7 +24,11 @@ const (
 	// A watch scans up to maxWatchScanCount ranges at once, which share kv.MaxPageBytes.
 	maxWatchScanCount = 32
 	// MaxWatchResponseBytes bounds the estimated size of a response of WatchOrders.
-	MaxWatchResponseBytes = 512 << 10
+	MaxWatchResponseBytes = 1 << 20
+	// A pass over at most maxLiveSpan is live: its scans do not yield to orders, because it would then never catch up.
+	maxLiveSpan = 10 * time.Second
+	// The row limit of a live scan counts against flow.MaxReadKeys, so it follows the recent pages.
+	minLiveScanRows, maxLiveScanRows = 256, 16_384
 )
 
 var pathWatchSnapshotRenewed = coverage.NewPath("watch_snapshot_renewed")
@@ -46,6 +50,8 @@ type OrderWatch struct {
 	// scans cover the keys that the pass has yet to read.
 	scans      []txn.ScanRequest
 	unsentRows []kv.Row
+	// longestPageRows is the most rows in a recent page. It halves with each step.
+	longestPageRows int
 }
 
 // WatchOrders starts OrderService.WatchOrders.
@@ -107,8 +113,7 @@ func (w *OrderWatch) ReadNext(done func(*jorvikv1.WatchOrdersResponse, error)) {
 // planScans divides the partition where the directory has shards. That only decides what
 // runs in parallel: each scan continues from the key that its shard's reply names.
 func (w *OrderWatch) planScans() []txn.ScanRequest {
-	// A first page is no bulk scan, so a consumer that keeps up does not queue behind exports.
-	scan := txn.ScanRequest{Start: w.partition.Start.Key(), End: w.partition.End.Key(), Limit: w.service.limitScanRows(flow.MinBulkScanRows - 1)}
+	scan := txn.ScanRequest{Start: w.partition.Start.Key(), End: w.partition.End.Key()}
 	scans := []txn.ScanRequest{scan}
 	routes, _ := w.service.Metadata.GetRoutes()
 	for _, route := range routes {
@@ -126,9 +131,16 @@ func (w *OrderWatch) scanRanges(done func(error)) {
 	started := w.scans[:min(len(w.scans), maxWatchScanCount)]
 	var mutex sync.Mutex
 	results, remainingCount := make([]txn.ReadResult, len(started)), len(started)
-	snapshotTS, filter := w.snapshotTS, kv.ScanFilter{ChangedAfter: w.resolvedTS, MaxBytes: kv.MaxPageBytes / len(started)}
-	for index, scan := range started {
-		scan.SnapshotTS, scan.Filter = snapshotTS, filter
+	scan := txn.ScanRequest{
+		SnapshotTS: w.snapshotTS, Limit: flow.MaxScanRows, IsUrgent: w.passTS.Time().Sub(w.resolvedTS.Time()) <= maxLiveSpan,
+		Filter: kv.ScanFilter{ChangedAfter: w.resolvedTS, MaxBytes: kv.MaxPageBytes / len(started)},
+	}
+	if scan.IsUrgent {
+		scan.Limit = min(max(4*w.longestPageRows, minLiveScanRows), maxLiveScanRows)
+	}
+	scan.Limit = w.service.limitScanRows(scan.Limit)
+	for index, keys := range started {
+		scan.Start, scan.End = keys.Start, keys.End
 		w.service.Coordinator.Scan(scan, func(result txn.ReadResult) {
 			mutex.Lock()
 			results[index], remainingCount = result, remainingCount-1
@@ -143,6 +155,7 @@ func (w *OrderWatch) scanRanges(done func(error)) {
 
 func (w *OrderWatch) consumePages(results []txn.ReadResult) (err error) {
 	remaining := w.scans[len(results):]
+	w.longestPageRows /= 2
 	for index, result := range results {
 		scan := w.scans[index]
 		switch {
@@ -154,7 +167,7 @@ func (w *OrderWatch) consumePages(results []txn.ReadResult) (err error) {
 			err = cmp.Or(err, result.Err)
 		default:
 			w.unsentRows = append(w.unsentRows, result.Rows...)
-			scan.Start, scan.Limit = bytes.Clone(result.Resume), w.service.limitScanRows(flow.MaxScanRows)
+			scan.Start, w.longestPageRows = bytes.Clone(result.Resume), max(w.longestPageRows, len(result.Rows))
 		}
 		if scan.Start != nil {
 			remaining = append(remaining, scan)

@@ -70,7 +70,7 @@ func (w *worker) submit(transactions []transaction) {
 }
 
 func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
-	if read.scan.Limit < flow.MinBulkScanRows {
+	if read.scan.Limit < flow.MinBulkScanRows || read.scan.IsUrgent {
 		w.admitRead(read, read.scan.Limit, done)
 		return
 	}

@@ -80,6 +80,8 @@ type ScanRequest struct {
 	Limit         int
 	IncludeFences bool
 	Filter        kv.ScanFilter
+	// IsUrgent exempts a long scan from yielding to transactions.
+	IsUrgent bool
 }
 
 // ReadResult is the answer to a Read or a Scan.
