@@ -1,0 +1,54 @@
+# Holds that expire
+
+## Problem
+
+An unpaid order kept its stock forever, and a shop's own job had to scan every order. In the sale, 250,000 holds a second may fall due, and
+a placement may get no further key, round trip or shard.
+
+## Finding the due orders
+
+None of the rejected options was built.
+
+| Option | Result |
+|---|---|
+| An index by deadline | A fifth key per order, whose last range is a hot shard. |
+| Scan by the blocks' expiry bounds at every tick | A block has only its highest deadline, and runs are in hash order. Each tick would read every pending hold: 15 million with a timeout of 60 s. |
+| Queue every deadline in the leader's memory | 22 bytes a hold, so 3.3 GB for the sale with a timeout of 15 minutes (calculated), and a new leader must load them all first. |
+| Feed the queue from `Apply`, and let replicas lower the cursor for a late commit | It needs no scan, but a second argument for fast commits and restores, beside the one that was model-checked. |
+| **Queue only the next 5 to 10 s, from two snapshot scans** | Chosen. Memory does not depend on the timeout. The full read happens once per 5 s, and not at all while the nearest deadline is beyond the window. |
+
+Every version of an order reports the same deadline to the store. Otherwise a scan by deadline would see the held version and miss the capture above it.
+
+## Who runs it
+
+Gateways may be absent, and would need a lease per range. Each server already has a coordinator, for lock resolution, and leadership already
+divides the order table and fails over. It is only a division of work: two servers that expire one range both use conditions, and either's cursor is true.
+
+The cursor is in the shard's replicated state. In a marker row it would have needed no new effect, but a split's child would have had none,
+and would have read its whole history. The state also keeps the highest pending deadline, so a cluster without timeouts runs nothing.
+
+## Against the model
+
+The protocol model has an expiry read the order at its own `start_ts` and write with a conflict check. The code reads at a snapshot at or after
+the deadline, and then uses the compare-and-put of capture and cancel, whose `start_ts` may be prefetched. The condition is evaluated on the latest version when
+the lock is granted, and `commit_ts` is requested afterwards, so it is at least as strict. That step is reasoned and simulated; the model was not extended.
+
+A late capture takes its locks, gets its `commit_ts`, rolls back and reads. Refusing it from the lookup and the gateway's clock would be cheaper, and
+wrong twice: a lookup does not wait for another capture's lock, and that clock may be wrong.
+
+## Checks
+
+The simulation's seeds draw timeouts from 1 ms to 25 s, and aim captures and cancellations at the deadline. These weakenings are in `test/mutation`,
+and ran on up to 150 seeds:
+
+| Weakening | Seeds that failed |
+|---|---|
+| The oracle follows the leader's clock | 2 of 150 |
+| The feed resolves before its last page | 21 of 51 |
+| The feed resolves its newest snapshot | 4 of 150 |
+| A capture has no deadline | 24 of 55 |
+| An expiry precedes the deadline | 24 of 64 |
+| An expiry has no condition | 18 of 77 |
+| The cursor passes queued orders | 31 of 83 |
+
+In the first run nothing expired at all: simulated gateways had never opened the cluster, so the servers waited for a restore that could still come.
