@@ -24,10 +24,19 @@ nearly commit order, so it keeps the running maximum of every 256th record, and 
 - **The directory only plans the parallelism.** Each scan continues at the key in its shard's reply, so a split cannot hide a range.
 - **No hold on the safe point.** When a scan is refused, the pass takes a newer snapshot for its remaining keys, and still resolves only the first one.
 - **Overload does not end a stream.** A consumer that is catching up would restart its pass from the beginning, and add to the load.
-- **Only a range's first page bypasses the limiter for bulk scans.** A live consumer needs about one page per shard and pass.
+- **A pass over at most 10 s bypasses the limiter for bulk scans.** See below.
 - **A restore invalidates every earlier cursor except the backup's own.** I first meant to accept those below the backup, whose changes are all in it.
   But a cursor from the new cluster while it was empty can lie there too, above restored orders, and so can one from before an earlier restore
   of the source. `TestRestoreInvalidatesCursors` has the first case.
+
+## Rate
+
+At first only a range's first page, of 2,047 rows, bypassed the limiter; I expected a live consumer to need no second one. On 32 cores at 250,000 orders/s, one stream
+had a p99 of 218, 238 and 244 ms. At 500,000 changes a second it fell 7 s behind. A pass of 70 ms already has 2,900 rows a shard, so every pass took two
+steps, the second of which yielded to orders; and a longer pass makes the next one longer.
+
+Now a live pass never yields, and its pages grow with the recent ones up to 16,384 rows. A fixed large limit would count against the gateway's budget for reads
+even for an idle consumer. In a profile at 50,000 orders/s, four fifths of a shard's scan time went to selecting and stably sorting buffered cells, which are now sorted by an integer first.
 
 ## What the simulation found
 

@@ -36,6 +36,22 @@ the lock is granted, and `commit_ts` is requested afterwards, so it is at least 
 A late capture takes its locks, gets its `commit_ts`, rolls back and reads. Refusing it from the lookup and the gateway's clock would be cheaper, and
 wrong twice: a lookup does not wait for another capture's lock, and that clock may be wrong.
 
+## Rate
+
+Without a limit, a million holds that fall due together would run at the cluster's capacity, and new orders would queue behind them. A limit on open transactions
+alone cannot be right for both 3 and 90 servers. Each shard instead takes its share of the key space times 300,000 a second, which needs no coordination. I did not measure the unlimited form.
+
+On 32 cores, with six servers and two gateways (`docs/performance.md` has the commands), three runs each:
+
+| Load | Orders' p99, ms | Expiry's delay at p99, s |
+|---|---|---|
+| A million due at once, beside 150,000 orders/s (10 to 16 ms before) | 22, 26, 60 | 3.6, 3.6, 4.1 |
+| 250,000 expiries/s beside 250,000 orders/s and a consumer | 55, 56, 63 | 0.8, 0.9, 1.2 |
+| The following seconds, without orders | | 1.5, 1.7, 2.2 |
+
+Beside the orders the delay grew by about 0.1 s a second. My reading is that six open batches, 3,000 holds a shard, limited the rate once a batch took over 70 ms. There are now
+eight, and a finished batch starts the next at once.
+
 ## Checks
 
 The simulation's seeds draw timeouts from 1 ms to 25 s, and aim captures and cancellations at the deadline. These weakenings are in `test/mutation`,

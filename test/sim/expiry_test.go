@@ -99,8 +99,8 @@ func TestHoldsExpireWithinTwoSecondsOfTrueTime(t *testing.T) {
 			_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
 				f.workload.stopTraffic()
 				var orderIDs []string
-				for _, seconds := range []time.Duration{1, 9, 10, 11, 15, 24, 40} {
-					orderIDs = append(orderIDs, f.workload.placeTimedOrder(seconds*time.Second))
+				for _, seconds := range []int{1, 9, 10, 11, 15, 24, 40} {
+					orderIDs = append(orderIDs, f.workload.placeTimedOrder(time.Duration(seconds)*time.Second))
 				}
 				f.RunFor(3 * time.Second)
 				event(f)
