@@ -77,8 +77,12 @@ on the network's goroutine and pays for one or two wake-ups, an order's round fo
 took 10 to 14 ms against 3.5 elsewhere kept leading. The next thing to try is the kernel's run-queue wait as a fourth term of the delay. I did not measure whether moving the slowest
 leaders improves a healthy run on 90 nodes.
 
-## Found by the simulation
+On one machine with 32 cores, `bench/run.sh -- --rate 250000 --duration 20s` alternated 2a80e9e with a copy that sends no probe and times no file operation.
+With probes p99 was 15.4, 14.6 and 14.4 ms, and without them 17.8, 14.4 and 14.4. An order cost 80.5 to 80.9 µs of CPU against 80.7 to 83.6. Nothing moved.
 
+## Found by tests
+
+- With one link of 120 ms, a server's verdict on itself changed every 50 ms. I did not trace which reports alternated; a verdict now lasts 500 ms beyond its majority.
 - Two servers that each found themselves degraded returned a leadership to each other every 2 ms. A leader now keeps a new term for a second.
 - Servers that could not reach another copyset to settle locks condemned its members. That helped nobody, and each new leader restarted the locks' timers.
   Only a server's peers and the gateways complain now.

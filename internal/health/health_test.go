@@ -209,6 +209,19 @@ func TestVerdictNeedsAMajorityOfObservers(t *testing.T) {
 	}
 }
 
+func TestVerdictOutlastsAlternatingReports(t *testing.T) {
+	judge, now := NewJudge("y", 1), time.Duration(0)
+	reports := []Report{{IsFromGateway: true, Lifetime: time.Second, Complaints: []Complaint{{Address: "x"}}}, {IsFromGateway: true, Lifetime: time.Second}}
+	for i := range 20 {
+		now += TickInterval / 2
+		judge.RecordReport(now, "gateway", reports[i%2])
+		_, hasChanged := judge.Update(now)
+		require.Equal(t, i == 0, hasChanged, "report %d", i)
+	}
+	view, _ := judge.Update(now + verdictHold)
+	require.False(t, view.HasFaults())
+}
+
 func TestLeaderIsPoorOnlyIfAnotherMemberReachesMore(t *testing.T) {
 	members := []keyspace.Replica{{Address: "x"}, {Address: "y"}, {Address: "z"}}
 	view := View{BrokenLinks: []Link{{"x", "y"}}, WorkingLinks: []Link{{"outsider", "y"}}}

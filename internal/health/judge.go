@@ -9,6 +9,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
+// verdictHold keeps a verdict through a tie, and through reports that two paths deliver out of order.
+const verdictHold = 500 * time.Millisecond
+
 // Complaint names a suspect of an observer.
 type Complaint struct {
 	Address keyspace.Address
@@ -34,6 +37,8 @@ type Judge struct {
 	reports       map[keyspace.Address]heldReport
 	view          View
 	hasComplaints bool
+	// heldUntil has the end of each verdict in view.
+	heldUntil map[keyspace.Address]time.Duration
 }
 
 type heldReport struct {
@@ -43,7 +48,7 @@ type heldReport struct {
 
 // NewJudge returns the Judge of the process with this address and incarnation.
 func NewJudge(address keyspace.Address, incarnation uint64) *Judge {
-	return &Judge{address: address, incarnation: incarnation, reports: map[keyspace.Address]heldReport{}}
+	return &Judge{address: address, incarnation: incarnation, reports: map[keyspace.Address]heldReport{}, heldUntil: map[keyspace.Address]time.Duration{}}
 }
 
 // RecordReport replaces the report of observer. It returns true if its complaints have changed.
@@ -70,7 +75,8 @@ func (j *Judge) dropExpiredReports(now time.Duration) {
 // Update drops the expired reports, and returns the view and whether it has changed.
 func (j *Judge) Update(now time.Duration) (view View, hasChanged bool) {
 	j.dropExpiredReports(now)
-	var accused []keyspace.Address
+	maps.DeleteFunc(j.heldUntil, func(_ keyspace.Address, end time.Duration) bool { return now >= end })
+	accused := slices.Collect(maps.Keys(j.heldUntil))
 	for _, report := range j.reports {
 		for _, complaint := range report.Complaints {
 			accused = append(accused, complaint.Address)
@@ -117,6 +123,9 @@ func (j *Judge) judgeServer(now time.Duration, address keyspace.Address, view *V
 		view.BrokenLinks, view.WorkingLinks = append(view.BrokenLinks, broken...), append(view.WorkingLinks, working...)
 	}
 	if gatewayMargin > 0 || peerComplaintCount > max(len(working), 1) {
+		j.heldUntil[address] = now + verdictHold
+	}
+	if _, isHeld := j.heldUntil[address]; isHeld {
 		verdict, isKnown := j.view.FindVerdict(address)
 		if !isKnown {
 			verdict = Verdict{Address: address, Since: now}
