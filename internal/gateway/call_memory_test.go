@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -265,11 +266,17 @@ func TestCallsAreRefusedAndHealthIsServedWithoutMemory(t *testing.T) {
 
 func TestConnectionsAboveTheLimitServeOnlyHealthChecks(t *testing.T) {
 	f := startSmallFixture(t)
-	for _, listener := range []net.Listener{f.gateway.config.Listener, f.gateway.config.HTTPListener} {
+	const emptySettingsFrame = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	// A connection that sends nothing is closed after 10 s, which a slow machine needs for this loop.
+	for listener, greeting := range map[net.Listener]string{
+		f.gateway.config.Listener:     http2.ClientPreface + emptySettingsFrame,
+		f.gateway.config.HTTPListener: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
+	} {
 		for range f.gateway.limits.connectionCount + 2*healthOnlyCount {
 			connection, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
 			defer connection.Close()
+			_, _ = io.WriteString(connection, greeting) // One above the limit may be closed already.
 		}
 	}
 	requireCode(f, codes.Unavailable, jorvikv1.NewOrderServiceClient(f.dialGRPC()).PlaceOrder, newOrder("o"))
