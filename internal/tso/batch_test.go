@@ -137,7 +137,7 @@ func TestNoRecordIsProposedBeforeVersion2(t *testing.T) {
 func TestRequestsShareEntriesAndWaitForNoEarlierRound(t *testing.T) {
 	f := newFixture(t, 1, simenv.NetworkConditions{})
 	f.roundLatency = 20 * time.Millisecond
-	const requestCount, requestInterval, minRoundInterval = 2000, 100 * time.Microsecond, 2 * roundIntervalPerFollower
+	const requestCount, requestInterval = 2000, 100 * time.Microsecond
 	for id := range keyspace.Timestamp(requestCount) {
 		startedAt := f.Now()
 		checkLatency := func(keyspace.Timestamp) { require.Less(t, f.Now()-startedAt, f.roundLatency+4*minRoundInterval) }

@@ -24,9 +24,9 @@ const (
 	// It is small so that repeated failovers do not add up to a large lead.
 	countWindow = 10 << keyspace.LogicalBits
 
-	// roundIntervalPerFollower spaces the rounds that overlap. Each costs packets to and from every
-	// follower, and every order waits for the leader's node (journal/round-trips.md).
-	roundIntervalPerFollower = 500 * time.Microsecond
+	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
+	// follower, and one per request would saturate the leader's node.
+	minRoundInterval = time.Millisecond
 	// maxQueuedCount bounds the requests and their batch queries together.
 	maxQueuedCount = 1 << 17
 )
@@ -143,14 +143,13 @@ func (o *Oracle) HandleRequest(from keyspace.Address, message []byte) {
 	}
 }
 
-// scheduleRound serves the queue now, or at the end of the round interval if a round is in flight.
+// scheduleRound serves the queue now, or at the end of minRoundInterval if a round is in flight.
 func (o *Oracle) scheduleRound() {
 	if o.roundTimer != nil {
 		o.roundTimer.Stop()
 		o.roundTimer = nil
 	}
-	interval := time.Duration(len(o.config.Group.Descriptor().Replicas)-1) * roundIntervalPerFollower
-	if delay := o.lastRoundAt + interval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
+	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
 		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
 	} else if !o.isStopped && o.clock.isKnown {
 		o.startRound()

@@ -15,10 +15,6 @@ const (
 	leaderCountThreshold  = 1
 )
 
-// oracleLeaderCount is the number of leaderships that the metadata leader counts as. Every
-// order waits for its node, which in a large cluster then leads no data shard.
-const oracleLeaderCount = 2
-
 // canBalance reports whether optional work on the shard may start now.
 func (s *shardState) canBalance() bool { return canBalanceOn(s.voters) }
 

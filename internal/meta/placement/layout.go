@@ -30,7 +30,7 @@ func NewMetaDescriptor(nodes []Node) keyspace.Descriptor {
 
 // NewLayout returns the data shards of a new cluster, with consecutive IDs and
 // each leader first. Nodes form copysets of three across zones, so most have two
-// Raft peers at any cluster size. It expects nodes[0] to lead the metadata group.
+// Raft peers at any cluster size.
 func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 	cluster := Cluster{Nodes: orderByCopyset(nodes), Tables: tables, SplitSizeBytes: math.MaxInt64}
 	for i := range cluster.Nodes {
@@ -50,9 +50,7 @@ func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 			cluster.Shards = append(cluster.Shards, Shard{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address})
 		}
 	}
-	cluster.Shards = slices.Insert(cluster.Shards, 0, Shard{Descriptor: NewMetaDescriptor(nodes), Leader: nodes[0].Address})
 	cluster.converge(maxLayoutRounds)
-	cluster.Shards = cluster.Shards[1:]
 
 	descriptors := make([]keyspace.Descriptor, len(cluster.Shards))
 	for i, shard := range cluster.Shards {

@@ -160,9 +160,6 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 	for _, m := range members {
 		m.node.isBusy = m.node.isBusy || isMoving
 		if shard.ID == keyspace.MetaShardID {
-			if m.Address == shard.Leader {
-				m.node.leaders.count += oracleLeaderCount
-			}
 			continue
 		}
 		m.node.replicas.add(state)

@@ -133,12 +133,11 @@ func TestLayoutGivesEachNodeOneLeaderPerTableAndTwoPeers(t *testing.T) {
 	}
 }
 
-func TestLargeLayoutGivesEachNodeOneBusyShardToLeadAndTheOracleNone(t *testing.T) {
+func TestLargeLayoutGivesEachNodeOneBusyShardToLead(t *testing.T) {
 	for _, zoneCount := range []int{1, 3} {
 		cluster := newCluster(90, zoneCount)
 		counts := countByNode(cluster, func(s Shard, r keyspace.Replica) bool { return s.Range.Start.Table() <= 4 && isLeader(s, r) })
-		require.Zero(t, counts[0], "busy shards of the metadata leader")
-		require.ElementsMatch(t, append(slices.Repeat([]int{1}, 86), 2, 0, 0, 0), counts)
+		require.ElementsMatch(t, append(slices.Repeat([]int{1}, 88), 0, 0), counts)
 		for _, node := range newPlanner(*cluster).nodes {
 			require.LessOrEqual(t, len(node.peers), ReplicationFactor)
 		}
