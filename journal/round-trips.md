@@ -97,6 +97,22 @@ On the cluster of the ten-minute sale, 1,200,000/s took 22.7 / 52.5 ms. All gate
 eight had rounds of 7 to 10 ms at the median, against 3. The monitor took the leaderships from the worst for 10 s at a time. A lower
 threshold than its 2 x baseline + 10 ms is the next thing to try, and was not measured. With 12 gateways the result was the same, and with 10 worse.
 
+## The oracle's node
+
+In the ten-minute sale the oracle moved to a slower machine. Its replies went from 7.7 / 19 to 15.6 / 38 ms, and orders from 18 / 32 to 23 / 45. Every order
+waits for that node, and it sent 12,000 packets a second against 5,000 elsewhere. Commit 0751963 (reverted by 5c2b1bc) lets it lead no data shard, and starts
+the rounds of five voters 2 ms apart instead of 1. Alternating runs on 90 nodes, both changes together:
+
+| | Without | With |
+|---|---|---|
+| Packets/s that the node sends at 1,200,000 orders/s | 11,300 to 12,300 | 7,800 to 8,300 |
+| The oracle's replies | 6.9 / 15, 7.4 / 16, 7.3 / 17 | 7.1 / 15, 8.6 / 20, 7.5 / 15 |
+| Orders at 1,200,000/s | 22.4 / 45, 23.3 / 46, 23.3 / 53 | 21.9 / 41, 24.2 / 56, 24.2 / 56 |
+| Orders at 250,000/s, 1% abandoned | 18.3 / 33, 18.7 / 37, 20.1 / 45 | 18.7 / 35, 19.7 / 44, 19.8 / 34 |
+
+That cluster's oracle had a fast machine, and gained nothing; a neighbor then leads two shards. The change may help on a slow machine, which was not
+measured, so it is not in use. Choosing the fastest voter as the oracle's leader was not tried.
+
 ## Fast against classic commit
 
 [docs/scale.md](../docs/scale.md#fast-and-classic-commit) has the runs. Fast commit halves the median and p99, commits as much with a dead shard, and
