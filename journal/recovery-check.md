@@ -84,3 +84,66 @@ No timeout was raised, and no checker was removed. The random test's exclusion o
 | `TestOldDiskWithLongerLogFromEarlierTerm` no longer asserts that the heartbeat guard is unused | Was weaker, and is restored. The guard had also counted heartbeats of an earlier term, which Raft rejects by itself. |
 | Replica tests inject `ErrCorrupt` instead of an unclassified error | Was weaker. `TestRandomFaults` and a test of its own now inject both. |
 | The simulated operator also declares under R6, and returns a replaced disk | Accepted. Both apply only with the new faults on several stores, and it never accepts a loss. |
+
+# The second check
+
+Another author, with a new harness, repeated the check after d2875d6. [fast-commit-check.md](fast-commit-check.md) describes its record and its
+checker, which also covers rejections beside restocks, `state`, and reads at a timestamp. The load is 200 orders and 300 other calls a second,
+and up to 3,000 more orders where shards must split.
+
+| Case | Expected |
+|---|---|
+| An empty or old disk, three times in a row, often while a second server lags | No operator, no loss. |
+| One server's stores, log, `FORMAT` or identity are damaged, three times | The same. A refusal to start names the path and the remedy. |
+| Corrupt stores on two servers | No operator, unless the third lags. No loss. |
+| A corrupt store beside an empty disk, an old one or a zeroed log end, while the third lags (R6) | No loss. A wait names its remedy. |
+| All three stores are corrupt, the third also in the middle of a recovery | The shard says so, and returns once stores are repaired. No loss. |
+| The survivor's disk is rolled back when the damaged replicas hear of their removal | `--accept-loss` copies a retained log. No loss. |
+| Only a learner has the last commits | `--accept-loss` keeps them. |
+| Of a shard that has split, only a copy from before the split is left | `--accept-loss` restores the children, with every row. |
+| A restart, and then an empty or old disk, beside a dead server | No operator, no loss. |
+| `decommission` beside a dead server | It waits and names that server. Afterwards the erased disk and an old copy revive nothing. |
+| The first check's finding 2, with an erasure before `decommission` allows it | No loss. |
+| An empty disk's `--join` names a silent address | `/readyz` names it, and `declare-lost` ends the wait. |
+| A follower is cut off at a split, and another server then loses its disk | No operator, no loss. |
+| A disk fault while shards split and move, with kills, pauses and partitions during the repair | The same. |
+| Two empty disks | Nothing commits until `declare-lost`, which `/readyz` names. |
+| An empty disk beside a copy from before its replicas | The groups wait. |
+
+Not covered: power loss, I/O errors other than those of the scripts below, two damaged logs, and disk faults in a cluster with mixed versions.
+
+## Runs of the second check
+
+RUNS
+
+## Findings of the second check
+
+No run within R1 or R6 gave a wrong answer or lost a commit.
+
+6. **An erased disk beside a copy from before its replicas lost orders with no operator involved.** Since 4c0f1eb a voter of which its own disk has no
+   record did not count as lost. With the third server down for the last 50 orders, 3 of 3 runs on 7d7925f lost acknowledged orders and
+   repeated timestamps, and one overdrew a balance. The commit before 4c0f1eb waited in 3 of 3. Two disks are faulty, so R1 and R6 do not
+   apply. R4 holds, because no peer reported a commit. But S27 allows one missing voter, and the manual promised a wait for two lost disks. A voter
+   that was promoted from a learner had also certainly been created. cd81ed0 limits the exemption to a split child's first voters. For those
+   the loss remains possible.
+
+## The reproductions of issue 20
+
+SCRIPTS
+
+## Changes to tests and to the model
+
+| Change | Verdict |
+|---|---|
+| `TestAcceptedLossOfASplitLeavesTheKeysToTheChild` is replaced (2d734ba) | Stricter. It had required a range without a shard. Its two successors require a commit and the former values at every position. |
+| The model leaves a decommissioned disk out of R1's limit (2d734ba) | Stricter: more states must be safe. |
+| A declaration's faulty disks count from its survey (ace911d) | Weaker, and justified. It excludes only plans whose survey showed a second missing voter that was faulty then. |
+| `hasCompleteMembers` ignores a lost replica of a child (9ad6da0) | Weaker, and justified. R5 needs a member with every commit. The parent's store may still hold the rows in that state, and no command uses them. |
+| `removeCorruptMembers`, and demotions in `commitAll` (4c0f1eb) | Accepted. Both are steps that the product takes by itself, and they affect only reachability. |
+| `isForced` (1f9b994, 4c0f1eb) | Accepted. It drops a child's claim on the split entry, without asking whether a loss was accepted. With an assertion of that added, the default search passes. The same commit adds a check for overlapping ranges. |
+| `mayNeedOperator` was not changed by 4c0f1eb | A gap. It excuses any two lost voters, so the model passed with that commit's exemption removed. Without the excuse for absent voters, the long `walks_3_servers_split` passes with the exemption and fails without it. |
+| The simulated operator declares a server that a command has named, or that failed during a pending demotion (ce11680) | Accepted. Both are documented waits. It no longer helps in `TestDiskLossWhileThirdVoterIsDemoted`, which is stricter. |
+| It returns a replaced disk (0bea653) | Accepted: R6 allows that wait. It trusts the product's report of missing commits, so a needless wait could pass there, but no loss. |
+| It no longer declares two lost voters, but may declare a dead server beside an absent one (79d4689) | Stricter in the first part. The second is a new wait without any disk fault, which the documents list under surveys of every server. |
+| It accepts the loss of a forced entry (86e4e9c) | Accepted. The checker still requires every commit, and the wait is documented. |
+| `hasFailingVoter` counts a voter that awaits the dead server (cd81ed0) | Accepted. That is a restart before the demotion. |
