@@ -22,6 +22,11 @@ the lowest fresh snapshot of a call that started after it ended.
 | `state` was true during the call | It is not held after any call has shown the change, and does not change before a capture or cancel was sent. |
 | Rejections are true (S16) | The reason holds in the replay at some timestamp of the window, beside restocks, funding and cancellations. |
 | Replies are documented | Each code is one that the API lists for the call. Each stream result matches one order. No snapshot expires within ten minutes. |
+| The change feed misses nothing | Each stream has every change from its cursor to each `resolved_ts`, only true versions, and no state that goes backward. |
+| Pauses and windows hold | No order commits while an item is paused, before it opens, or when sent after it closed. `NOT_ON_SALE` was true in the window. |
+| Holds expire once, and not early | A capture commits before `expires_at`, and an expiry at or after it. Every such hold ends. `placed_at` is within 250 ms of the call. |
+| Refunds apply once, within the order | They are part of the replay. A failed one had a true reason. |
+| Stale reads are bounded | `GetItem` with `max_staleness_ms` matches a window that starts that much earlier. Each `WatchItems` response equals the replay. |
 | A rolling upgrade fails no order | Every placement during it gets an outcome. |
 | A backup is one snapshot | The source's record, cut at that snapshot, continues on the restored cluster under load and faults, and passes every check. |
 | Faults cost only time | Orders commit after each fault. At the end every shard has three voters, no lock is left, `audit` passes, and no process has exited by itself. |
@@ -38,10 +43,11 @@ a repeat, other contents, a resolve, a lookup, a capture, a cancel or a read, on
   coordinator's 200 ms, so that prewrites arrive after a recovery has looked for them, or are repeated after it has committed.
 - Shards split and move, and a server is decommissioned.
 - Gateways with `--fast-commit=false` or of 71cff9e run beside fast ones. Clusters upgrade from 71cff9e, gracefully and through crashes.
+- One case lasts 18 minutes under one metadata leader, so that garbage collection passes its first minutes.
 
 ## The check can fail
 
-The checker rejects each of 34 falsified records, under the expected promise. That says nothing about the workload, so eleven weakened rules
+The checker rejects each of 40 falsified records, under the expected promise. That says nothing about the workload, so eleven weakened rules
 were also built into real binaries of 7d7925f.
 
 | Weakened rule | Runs that failed | First violations |
@@ -63,13 +69,28 @@ the one that does not. Reads now come in phases: all kinds, only listings, or on
 
 ## Runs
 
-RUNS
+On one 32-core machine that other work kept overloaded, so no run says anything about speed. The rows above for the feed and availability
+apply from d250a38 on, those for expiry and stale reads from 8826de4, and refunds from d34ccc2.
+
+| Commits | Runs | Calls | Committed orders | Faults | Failed runs |
+|---|---|---|---|---|---|
+| 7d7925f to 27e1f45 | 112 | 10,310,248 | 6,309,151 | 4,299 | 0 |
+| 8826de4 to 66556a0 | 73 | 5,758,831 | 3,269,829 | 1,793 | 2, finding 1 |
+| d0f32a8 to 398ab4f | 28 | 1,968,090 | 947,071 | 491 | 0 |
+
+The product's own counters, over these runs and those of the disks, show 12.5 million fast commits and 299,000 fallbacks to S1. Recoveries committed
+62,000 attempts and rolled back 47,000. Leaders refused a fast lock to a closed attempt 9,100 times, and a repeated prewrite after its commit 278 times.
 
 ## Findings
 
-FINDINGS
+No run gave a wrong answer.
+
+1. **A learner behind a late link was never promoted under load.** It had to have what was committed 50 to 100 ms earlier. With one link of 120 ms,
+   `decommission` stalled for three minutes and named no reason. A restarted server 130 ms away stayed demoted in 2 of 2 runs, which left every shard with
+   two voters. 8c33b4f allows a learner 600 ms, and both cases then passed 7 of 7 runs. A longer delay should still stall in the same way; that was not run.
+2. In the first of those runs a server behind late gateway links became degraded and recovered every 50 ms, several times in a row. It cost no answer, and was not investigated.
 
 ## Not covered
 
 Power loss, clock jumps, full or slow disks, reordering within a connection, TLS, HTTP/JSON, the Go client, rows that are created during the
-sale, more than six servers, and separate machines. No run reached the limit on batch records, or a request for an expired batch.
+sale, batches of several captures, more than six servers, and separate machines. No run reached the limit on batch records, or a request for an expired batch.

@@ -108,13 +108,21 @@ and up to 3,000 more orders where shards must split.
 | A follower is cut off at a split, and another server then loses its disk | No operator, no loss. |
 | A disk fault while shards split and move, with kills, pauses and partitions during the repair | The same. |
 | Two empty disks | Nothing commits until `declare-lost`, which `/readyz` names. |
+| A demoted server returns behind links of 130 ms | It votes again. |
 | An empty disk beside a copy from before its replicas | The groups wait. |
 
 Not covered: power loss, I/O errors other than those of the scripts below, two damaged logs, and disk faults in a cluster with mixed versions.
 
 ## Runs of the second check
 
-RUNS
+| Commits | Runs | Calls | Disk faults | Forced memberships | Failed runs |
+|---|---|---|---|---|---|
+| 7d7925f | 95 | 2,160,923 | 373 | 904 | 2 errors of the harness: a port in use, and shards too small to split |
+| 7d7925f, finding 6 | 3 | 47,589 | 6 | 42 | 3 |
+| 1ec263d to 66556a0 | 157 | 4,391,322 | 408 | 1,055 | 2, for the late link in [fast-commit-check.md](fast-commit-check.md#findings) |
+| 6b67fc0, 398ab4f | 23 | 439,288 | 54 | 148 | 0 |
+
+The product's counters show 318 copied logs, 1,228 retained ones, 6 repaired stores as survivors, and 34 children that were created without a store.
 
 ## Findings of the second check
 
@@ -124,12 +132,17 @@ No run within R1 or R6 gave a wrong answer or lost a commit.
    record did not count as lost. With the third server down for the last 50 orders, 3 of 3 runs on 7d7925f lost acknowledged orders and
    repeated timestamps, and one overdrew a balance. The commit before 4c0f1eb waited in 3 of 3. Two disks are faulty, so R1 and R6 do not
    apply. R4 holds, because no peer reported a commit. But S27 allows one missing voter, and the manual promised a wait for two lost disks. A voter
-   that was promoted from a learner had also certainly been created. cd81ed0 limits the exemption to a split child's first voters. For those
-   the loss remains possible.
+   that was promoted from a learner had also certainly been created. cd81ed0 limits the exemption to a split child's first voters. The case waited in every
+   later run. For a child's first voters the loss remains possible, and the manual now says so.
 
 ## The reproductions of issue 20
 
-SCRIPTS
+| Script | 93cd1ad | d34ccc2 |
+|---|---|---|
+| `corrupt_blocks_stop_shard`, three servers | **fails** | **fails**: the shard stays unavailable, with no wrong answer. Blocks of different stores are not combined. |
+| `corrupt_blocks_stop_shard`, two servers | passes | passes; only one of the two flipped bits was read |
+| `stalled_reads_keep_leadership` | **fails**: 179 of 400 orders took over 5 s | passes |
+| `corrupt_log_message_lacks_remedy`, `invalid_backup_row_is_verified`, `malformed_utf16_csv_is_imported`, `page_token_stalls_shard`, `swapped_stores_spread`, `two_corrupt_logs_stop_cluster`, `two_damaged_files_lose_commit`, `unreadable_file_blocks_rebuild`, `unreadable_file_is_never_rebuilt`, `unwritable_log_file_is_retried_forever`, `reused_ip_stops_cluster` | pass | pass |
 
 ## Changes to tests and to the model
 
@@ -141,9 +154,10 @@ SCRIPTS
 | `hasCompleteMembers` ignores a lost replica of a child (9ad6da0) | Weaker, and justified. R5 needs a member with every commit. The parent's store may still hold the rows in that state, and no command uses them. |
 | `removeCorruptMembers`, and demotions in `commitAll` (4c0f1eb) | Accepted. Both are steps that the product takes by itself, and they affect only reachability. |
 | `isForced` (1f9b994, 4c0f1eb) | Accepted. It drops a child's claim on the split entry, without asking whether a loss was accepted. With an assertion of that added, the default search passes. The same commit adds a check for overlapping ranges. |
-| `mayNeedOperator` was not changed by 4c0f1eb | A gap. It excuses any two lost voters, so the model passed with that commit's exemption removed. Without the excuse for absent voters, the long `walks_3_servers_split` passes with the exemption and fails without it. |
+| `mayNeedOperator` was not changed by 4c0f1eb | A gap. It excuses any two lost voters, so the model passed with that commit's exemption removed. Without the excuse for absent voters, the long `walks_3_servers_split` passes with the exemption and fails without it. The model now has that rule for a child's first voters. |
 | The simulated operator declares a server that a command has named, or that failed during a pending demotion (ce11680) | Accepted. Both are documented waits. It no longer helps in `TestDiskLossWhileThirdVoterIsDemoted`, which is stricter. |
 | It returns a replaced disk (0bea653) | Accepted: R6 allows that wait. It trusts the product's report of missing commits, so a needless wait could pass there, but no loss. |
 | It no longer declares two lost voters, but may declare a dead server beside an absent one (79d4689) | Stricter in the first part. The second is a new wait without any disk fault, which the documents list under surveys of every server. |
 | It accepts the loss of a forced entry (86e4e9c) | Accepted. The checker still requires every commit, and the wait is documented. |
 | `hasFailingVoter` counts a voter that awaits the dead server (cd81ed0) | Accepted. That is a restart before the demotion. |
+| The operator counts a repaired replica as damaged, and a shard that `init` had yet to create as affected by the metadata group's failures (49a270b and before) | Accepted. Each needs a dead server that the shard names. |
