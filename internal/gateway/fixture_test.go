@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +18,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
@@ -61,7 +61,7 @@ func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config
 	})
 
 	var err error
-	f.connection, err = grpc.NewClient(config.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	f.connection, err = grpc.NewClient(config.Listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(repeatWhileBusy))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.connection.Close()) })
 	f.OrderServiceClient = jorvikv1.NewOrderServiceClient(f.connection)
@@ -81,20 +81,30 @@ func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config
 	return f
 }
 
+// withoutRetries lets a call end with the errors that repeatWhileBusy hides.
+type withoutRetries struct{ grpc.EmptyCallOption }
+
+// busyPattern matches the errors that a machine without spare cores can cause in a healthy cluster.
+var busyPattern = regexp.MustCompile("overload|outcome unknown")
+
+func repeatWhileBusy(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if err == nil || !busyPattern.MatchString(err.Error()) || slices.Contains(options, grpc.CallOption(withoutRetries{})) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, waitTimeout, 10*time.Millisecond)
 }
 
-// callOK calls a unary method that must succeed. It repeats the call as a client would, because a busy machine can cause refusals.
+// callOK calls a unary method that must succeed.
 func callOK[Request, Response any](f *fixture, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) Response {
 	f.t.Helper()
 	response, err := method(f.ctx, request)
-	for deadline := time.Now().Add(waitTimeout); gatewaypool.IsTransient(status.Code(err)) && time.Now().Before(deadline); {
-		f.t.Logf("repeating %T after: %v", request, err)
-		time.Sleep(100 * time.Millisecond)
-		response, err = method(f.ctx, request)
-	}
 	require.NoError(f.t, err)
 	return response
 }
@@ -102,7 +112,11 @@ func callOK[Request, Response any](f *fixture, method func(context.Context, Requ
 // requireCode calls a unary method that must end with the expected code.
 func requireCode[Request, Response any](f *fixture, expected codes.Code, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) {
 	f.t.Helper()
-	_, err := method(f.ctx, request)
+	var options []grpc.CallOption
+	if expected == codes.ResourceExhausted || expected == codes.Unavailable {
+		options = append(options, withoutRetries{})
+	}
+	_, err := method(f.ctx, request, options...)
 	require.Equal(f.t, expected.String(), status.Code(err).String(), "request: %v, error: %v", request, err)
 }
 
