@@ -37,6 +37,7 @@ steps, the second of which yielded to orders; and a longer pass makes the next o
 
 Now a live pass never yields, and its pages grow with the recent ones up to 16,384 rows. A fixed large limit would count against the gateway's budget for reads
 even for an idle consumer. In a profile at 50,000 orders/s, four fifths of a shard's scan time went to selecting and stably sorting buffered cells, which are now sorted by an integer first.
+The gain of these changes is not measured, although their commit's subject claims it.
 
 ## What the simulation found
 

@@ -50,7 +50,7 @@ On 32 cores, with six servers and two gateways (`docs/performance.md` has the co
 | The following seconds, without orders | | 1.5, 1.7, 2.2 |
 
 Beside the orders the delay grew by about 0.1 s a second. My reading is that six open batches, 3,000 holds a shard, limited the rate once a batch took over 70 ms. There are now
-eight, and a finished batch starts the next at once.
+eight, and a finished batch starts the next at once. The gain is not measured.
 
 ## Checks
 
