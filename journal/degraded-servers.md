@@ -77,6 +77,11 @@ on the network's goroutine and pays for one or two wake-ups, an order's round fo
 took 10 to 14 ms against 3.5 elsewhere kept leading. The next thing to try is the kernel's run-queue wait as a fourth term of the delay. I did not measure whether moving the slowest
 leaders improves a healthy run on 90 nodes.
 
+At f252f70, ten minutes at 150,000 orders/s without an injected fault committed all 90 million orders at a p99 of 49 ms. One server was degraded three times and another
+twice, all between seconds 263 and 436. p99 was 42.5 ms before the first move and 41.7 after it, and 67 before the second server's first move and 55 after it. The machines share
+their hosts and the run had no control, so I cannot show that the moves helped. The worst second, with a p99 of 395 ms, came just after the second server got its leaderships back, and it
+then lost them again. A first probation of 5 s is probably too short for a noisy host.
+
 On one machine with 32 cores, `bench/run.sh -- --rate 250000 --duration 20s` alternated 2a80e9e with a copy that sends no probe and times no file operation.
 With probes p99 was 15.4, 14.6 and 14.4 ms, and without them 17.8, 14.4 and 14.4. An order cost 80.5 to 80.9 µs of CPU against 80.7 to 83.6. Nothing moved.
 
