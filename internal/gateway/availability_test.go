@@ -115,8 +115,7 @@ func TestRestoreKeepsTheAvailabilityOfItsSnapshot(t *testing.T) {
 	source.createCatalog(10, 1000)
 	pauseTS := callOK(source, source.SetAvailability, newPause("pause", "lamp")).CommitTs
 	callOK(source, source.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}})
-	backup := callOK(source, source.Backup, &jorvikv1.BackupRequest{SnapshotTs: pauseTS})
-	require.Empty(t, backup.NextPageToken)
+	backup := source.readBackup(&jorvikv1.BackupRequest{SnapshotTs: pauseTS})
 
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: pauseTS, Rows: backup.Rows, Finish: true})

@@ -74,7 +74,7 @@ func TestRestoredHoldsExpireOnlyAfterTheRestore(t *testing.T) {
 	for _, outcome := range source.placeOrders(orders) {
 		lastTS = max(lastTS, outcome.CommitTs)
 	}
-	backup := callOK(source, source.Backup, &jorvikv1.BackupRequest{SnapshotTs: lastTS, PageSize: 1000})
+	backup := source.readBackup(&jorvikv1.BackupRequest{SnapshotTs: lastTS, PageSize: 1000})
 	source.waitForExpiry("o0")
 
 	// The holds are overdue, and arrive one by one before their stock and balance.

@@ -158,6 +158,16 @@ func (f *fixture) placeOrder(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outc
 	return callOK(f, f.PlaceOrder, request).Outcome
 }
 
+// readBackup joins the pages of a backup, which a slow machine makes short.
+func (f *fixture) readBackup(request *jorvikv1.BackupRequest) *jorvikv1.BackupResponse {
+	backup := callOK(f, f.Backup, request)
+	for request.PageToken = backup.NextPageToken; request.PageToken != ""; {
+		page := callOK(f, f.Backup, request)
+		backup.Rows, request.PageToken = append(backup.Rows, page.Rows...), page.NextPageToken
+	}
+	return backup
+}
+
 // streamOrders sends orders in one message, and returns the results by sequence.
 func (f *fixture) streamOrders(orders []*jorvikv1.PlaceOrderRequest, options ...grpc.CallOption) []*jorvikv1.PlaceOrderResult {
 	stream, err := f.PlaceOrders(f.ctx, options...)

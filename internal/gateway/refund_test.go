@@ -103,8 +103,7 @@ func TestRestoreKeepsRefundsAndTheirRequestIDs(t *testing.T) {
 	requireCode(source, codes.NotFound, source.RefundOrder, newRefund("failed", 1, 0))
 	source.captureLimitedOrder()
 	expected := callOK(source, source.RefundOrder, newRefund("applied", 30, 2))
-	backup := callOK(source, source.Backup, &jorvikv1.BackupRequest{})
-	require.Empty(t, backup.NextPageToken)
+	backup := source.readBackup(&jorvikv1.BackupRequest{})
 
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})

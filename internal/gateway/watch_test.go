@@ -126,7 +126,7 @@ func TestRestoreInvalidatesCursors(t *testing.T) {
 	emptyCursor := f.getFreshTS()
 	openStream := callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{})
 	require.Empty(t, f.receiveUntil(openStream, emptyCursor))
-	backup := callOK(source, source.Backup, &jorvikv1.BackupRequest{})
+	backup := source.readBackup(&jorvikv1.BackupRequest{})
 	lostCursor := source.placeOrder(newOrder("after the backup")).CommitTs
 
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows})

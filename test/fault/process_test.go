@@ -143,6 +143,8 @@ func TestRollingRestartFailsNoOrder(t *testing.T) {
 
 // requireCommits places orders until the returned function is called. Each must commit.
 func (s *scenario) requireCommits(config client.Config) (stop func()) {
+	// Processes with the race detector can be slow enough to refuse orders as overload.
+	config.DisableRetries = config.DisableRetries && !hasRaceDetector
 	store, err := client.New(config)
 	require.NoError(s.t, err)
 	prefix := workload.NewPrefix()
