@@ -76,9 +76,9 @@ apply from d250a38 on, those for expiry and stale reads from 8826de4, and refund
 |---|---|---|---|---|---|
 | 7d7925f to 27e1f45 | 112 | 10,310,248 | 6,309,151 | 4,299 | 0 |
 | 8826de4 to 66556a0 | 73 | 5,758,831 | 3,269,829 | 1,793 | 2, finding 1 |
-| d0f32a8 to 398ab4f | 28 | 1,968,090 | 947,071 | 491 | 0 |
+| d0f32a8 to b5b1dae | 70 | 6,253,732 | 3,311,706 | 3,332 | 0 |
 
-The product's own counters, over these runs and those of the disks, show 12.5 million fast commits and 299,000 fallbacks to S1. Recoveries committed
+The product's own counters, over most of these runs and those of the disks, show 12.5 million fast commits and 299,000 fallbacks to S1. Recoveries committed
 62,000 attempts and rolled back 47,000. Leaders refused a fast lock to a closed attempt 9,100 times, and a repeated prewrite after its commit 278 times.
 
 ## Findings
@@ -94,3 +94,4 @@ No run gave a wrong answer.
 
 Power loss, clock jumps, full or slow disks, reordering within a connection, TLS, HTTP/JSON, the Go client, rows that are created during the
 sale, batches of several captures, more than six servers, and separate machines. No run reached the limit on batch records, or a request for an expired batch.
+Each run with garbage collection read only one expired snapshot.

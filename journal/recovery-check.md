@@ -120,9 +120,9 @@ Not covered: power loss, I/O errors other than those of the scripts below, two d
 | 7d7925f | 95 | 2,160,923 | 373 | 904 | 2 errors of the harness: a port in use, and shards too small to split |
 | 7d7925f, finding 6 | 3 | 47,589 | 6 | 42 | 3 |
 | 1ec263d to 66556a0 | 157 | 4,391,322 | 408 | 1,055 | 2, for the late link in [fast-commit-check.md](fast-commit-check.md#findings) |
-| 6b67fc0, 398ab4f | 23 | 439,288 | 54 | 148 | 0 |
+| 6b67fc0 to b5b1dae | 58 | 1,223,187 | 157 | 438 | 0 |
 
-The product's counters show 318 copied logs, 1,228 retained ones, 6 repaired stores as survivors, and 34 children that were created without a store.
+The product's counters show at least 318 copied logs, 1,228 retained ones, 6 repaired stores as survivors, and 34 children that were created without a store.
 
 ## Findings of the second check
 
