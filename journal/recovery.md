@@ -185,3 +185,14 @@ machine whose host was busy. p99 follows the time that the virtual CPUs waited f
 |---|---|---|---|---|
 | 71cff9e | 71.3, 72.8, 77.7 | 1,465, 1,475, 1,496 | 73.7, 47.9, 35.1 | 174, 142, 25 |
 | 29a1f19 | 66.4, 73.7, 78.6 | 1,463, 1,478, 1,502 | 169.0, 68.6, 32.1 | 326, 122, 9 |
+
+## A skipped split that no survivor knows of
+
+Replica seeds 730194, 738033 and 739624 of 22e5650 waited for an operator. In each, a split's child had a voter that was away from the split
+until its parent's replica was removed, and another voter's disk then failed. The surviving members had joined later, so none knew the
+child's first voters, and both absent voters counted as lost. That wait is what S27 specifies, the shard names the command, and
+`declare-lost` ends it without loss. The test's operator now runs the command in this case only.
+
+Exempting every absent voter would end the wait, but lost commits after two disk faults. The better rule needs a change of the stored
+tombstone: it could keep the range that its replica held, which proves that the voter skipped the split. That would also replace the
+exemption of first voters, under which two faulty disks can still lose commits. It is not built.
