@@ -44,19 +44,25 @@ func (r *run) repeatOperation(op operation) {
 		return time.Duration(float64(r.toGlobal(number)) / float64(op.rate) * float64(time.Second))
 	}
 	var group sync.WaitGroup
+	answered := intervalBuffers{recorder: r.recorder, name: op.name}
+	defer answered.flush()
 	// The bound delays no call while each takes less than 125 ms.
 	calls := newPool(r.ctx, &group, max(maxCallsInFlight, int(op.rate/r.WorkerCount/8)), func(number int64) {
 		due := getDue(number)
 		if r.getElapsed() > r.schedule.duration+lateSendLimit {
-			r.recorder.recordOperation(op.name, due, 0, false)
+			r.recorder.recordFailure(op.name, due)
 			return
 		}
 		err := op.execute(number, due)
 		if errors.Is(err, errNoOrder) {
 			return
 		}
-		r.recorder.recordOperation(op.name, due, r.getElapsed(), err == nil)
-		if err != nil && !gatewaypool.IsTransient(status.Code(err)) {
+		if err == nil {
+			answered.add(number, interval{due, r.getElapsed()})
+			return
+		}
+		r.recorder.recordFailure(op.name, due)
+		if !gatewaypool.IsTransient(status.Code(err)) {
 			r.violations.add("%s: %v", op.name, err)
 		}
 	})

@@ -53,13 +53,10 @@ func (r *recorder) recordError(code codes.Code, message string) {
 	}
 }
 
-func (r *recorder) recordOperation(name string, due, now time.Duration, succeeded bool) {
+func (r *recorder) recordFailure(name string, due time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	calls := r.seconds.getSecond(due).getOperation(name)
-	if calls.Count++; succeeded {
-		calls.Latency.record(now - due)
-	}
+	r.seconds.getSecond(due).getOperation(name).Count++
 }
 
 // interval is the time that an event took, between two offsets from the start.
@@ -72,5 +69,33 @@ func (r *recorder) recordIntervals(name string, intervals []interval) {
 		calls := r.seconds.getSecond(each.start).getOperation(name)
 		calls.Count++
 		calls.Latency.record(each.end - each.start)
+	}
+}
+
+// intervalBuffers keeps thousands of concurrent calls from queueing for the recorder's mutex, which the orders need too.
+type intervalBuffers struct {
+	recorder *recorder
+	name     string
+	buffers  [64]struct {
+		mutex     sync.Mutex
+		intervals []interval
+	}
+}
+
+func (b *intervalBuffers) add(number int64, added interval) {
+	const capacity = 256
+	buffer := &b.buffers[number%int64(len(b.buffers))]
+	buffer.mutex.Lock()
+	defer buffer.mutex.Unlock()
+	if buffer.intervals = append(buffer.intervals, added); len(buffer.intervals) == capacity {
+		b.recorder.recordIntervals(b.name, buffer.intervals)
+		buffer.intervals = buffer.intervals[:0]
+	}
+}
+
+// flush follows the last add.
+func (b *intervalBuffers) flush() {
+	for index := range b.buffers {
+		b.recorder.recordIntervals(b.name, b.buffers[index].intervals)
 	}
 }
