@@ -17,8 +17,9 @@ import (
 const (
 	maxCoalescedCount = 256
 	// A message is answered with its slowest part. After coalescedTimeout each caller sends its own
-	// request, so an unavailable shard delays the calls that avoid it by no more.
-	coalescedTimeout = 250 * time.Millisecond
+	// request, so an unavailable shard delays the calls that avoid it by no more. A shorter time
+	// would also end under overload, which the far costlier single calls then prolong.
+	coalescedTimeout = time.Second
 	// soloDuration follows that timeout, so that a slow cluster does not get every call twice. It also
 	// follows a refusal of the shared call itself, as by an old gateway or for a narrow role.
 	soloDuration = 2 * time.Second
