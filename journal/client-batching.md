@@ -62,5 +62,11 @@ needs and what a measurement of the gateway itself does not.
 A payment service calls `CaptureOrder` once per order, and a unary call costs the gateway more than the capture does. The client
 therefore joins concurrent calls into `BatchCaptureOrders`, `BatchCancelOrders` and `ReadSnapshot` messages, by the rule that orders
 use: alone below 16 concurrent calls, gathered above. A batch is answered when its slowest order is, so a call whose batch has no answer
-after 250 ms is sent again alone; all three are idempotent. A shared read is sent after each of its calls began, so it stays fresh.
-The throughput of these paths has not been measured: `jorvik bench` sends its captures without the client.
+after 1 s is sent again alone; all three are idempotent. A shared read is sent after each of its calls began, so it stays fresh.
+
+With 150,000 orders and as many fresh reads a second, both first took a second or more, on idle cores. Two causes were found.
+
+- That timeout was 250 ms. Once it passed, the single calls doubled the gateways' cost (30 µs an order against 17), which prolonged the overload.
+- 18,000 calls of the generator selected on one context. Every processor slept on that channel's lock, so the replies and the orders
+  waited too. Without the shared context, the orders' p50 fell from 3,000 to 8 ms. Buffering the generator's latency records, which was
+  tried first, had changed nothing by itself.

@@ -98,7 +98,8 @@ func (r *run) readStock(number int64, due time.Duration) error {
 
 func (r *run) sendRead(request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
 	if r.callClient != nil {
-		return r.callClient.ReadSnapshot(r.ctx, request)
+		// Thousands of calls that wait on one context would contend for its channel. The client's timeout ends each.
+		return r.callClient.ReadSnapshot(context.WithoutCancel(r.ctx), request)
 	}
 	return r.gateways.Pick().ReadSnapshot(r.ctx, request)
 }
