@@ -188,11 +188,17 @@ machine whose host was busy. p99 follows the time that the virtual CPUs waited f
 
 ## A skipped split that no survivor knows of
 
-Replica seeds 730194, 738033 and 739624 of 22e5650 waited for an operator. In each, a split's child had a voter that was away from the split
-until its parent's replica was removed, and another voter's disk then failed. The surviving members had joined later, so none knew the
-child's first voters, and both absent voters counted as lost. That wait is what S27 specifies, the shard names the command, and
-`declare-lost` ends it without loss. The test's operator now runs the command in this case only.
+Replica seeds 730194, 738033 and 739624 of 22e5650 waited for an operator after one disk fault. In each, a split's child had a voter that was away
+from the split until its parent's replica was removed, and another voter's disk then failed. The surviving members had joined later, so none knew the
+child's first voters, and both absent voters counted as lost.
 
-Exempting every absent voter would end the wait, but lost commits after two disk faults. The better rule needs a change of the stored
-tombstone: it could keep the range that its replica held, which proves that the voter skipped the split. That would also replace the
-exemption of first voters, under which two faulty disks can still lose commits. It is not built.
+| Option | Verdict |
+|---|---|
+| The test's operator runs `declare-lost` (9d01526, reverted) | It changed the test to fit the system, and one disk fault still stopped a shard. |
+| Exempt every absent voter | It lost commits after two disk faults, where S27 waits (above). |
+| Replicate the first voters | State records must stay readable by 71cff9e. Not built. |
+| Ask the absent voter's own disk | Chosen. A registration already has the range at creation, and a tombstone now keeps it, also for the tombstones that it replaces. |
+
+The evidence is on the one disk that the exemption concerns, so it lasts as long as that voter. The rule is also narrower than the one for first
+voters: a copy from before the parent's replica counts as lost again. A copy from between that replica's creation and the split can still look like a skipped
+split, just as a later copy looks like a follower that lags. Either loses commits only beside a second faulty disk, which is outside R1.

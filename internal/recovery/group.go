@@ -104,15 +104,20 @@ func (g *group) isLost(replica keyspace.Replica) bool {
 	}
 }
 
-// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that a split
-// has given the group does not count while its own disk has no record of it, since it may have skipped the split.
+// hasManyLostVoters reports whether two disks that may have shared a commit are gone.
 func (g *group) hasManyLostVoters() bool {
-	lost := slices.DeleteFunc(slices.Clone(g.missing), func(voter keyspace.Replica) bool {
-		server, report := g.findReport(voter)
-		return !g.isNamed(voter) && server.NodeID == voter.NodeID && report == nil &&
-			slices.ContainsFunc(g.members, func(m Member) bool { return slices.Contains(m.Report.SplitVoters, voter) })
-	})
+	lost := slices.DeleteFunc(slices.Clone(g.missing), func(voter keyspace.Replica) bool { return !g.isNamed(voter) && g.hasSkippedSplit(voter) })
 	return len(lost) > 1
+}
+
+// hasSkippedSplit reports whether a lost voter's disk had the replica from which a split should
+// have created it, but has no record of the shard. That needs no disk fault.
+func (g *group) hasSkippedSplit(voter keyspace.Replica) bool {
+	server := g.survey.findServer(voter.Address)
+	isAncestor := func(initial HeldRange) bool {
+		return initial.Replica == voter.ID && isSplitFrom(g.known.Range, initial.Range)
+	}
+	return server.NodeID == voter.NodeID && server.findReplica(g.known.ID) == nil && slices.ContainsFunc(server.InitialRanges, isAncestor)
 }
 
 func (g *group) isRequired(id keyspace.ReplicaID) bool {

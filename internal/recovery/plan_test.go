@@ -178,21 +178,26 @@ func TestAcceptedLossAwaitsTheServersThatMayHoldAChild(t *testing.T) {
 	}
 }
 
-func TestAbsentVoterIsASecondLossUnlessASplitAddedIt(t *testing.T) {
+func TestAbsentVoterIsASecondLossUnlessItsDiskSkippedTheSplit(t *testing.T) {
 	state := newState(dataShardID, replicaA, replicaB, replicaC)
-	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), newErasedReport(replicaC)}}
-	_, err := NewPlan(dataShardID, survey, Authority{})
-	require.ErrorIs(t, err, ErrNeedsOperator)
-
-	survey.Servers[2].NodeID, survey.Servers[2].HeldRanges = replicaC.NodeID, []HeldRange{{wholeRange, replicaC.ID}}
-	_, err = NewPlan(dataShardID, survey, Authority{})
-	require.ErrorIs(t, err, ErrSilentServers, "a split may still create the voter")
-
-	survey.Servers[2].HeldRanges[0].Replica--
-	_, err = NewPlan(dataShardID, survey, Authority{})
-	require.ErrorIs(t, err, ErrNeedsOperator, "the disk may be a copy from before the replica")
-
-	survey.Servers[0].Replicas[0].SplitVoters = state.Membership.ListVoters()
-	_, err = NewPlan(dataShardID, survey, Authority{})
-	require.NoError(t, err)
+	state.Membership.Range = childRange
+	ancestor := []HeldRange{{wholeRange, replicaC.ID}}
+	earlierReplica := []ReplicaReport{{ID: replicaC.ID - 1, Condition: ConditionLost, State: State{Membership: state.Membership}}}
+	for name, test := range map[string]struct {
+		server   ServerReport
+		expected error
+	}{
+		"skipped split":                     {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor}, nil},
+		"split is yet to apply":             {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor, HeldRanges: ancestor}, ErrSilentServers},
+		"another disk":                      {ServerReport{NodeID: replicaC.NodeID + 1, InitialRanges: ancestor}, ErrNeedsOperator},
+		"copy from before the ancestor":     {ServerReport{NodeID: replicaC.NodeID}, ErrNeedsOperator},
+		"ancestor with another ID":          {ServerReport{NodeID: replicaC.NodeID, InitialRanges: []HeldRange{{wholeRange, replicaC.ID - 1}}}, ErrNeedsOperator},
+		"parent joined after the split":     {ServerReport{NodeID: replicaC.NodeID, InitialRanges: []HeldRange{{parentRange, replicaC.ID}}}, ErrNeedsOperator},
+		"earlier replica of the same shard": {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor, Replicas: earlierReplica}, ErrNeedsOperator},
+	} {
+		test.server.Address, test.server.Process = replicaC.Address, 1
+		survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), test.server}}
+		_, err := NewPlan(dataShardID, survey, Authority{})
+		require.ErrorIs(t, err, test.expected, name)
+	}
 }

@@ -101,8 +101,6 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
-	// SplitVoters are the group's first voters, if a split has created this replica.
-	SplitVoters []keyspace.Replica `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.
@@ -124,7 +122,10 @@ type ServerReport struct {
 	HasDiskFault  bool
 	// HeldRanges is the argument of ClassifyAbsence.
 	HeldRanges []HeldRange
-	Replicas   []ReplicaReport
+	// InitialRanges holds the range with which each of the disk's replicas was created. It includes
+	// the deleted replicas whose shards had split by then.
+	InitialRanges []HeldRange `json:",omitzero"`
+	Replicas      []ReplicaReport
 	// RetainedLogs are those of damaged replicas that have been removed. They never change, so they need no stop.
 	RetainedLogs []ReplicaReport `json:",omitzero"`
 }

@@ -301,8 +301,15 @@ func (c *cluster) tryChange(n *testNode, change Change) (err error) {
 // changeMember repeats a change of firstShard until it succeeds.
 func (c *cluster) changeMember(kind ChangeKind, target *testNode) {
 	c.t.Helper()
+	c.changeMemberAt(0, kind, target)
+}
+
+// changeMemberAt is changeMember for the shard that has position.
+func (c *cluster) changeMemberAt(position keyspace.Position, kind ChangeKind, target *testNode) {
+	c.t.Helper()
 	c.waitUntil("a change to succeed", func() bool {
-		err := c.tryChange(c.waitForLeader(0).node, Change{Kind: kind, NodeID: target.id, Address: target.Address()})
+		leader := c.waitForLeader(position)
+		err := c.tryChange(leader.node, Change{Kind: kind, ShardID: leader.group.Descriptor().ID, NodeID: target.id, Address: target.Address()})
 		require.NotErrorIs(c.t, err, ErrInvalidChange)
 		return err == nil
 	})

@@ -70,7 +70,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
 	f.Add(stateRecord{m.Entry, m, []byte("state")}.encode())
-	f.Add(registration{true, true, 7, m}.encode())
+	f.Add(registration{true, true, 7, m, []recovery.HeldRange{{Range: m.Range, Replica: 3}}}.encode())
 	f.Add(command{commandSplit, m, descriptor}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decode(data, readEnvelope)

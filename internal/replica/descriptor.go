@@ -16,11 +16,15 @@ func AppendDescriptor(buffer []byte, descriptor keyspace.Descriptor) []byte {
 func ReadDescriptor(reader *wire.Reader) keyspace.Descriptor {
 	return keyspace.Descriptor{
 		ID:            keyspace.ShardID(reader.Uvarint()),
-		Range:         keyspace.Range{Start: keyspace.Position(reader.Uvarint()), End: keyspace.Position(reader.Uvarint())},
+		Range:         readRange(reader),
 		Epoch:         reader.Uvarint(),
 		NextReplicaID: keyspace.ReplicaID(reader.Uvarint()),
 		Replicas:      readList(reader, readMember),
 	}
+}
+
+func readRange(reader *wire.Reader) keyspace.Range {
+	return keyspace.Range{Start: keyspace.Position(reader.Uvarint()), End: keyspace.Position(reader.Uvarint())}
 }
 
 func appendMember(buffer []byte, member keyspace.Replica) []byte {

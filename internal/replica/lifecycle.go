@@ -249,18 +249,21 @@ func (r *replica) releaseResources() {
 func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
-	tombstone := registration{isRemoved: true, isCorrupt: r.phase == phaseLost || r.registration.isCorrupt, membership: r.membership}
+	r.tombstone = registration{
+		isRemoved: true, isCorrupt: r.phase == phaseLost || r.registration.isCorrupt,
+		membership: r.membership, initialRanges: r.listRangesBeforeSplits(),
+	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()
 	r.operations.enqueue(func(finish func()) {
-		write := raftlog.Write{Metadata: tombstone.encode()}
-		if !tombstone.isCorrupt {
+		write := raftlog.Write{Metadata: r.tombstone.encode()}
+		if !r.tombstone.isCorrupt {
 			write.Reset = &entryID{}
 		}
 		r.awaitLog(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {
-					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, tombstone)
+					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.tombstone)
 				}
 			}, finish)
 		})

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -189,38 +187,12 @@ func (r *faultRun) repair() {
 	r.SetNetworkConditions(simenv.NetworkConditions{})
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
-		if !r.tryWrite(position, waitTimeout) {
-			r.declareSkippedVotersLost()
-			r.write(position)
-		}
-		r.registerNodes()
+		r.write(position)
 	}
 	r.waitUntil("the repair", func() bool {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
-}
-
-// declareSkippedVotersLost is the operator for one documented wait: a split's child has lost a disk and a voter that
-// skipped the split, and its other members joined too late to know that. It accepts no loss.
-func (r *faultRun) declareSkippedVotersLost() {
-	var lost []*testNode
-	for _, n := range r.nodes {
-		for _, each := range n.host.listReplicas() {
-			status := n.getStatus(each.shard)
-			if !errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {
-				continue
-			}
-			require.True(r.t, !r.mayLoseData && each.shard != firstShard && each.registration.parent == 0, "an undocumented wait\n%s", r.describeState())
-			for _, other := range r.nodes {
-				if slices.Contains(keyspace.ListAddresses(status.Descriptor.ListVoters()), other.Address()) && other.getStatus(each.shard).ReplicaID == 0 && !slices.Contains(lost, other) {
-					lost = append(lost, other)
-				}
-			}
-		}
-	}
-	require.NotEmpty(r.t, lost, "no write was acknowledged\n%s", r.describeState())
-	r.declareLost(lost...)
 }
 
 // isFullyReplicated also requires that no removed replica remains.

@@ -56,14 +56,18 @@ type registration struct {
 	parent keyspace.ShardID
 	// membership is the one that created or removed the replica.
 	membership membership
+	// initialRanges, in a tombstone, has the first range of each of the shard's replicas on
+	// this disk that was removed after a split. Such a replica may have skipped that split.
+	initialRanges []recovery.HeldRange
 }
 
-// registrationVersion adds isCorrupt and parent to formatVersion. No peer reads a registration.
+// registrationVersion adds isCorrupt, parent and initialRanges to formatVersion. No peer reads a registration.
 const registrationVersion = 2
 
 func (r registration) encode() []byte {
 	buffer := appendBool(appendBool([]byte{registrationVersion}, r.isRemoved), r.isCorrupt)
-	return appendMembership(wire.AppendUvarint(buffer, r.parent), r.membership)
+	buffer = appendList(wire.AppendUvarint(buffer, r.parent), r.initialRanges, appendHeldRange)
+	return appendMembership(buffer, r.membership)
 }
 
 func readRegistration(reader *wire.Reader) registration {
@@ -71,11 +75,20 @@ func readRegistration(reader *wire.Reader) registration {
 	record := registration{isRemoved: reader.Byte() != 0}
 	if version == registrationVersion {
 		record.isCorrupt, record.parent = reader.Byte() != 0, keyspace.ShardID(reader.Uvarint())
+		record.initialRanges = readList(reader, readHeldRange)
 	} else if version != formatVersion {
 		reader.Fail()
 	}
 	record.membership = readMembership(reader)
 	return record
+}
+
+func appendHeldRange(buffer []byte, held recovery.HeldRange) []byte {
+	return appendUvarints(buffer, uint64(held.Start), uint64(held.End), uint64(held.Replica))
+}
+
+func readHeldRange(reader *wire.Reader) recovery.HeldRange {
+	return recovery.HeldRange{Range: readRange(reader), Replica: keyspace.ReplicaID(reader.Uvarint())}
 }
 
 type commandKind uint8

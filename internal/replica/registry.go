@@ -22,8 +22,8 @@ var declarationsGroupID = raftlog.GroupID{}
 // tombstone is a shard's last removed replica on this node. No replica with
 // that ID or a lower one is created again.
 type tombstone struct {
-	id         keyspace.ReplicaID
-	membership membership
+	id keyspace.ReplicaID
+	registration
 }
 
 type storedReplica struct {
@@ -58,7 +58,7 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 			continue
 		}
 		h.disposeReplica(id, record)
-		h.putTombstoneLocked(id.Shard, tombstone{id.Replica, record.membership})
+		h.putTombstoneLocked(id.Shard, tombstone{id.Replica, record})
 	}
 	h.loadRetiredStores()
 	return stored, nil
@@ -96,7 +96,7 @@ func (h *Host) unregisterReplica(r *replica) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if r.phase == phaseRemoved {
-		h.putTombstoneLocked(r.shard, tombstone{r.id, r.membership})
+		h.putTombstoneLocked(r.shard, tombstone{r.id, r.tombstone})
 	}
 	delete(h.replicas, r.shard)
 	h.sortReplicasLocked()

@@ -53,7 +53,9 @@ type replica struct {
 	readFailures  readFailures
 	// Other loops may read registration.parent and registration.membership, which never change.
 	registration registration
-	operations   operationQueue
+	// tombstone replaces registration on the disk in phaseRemoved.
+	tombstone  registration
+	operations operationQueue
 	// store belongs to the running operation.
 	store     storage.Store
 	storeSize int64

@@ -77,7 +77,7 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 		report := recovery.ServerReport{
 			Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, view.disk.identity)), Process: recovery.ProcessID(makeID(i, view.restartCount)),
 			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
-			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
+			InitialRanges: view.disk.listInitialRanges(), HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
 		}
 		report.Replicas = m.appendReport(nil, i, view.replica)
 		// Only such a run looks at the child, and no other step comes between its own.
@@ -100,12 +100,8 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	if view.known == 0 {
 		return reports
 	}
-	var splitVoters []keyspace.Replica
-	if root := m.findRoot(view.known); m.get(root).origin != 0 {
-		splitVoters = m.getMembership(root).ListVoters()
-	}
 	return append(reports, recovery.ReplicaReport{
-		ID: keyspace.ReplicaID(view.id), SplitVoters: splitVoters, Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range,
 	})
