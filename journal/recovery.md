@@ -197,8 +197,11 @@ child's first voters, and both absent voters counted as lost.
 | The test's operator runs `declare-lost` (9d01526, reverted) | It changed the test to fit the system, and one disk fault still stopped a shard. |
 | Exempt every absent voter | It lost commits after two disk faults, where S27 waits (above). |
 | Replicate the first voters | State records must stay readable by 71cff9e. Not built. |
-| Ask the absent voter's own disk | Chosen. A registration already has the range at creation, and a tombstone now keeps it, also for the tombstones that it replaces. |
+| Ask only the absent voter's own disk (bba9635) | A registration already has the range at creation, and a tombstone now keeps it, also for the tombstones that it replaces. It passed 30,000 seeds and the model, but an independent check found the two regressions below. |
+| Ask a member that the split created, and the disk if none is left | Chosen. The member's answer is exact, and the disk's lasts as long as the voter. |
 
-The evidence is on the one disk that the exemption concerns, so it lasts as long as that voter. The rule is also narrower than the one for first
-voters: a copy from before the parent's replica counts as lost again. A copy from between that replica's creation and the split can still look like a skipped
-split, just as a later copy looks like a follower that lags. Either loses commits only beside a second faulty disk, which is outside R1.
+A disk cannot tell a voter from a learner at a split that it never saw. So an old copy of a learner that the child had promoted was exempt, and
+an erased disk beside it lost a commit where S27 waits. A tombstone of 71cff9e has no range, so one disk fault beside it needed an operator. Both cases
+remain once every other first member has left. The first needs two faulty disks, which is outside R1, and `declare-lost` ends the second without loss.
+
+The model had missed the seeds' fault, because it let every member know the first voters. Now only those that the split created do.

@@ -110,14 +110,22 @@ func (g *group) hasManyLostVoters() bool {
 	return len(lost) > 1
 }
 
-// hasSkippedSplit reports whether a lost voter's disk had the replica from which a split should
-// have created it, but has no record of the shard. That needs no disk fault.
+// hasSkippedSplit reports whether a split should have created a lost voter whose disk
+// has no record of the shard. That needs no disk fault.
 func (g *group) hasSkippedSplit(voter keyspace.Replica) bool {
 	server := g.survey.findServer(voter.Address)
-	isAncestor := func(initial HeldRange) bool {
-		return initial.Replica == voter.ID && isSplitFrom(g.known.Range, initial.Range)
+	if server.NodeID != voter.NodeID || server.findReplica(g.known.ID) != nil {
+		return false
 	}
-	return server.NodeID == voter.NodeID && server.findReplica(g.known.ID) == nil && slices.ContainsFunc(server.InitialRanges, isAncestor)
+	for _, m := range g.members {
+		if len(m.Report.SplitVoters) > 0 {
+			return slices.Contains(m.Report.SplitVoters, voter)
+		}
+	}
+	// The disk outlasts those members, but cannot tell whether it was a voter or a learner at the split.
+	return slices.ContainsFunc(server.InitialRanges, func(initial HeldRange) bool {
+		return initial.Replica == voter.ID && isSplitFrom(g.known.Range, initial.Range)
+	})
 }
 
 func (g *group) isRequired(id keyspace.ReplicaID) bool {

@@ -101,6 +101,8 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
+	// SplitVoters are the group's first voters, if a split has created this replica.
+	SplitVoters []keyspace.Replica `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.

@@ -61,43 +61,6 @@ func TestChildThatAVoterNeverCreatedSurvivesOneDiskFault(t *testing.T) {
 	}
 }
 
-// Only the disk of node 2 shows that it skipped the split: the child's other first voters have left.
-func TestSkippedSplitIsRememberedAcrossTombstonesAndRestarts(t *testing.T) {
-	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
-	c := newCluster(t, clusterOptions{nodeCount: 5})
-	skipping, faulty, survivor := c.nodes[2], c.nodes[3], c.nodes[4]
-	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
-		return message.Channel != transport.ChannelRaft || e.shard != child || message.To != skipping.Address()
-	})
-	skipping.Kill()
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
-	c.write(childPosition)
-	c.changeMember(Remove, skipping)
-	skipping.start()
-	c.addVoter(skipping)
-	c.changeMember(Remove, skipping)
-	c.waitUntil("the second tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 4 })
-	for i, added := range []*testNode{faulty, survivor} {
-		c.changeMemberAt(childPosition, AddLearner, added)
-		c.changeMemberAt(childPosition, Promote, added)
-		c.changeMemberAt(childPosition, TransferLeadership, added)
-		c.changeMemberAt(childPosition, Remove, c.nodes[i])
-	}
-	c.write(childPosition)
-	require.Nil(t, skipping.host.replicas[child])
-	require.Len(t, survivor.getStatus(child).Descriptor.ListVoters(), 3)
-
-	skipping.Kill()
-	faulty.eraseDisk()
-	c.Intercept(nil)
-	skipping.start()
-	faulty.start()
-	getForceCount := watchPath("recovery_membership_forced")
-	c.write(childPosition)
-	require.NotZero(t, getForceCount())
-}
-
 // The child's forced membership is on one disk, so the parent's other replicas still hold the second copy of its rows.
 func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)

@@ -145,6 +145,9 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		}
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
+	if r.registration.parent != 0 {
+		report.SplitVoters = r.registration.membership.ListVoters()
+	}
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

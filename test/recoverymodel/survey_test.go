@@ -100,8 +100,12 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	if view.known == 0 {
 		return reports
 	}
+	var splitVoters []keyspace.Replica
+	if root := m.findRoot(view.known); m.get(root).origin != 0 && m.get(root).replicaIDs[i] == view.id {
+		splitVoters = m.getMembership(root).ListVoters()
+	}
 	return append(reports, recovery.ReplicaReport{
-		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		ID: keyspace.ReplicaID(view.id), SplitVoters: splitVoters, Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range,
 	})
