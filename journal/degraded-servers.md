@@ -100,6 +100,15 @@ The window now follows the round trip, the timeout is four round trips, and only
 The senders counted 18.7 MB, which I first took for repeats; on a link of 8 Gbit/s they count the same, because the stream is larger than the store.
 A transfer still starts again after a restart or a change of leader: another replica's checkpoint has other bytes.
 
+## Repeated probes
+
+Seed 960575 of 19c36d8 left a shard without a leader for over a minute after a 3 s fault. A server had restarted behind a link of 20 KiB/s. It looked like an error
+of the simulator, whose queued messages keep their delay when a fault ends. But the leader had queued 1.75 MB for that server: until a follower accepts an append,
+Raft sends up to 1 MiB of the same entries for every heartbeat response.
+
+A repeated probe now has no entries. That costs a round trip if the first one was lost. Behind a delay of 400 ms, a backlog of 100 KB took 1.7 MB before, and
+is now sent once (`TestProbedFollowerBehindALateLinkIsSentItsBacklogOnce`). The simulator is unchanged.
+
 ## Gateways
 
 `--max-connection-age` is off by default. gRPC's own option only sends `GOAWAY`, which a stream outlives, so the stream gets the drain notice once gRPC's jitter

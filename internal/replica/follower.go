@@ -31,6 +31,8 @@ type follower struct {
 	matchAtRetry uint64
 	// needsProbe lets the next empty append through, to reveal a lost one.
 	needsProbe bool
+	// probedIndex is the first entry of the last append that was sent while isReplicating was false.
+	probedIndex uint64
 	// unansweredCount is the number of heartbeats since the follower's last message.
 	unansweredCount int
 	snapshot        *outgoingSnapshot
@@ -89,6 +91,19 @@ func (f *follower) admitAppend(message *raftpb.Message, urgentIndex uint64) bool
 	}
 	f.sentCommit, f.needsProbe = message.GetCommit(), false
 	return true
+}
+
+// omitRepeatedEntries empties a repeated probe. Until the follower accepts one, Raft sends the same
+// entries again for every heartbeat response, which would flood a slow link. An empty probe finds the same match.
+func (f *follower) omitRepeatedEntries(message *raftpb.Message) {
+	if f.isReplicating || len(message.Entries) == 0 {
+		return
+	}
+	firstIndex := message.GetIndex() + 1
+	if firstIndex == f.probedIndex {
+		message.Entries = nil
+	}
+	f.probedIndex = firstIndex
 }
 
 // isWithheld keeps entries from a learner while a command may be uncommitted (S26). One that has

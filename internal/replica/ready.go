@@ -256,10 +256,11 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			return
 		}
 	}
-	if message.GetType() == raftpb.MsgApp {
-		if f := r.findFollower(member.ID); f != nil && (r.isWithheld(f, message) || !f.admitAppend(message, r.leadership.urgentIndex)) {
+	if f := r.findFollower(member.ID); f != nil && message.GetType() == raftpb.MsgApp {
+		if r.isWithheld(f, message) || !f.admitAppend(message, r.leadership.urgentIndex) {
 			return
 		}
+		f.omitRepeatedEntries(message)
 	}
 	r.host.send(member, encodeRaftMessage(route{r.shard, r.id, member.ID}, message))
 }

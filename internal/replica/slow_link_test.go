@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 func TestSnapshotCrossesASlowLinkOnce(t *testing.T) {
@@ -72,4 +73,27 @@ func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
 		require.Equal(t, isPromoted, err == nil, "delay %v: %v", delay, err)
 		stopLoad()
 	}
+}
+
+func TestProbedFollowerBehindALateLinkIsSentItsBacklogOnce(t *testing.T) {
+	const backlogBytes = 100_000
+	c := newCluster(t, clusterOptions{})
+	late := c.nodes[2]
+	c.write(0)
+	c.waitForConvergence()
+	late.Kill()
+	c.waitForLeader(0).write(0, backlogBytes, func() {})
+	c.write(0)
+	sentBytes := 0
+	c.Intercept(func(message simenv.Message) bool {
+		if message.To == late.Address() && message.Channel == transport.ChannelRaft {
+			sentBytes += len(message.Data)
+		}
+		return true
+	})
+	late.Degrade(simenv.Degradation{Delay: 400 * time.Millisecond})
+	late.start()
+	c.waitForConvergence()
+	c.RunFor(time.Second)
+	require.InEpsilon(t, backlogBytes, sentBytes, 0.2)
 }
