@@ -205,3 +205,9 @@ an erased disk beside it lost a commit where S27 waits. A tombstone of 71cff9e h
 remain once every other first member has left. The first needs two faulty disks, which is outside R1, and `declare-lost` ends the second without loss.
 
 The model had missed the seeds' fault, because it let every member know the first voters. Now only those that the split created do.
+
+## Declaring a former member again
+
+In seed 997125 of 81a1162 the operator named a dead server beside one that it had declared earlier, and that the directory had since dropped. The command
+refused both, saying that no server knew the earlier address, while it listed that address as silent. A lost replica's obsolete membership still had it. Such an
+address is now accepted, and names no identity. One that nothing lists is still refused, as a typing error.

@@ -95,7 +95,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
 		case server != nil:
 			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
-		case !survey.isUnknownSeed(address):
+		case !survey.isKnownAddress(address) && !survey.isUnknownSeed(address):
 			unknown = address
 		}
 		for _, id := range identities {

@@ -44,3 +44,12 @@ func TestDeclaredSeedIsNotAwaitedByAGroupThatDoesNotListIt(t *testing.T) {
 	_, err = NewPlan(keyspace.MetaShardID, second, declaration.run.Authority)
 	require.NoError(t, err)
 }
+
+func TestFormerMemberMayBeDeclaredAgain(t *testing.T) {
+	obsolete, current := newState(dataShardID, replicaA, replicaB, replicaC), newState(dataShardID, replicaA, replicaB)
+	current.Membership.Epoch++
+	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, current), newServerReport(replicaB, ConditionLost, obsolete)}}
+	declaration := Declaration{Addresses: []keyspace.Address{replicaC.Address}}
+	require.NoError(t, declaration.resolveAddresses(survey))
+	require.Zero(t, declaration.run.Authority)
+}

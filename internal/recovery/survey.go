@@ -183,10 +183,14 @@ func (s *Survey) findServer(address keyspace.Address) *ServerReport {
 // joined, but in no reported membership. It may have been added after all of those.
 func (s *Survey) isUnknownSeed(address keyspace.Address) bool {
 	isSeed := func(server ServerReport) bool { return slices.Contains(server.Seeds, address) }
-	isKnown := func(server ServerReport) bool {
+	return s.Failures[address] != nil && slices.ContainsFunc(s.Servers, isSeed) && !s.isKnownAddress(address)
+}
+
+// isKnownAddress reports whether address has answered, or is in a reported membership, even an obsolete one.
+func (s *Survey) isKnownAddress(address keyspace.Address) bool {
+	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
 		return server.Address == address || slices.Contains(keyspace.ListAddresses(server.listMembers()), address)
-	}
-	return s.Failures[address] != nil && slices.ContainsFunc(s.Servers, isSeed) && !slices.ContainsFunc(s.Servers, isKnown)
+	})
 }
 
 // ListShards returns the sorted shards that a server or the directory has reported.
