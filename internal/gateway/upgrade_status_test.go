@@ -21,5 +21,5 @@ func TestUpgradeBlockers(t *testing.T) {
 	} {
 		require.Contains(t, strings.Join(listUpgradeBlockers(meta.Status{Upgrade: upgrade}), "\n"), expected)
 	}
-	require.Empty(t, listUpgradeBlockers(meta.Status{Upgrade: meta.UpgradeStatus{Versions: meta.Versions{Cluster: 2, MinGateway: 2, Gateway: 2}}}))
+	require.Empty(t, listUpgradeBlockers(meta.Status{Upgrade: meta.UpgradeStatus{Versions: meta.Versions{Cluster: 3, MinGateway: 3, Gateway: 3}}}))
 }

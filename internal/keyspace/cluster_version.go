@@ -8,9 +8,11 @@ type ClusterVersion uint16
 const (
 	// ClusterVersion1 is release 71cff9e.
 	ClusterVersion1 ClusterVersion = 1
-	// ClusterVersion2 adds fast commit and the oracle's batch records.
+	// ClusterVersion2 is release 838b2c3. It adds fast commit and the oracle's batch records.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 has every message and record that release 838b2c3 would misread.
+	ClusterVersion3 ClusterVersion = 3
 
 	// LatestClusterVersion is the highest version that this binary supports.
-	LatestClusterVersion = ClusterVersion2
+	LatestClusterVersion = ClusterVersion3
 )

@@ -17,7 +17,7 @@ import (
 
 const (
 	// formatVersion covers everything in a data directory.
-	formatVersion = 2
+	formatVersion = 3
 
 	identityFile  = "identity.json"
 	lockFile      = "LOCK"

@@ -23,7 +23,7 @@ func (c *cluster) bootstrapVersion1(serverCount int) {
 func (c *cluster) upgradeServers(servers ...*server) {
 	for _, s := range servers {
 		s.Kill()
-		s.version = keyspace.ClusterVersion2
+		s.version = keyspace.LatestClusterVersion
 		c.start(s)
 		c.waitUntilHealthy()
 	}
@@ -73,7 +73,7 @@ func TestClusterVersionRisesWithTheLastServer(t *testing.T) {
 			}
 		}
 		c.upgradeServers(last)
-		c.requireClusterVersion(keyspace.ClusterVersion2)
+		c.requireClusterVersion(keyspace.LatestClusterVersion)
 		require.Empty(t, c.getStatus().Upgrade.OldServers)
 		c.requireRows()
 
@@ -82,10 +82,10 @@ func TestClusterVersionRisesWithTheLastServer(t *testing.T) {
 		}
 		for _, s := range c.servers {
 			c.start(s)
-			require.Equal(t, keyspace.ClusterVersion2, s.node.GetClusterVersion(), "the directory has the version")
+			require.Equal(t, keyspace.LatestClusterVersion, s.node.GetClusterVersion(), "the directory has the version")
 		}
 		c.waitUntilHealthy()
-		require.Equal(t, keyspace.ClusterVersion2, c.getStatus().Upgrade.Versions.Cluster)
+		require.Equal(t, keyspace.LatestClusterVersion, c.getStatus().Upgrade.Versions.Cluster)
 	})
 }
 
@@ -100,10 +100,10 @@ func TestDeadOldServerHoldsTheUpgradeUntilItIsDecommissioned(t *testing.T) {
 		require.Equal(t, []keyspace.Address{dead.Address()}, c.getStatus().Upgrade.OldServers)
 
 		require.NoError(t, c.awaitError(func(done func(error)) { c.metadata.Decommission(dead.Address(), done) }))
-		c.requireClusterVersion(keyspace.ClusterVersion2)
+		c.requireClusterVersion(keyspace.LatestClusterVersion)
 		c.start(dead)
 		c.RunFor(propagationTimeout)
-		require.ErrorContains(t, dead.fatalErr, "the cluster has version 2, but this server supports only version 1")
+		require.ErrorContains(t, dead.fatalErr, "the cluster has version 3, but this server supports only version 1")
 	})
 }
 
@@ -114,10 +114,10 @@ func TestReplacementOfTheLastOldServerCompletesTheUpgrade(t *testing.T) {
 		replaced := c.servers[2]
 		replaced.Kill()
 		replaced.ReplaceDisk(simenv.NewDisk())
-		replaced.version = keyspace.ClusterVersion2
+		replaced.version = keyspace.LatestClusterVersion
 		c.start(replaced)
 		c.waitUntilHealthy()
-		c.requireClusterVersion(keyspace.ClusterVersion2)
+		c.requireClusterVersion(keyspace.LatestClusterVersion)
 	})
 }
 
@@ -138,7 +138,7 @@ func TestGatewayVersionWaitsForOldGatewaysAndForEveryServer(t *testing.T) {
 		oldGateway := c.startGatewayOfVersion(keyspace.ClusterVersion1)
 		c.upgradeServers(c.servers...)
 		c.RunFor(2 * c.config.DeadNodeDelay)
-		require.Equal(t, meta.UpgradeStatus{Versions: meta.Versions{Cluster: 2, MinGateway: 1, Gateway: 1}, OldGatewayCount: 1}, c.getStatus().Upgrade)
+		require.Equal(t, meta.UpgradeStatus{Versions: meta.Versions{Cluster: 3, MinGateway: 1, Gateway: 1}, OldGatewayCount: 1}, c.getStatus().Upgrade)
 
 		oldGateway.Kill()
 		c.RunFor(c.config.DeadNodeDelay / 2)
@@ -146,13 +146,13 @@ func TestGatewayVersionWaitsForOldGatewaysAndForEveryServer(t *testing.T) {
 		down := c.servers[3]
 		down.Kill()
 		c.RunFor(2 * c.config.DeadNodeDelay)
-		expected := meta.UpgradeStatus{Versions: meta.Versions{Cluster: 2, MinGateway: 2, Gateway: 1}, UnconfirmedServers: []keyspace.Address{down.Address()}}
+		expected := meta.UpgradeStatus{Versions: meta.Versions{Cluster: 3, MinGateway: 3, Gateway: 1}, UnconfirmedServers: []keyspace.Address{down.Address()}}
 		require.Equal(t, expected, c.getStatus().Upgrade)
 		require.Equal(t, keyspace.ClusterVersion1, c.metadata.GetGatewayVersion())
 
 		c.start(down)
 		c.waitUntilHealthy()
 		c.RunFor(2 * propagationTimeout)
-		require.Equal(t, keyspace.ClusterVersion2, c.metadata.GetGatewayVersion())
+		require.Equal(t, keyspace.LatestClusterVersion, c.metadata.GetGatewayVersion())
 	})
 }

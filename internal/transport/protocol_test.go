@@ -31,7 +31,7 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	encoded := Hello{Address: "node:7402"}.encode()
 	encoded[len(helloMagic)] = 9
 	_, err := ReadHello(bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "requires version 9, but this binary supports only version 2")
+	require.ErrorContains(t, err, "requires version 9, but this binary supports only version 3")
 }
 
 func FuzzReadHello(f *testing.F) {

@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,22 +14,51 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/prerequisite"
 )
 
-// releasedCommit is the version from which a rolling upgrade must work.
-const releasedCommit = "71cff9ed5d12a65e5a1fc3945eb77b14a46318ff"
+// release is a commit from which a rolling upgrade must work.
+type release struct {
+	commit string
+	// version is both its cluster version and its directory format.
+	version uint32
+	// refusalReason is what it logs when an upgraded cluster refuses it.
+	refusalReason string
+}
+
+var releases = []release{
+	{"71cff9ed5d12a65e5a1fc3945eb77b14a46318ff", 1, "it has protocol version 3, expected 1"},
+	{"838b2c34579b1400ffe07c8cceecbaca9647350f", 2, "its cluster requires version 3, but this binary supports only version 2"},
+}
+
+const (
+	latestVersion     = uint32(keyspace.LatestClusterVersion)
+	oldGatewayBlocker = "gateways below version 3 are connected (1)"
+)
 
 // fastCommitCount orders show that a gateway has changed over to fast commit.
 const fastCommitCount = 50
 
-func buildReleasedBinary(t *testing.T) string {
+// forEachRelease runs test as a subtest with each release and the path of its binary.
+func forEachRelease(t *testing.T, test func(t *testing.T, from release, released string)) {
+	t.Parallel()
+	for _, from := range releases {
+		t.Run(from.commit[:7], func(t *testing.T) { test(t, from, from.buildBinary(t)) })
+	}
+}
+
+// buildReleasedBinary builds the first release.
+func buildReleasedBinary(t *testing.T) string { return releases[0].buildBinary(t) }
+
+func (r release) buildBinary(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
-	path, err := localcluster.BuildCommit(t.TempDir(), releasedCommit)
+	path, err := localcluster.BuildCommit(t.TempDir(), r.commit)
 	if errors.Is(err, localcluster.ErrCommitUnavailable) {
-		t.Skipf("needs git and a clone with its full history: %v", err)
+		prerequisite.ReportMissing(t, "git and a clone with its full history", err)
 	}
 	require.NoError(t, err)
 	return path
@@ -37,17 +67,20 @@ func buildReleasedBinary(t *testing.T) string {
 // Each shard has a replica on all three servers. So the first upgraded server can rejoin and get its
 // snapshots only from released servers, and the last released server only from upgraded ones.
 func TestRollingUpgrade(t *testing.T) {
-	released := buildReleasedBinary(t)
+	forEachRelease(t, testRollingUpgrade)
+}
+
+func testRollingUpgrade(t *testing.T, from release, released string) {
 	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released}, 1, func(s *scenario) {
 		s.upgradeProcess("gateway-1")
 		s.upgradeProcess("server-1")
 		s.injectMixedVersionFaults("server-1", "server-2")
 		s.upgradeProcess("server-2")
 		s.injectMixedVersionFaults("server-3", "server-1")
-		s.waitForUpgradeStatus(1, 1, "upgrade")
-		require.Zero(t, s.sumPath("fast_commit", s.Gateways()[0]))
+		s.waitForUpgradeStatus(from.version, from.version, "upgrade")
+		require.Equal(t, from.version > 1, s.sumPath("fast_commit", s.Gateways()[0]) > 0)
 		s.upgradeLastServer("server-3")
-		s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
+		s.waitForUpgradeStatus(latestVersion, from.version, oldGatewayBlocker)
 		s.upgradeProcess("gateway-2")
 		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[1])
 
@@ -56,14 +89,17 @@ func TestRollingUpgrade(t *testing.T) {
 		s.restart("server-1")
 		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 		defer cancel()
-		require.ErrorContains(t, s.WaitUntilReady(ctx, "server-1"), "it has format version 2, but this binary reads only up to 1")
+		require.ErrorContains(t, s.WaitUntilReady(ctx, "server-1"), fmt.Sprintf("it has format version 3, but this binary reads only up to %d", from.version))
 		require.NoError(t, s.SetBinary("server-1", *binaryPath))
 		s.restartAndWait("server-1")
 	})
 }
 
 func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
-	released := buildReleasedBinary(t)
+	forEachRelease(t, testRollingUpgradeOfServersBeforeGateways)
+}
+
+func testRollingUpgradeOfServersBeforeGateways(t *testing.T, from release, released string) {
 	runScenario(t, localcluster.Config{NodeCount: 4, Binary: released, ServerFlags: []string{"--dead-node-delay=10s"}}, 1, func(s *scenario) {
 		version1Disk := filepath.Join(t.TempDir(), "server-4")
 		s.terminate("server-4")
@@ -74,18 +110,18 @@ func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
 		}
 		s.upgradeProcess("gateway-1")
 		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
-		status := s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
+		status := s.waitForUpgradeStatus(latestVersion, from.version, oldGatewayBlocker)
 		for _, node := range status.Nodes {
 			require.EqualValues(t, 2, node.Version, node.Address)
 		}
 
 		// A machine that is rolled back has the old binary and the identity of a registered server.
-		s.requireRefusal("server-4", released, func() { require.NoError(t, s.RestoreDisk("server-4", version1Disk)) })
-		s.requireRefusal("server-4", released, func() { require.NoError(t, s.EraseDisk("server-4")) })
+		s.requireRefusal("server-4", released, from.refusalReason, func() { require.NoError(t, s.RestoreDisk("server-4", version1Disk)) })
+		s.requireRefusal("server-4", released, from.refusalReason, func() { require.NoError(t, s.EraseDisk("server-4")) })
 
 		s.upgradeProcess("gateway-2")
-		require.Empty(t, s.waitForUpgradeStatus(2, 2, "").UpgradeBlockers)
-		s.requireRefusal("gateway-2", released, func() {})
+		require.Empty(t, s.waitForUpgradeStatus(latestVersion, latestVersion, "").UpgradeBlockers)
+		s.requireRefusal("gateway-2", released, from.refusalReason, func() {})
 	})
 }
 
@@ -101,7 +137,7 @@ func TestReleasedGatewayMeetsFastLocks(t *testing.T) {
 			require.NoError(t, s.SetBinary(name, *binaryPath))
 		}
 		s.restartAndWait(upgraded...)
-		s.waitForUpgradeStatus(2, 1, "gateways below version 2 are connected (1)")
+		s.waitForUpgradeStatus(latestVersion, 1, oldGatewayBlocker)
 		s.waitForPath("attempt_abandoned_after_answer", 5, s.Gateways()[0])
 		s.waitForPath("fast_attempt_recovered_as_committed", 5, s.Servers()...)
 		s.waitForPath("attempt_abandoned", 5, s.Gateways()[1])
@@ -109,7 +145,10 @@ func TestReleasedGatewayMeetsFastLocks(t *testing.T) {
 }
 
 func TestBackupOfReleasedClusterRestores(t *testing.T) {
-	released := buildReleasedBinary(t)
+	forEachRelease(t, testBackupOfReleasedClusterRestores)
+}
+
+func testBackupOfReleasedClusterRestores(t *testing.T, _ release, released string) {
 	// Abandoned attempts leave locks that the backup must settle.
 	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.05"}}, 1, func(s *scenario) {
 		s.createCatalog("sale", 1)
@@ -153,8 +192,7 @@ func (s *scenario) connectTo(gateway string) *client.Client {
 
 // requireRefusal runs the released binary as the named process, which must log why it is refused and
 // never become ready, while orders commit. It then upgrades the process again.
-func (s *scenario) requireRefusal(name, released string, prepareDisk func()) {
-	const reason = "it has protocol version 2, expected 1"
+func (s *scenario) requireRefusal(name, released, reason string, prepareDisk func()) {
 	defer s.requireCommits(s.getConnection())()
 	s.terminate(name)
 	prepareDisk()

@@ -1,0 +1,18 @@
+// Package prerequisite handles a program or a commit that a test needs and the machine lacks.
+package prerequisite
+
+import (
+	"os"
+	"testing"
+)
+
+// ReportMissing fails the test if the environment variable CI is set, as .ci/run does. Elsewhere
+// it skips the test, so that the other tests need only Go.
+func ReportMissing(t testing.TB, name string, cause error) {
+	t.Helper()
+	report := t.Skipf
+	if os.Getenv("CI") != "" {
+		report = t.Fatalf
+	}
+	report("the test needs %s: %v", name, cause)
+}
