@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/meta/placement"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
+
+// initReportDelay omits the reasons for the waits that ordinarily follow the start of a server.
+const initReportDelay = 5 * time.Second
 
 func newInitCommand() *cobra.Command {
 	var nodeCount int
@@ -37,7 +41,7 @@ Without it, the first write, such as a retried checkout, rules out a restore.`,
 		if err := waitForServers(ctx, metadata, nodeCount); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		result, err := initializeCluster(ctx, metadata, isForRestore)
+		result, err := initializeCluster(ctx, metadata, isForRestore, cmd.ErrOrStderr())
 		if err != nil {
 			return fmt.Errorf("the initialization did not finish, and repeating it is safe: %w", err)
 		}
@@ -73,14 +77,21 @@ func waitForServers(ctx context.Context, metadata *meta.Client, expectedCount in
 	})
 }
 
-func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore bool) (result meta.InitResult, err error) {
+// initializeCluster writes each new reason for a wait to progress.
+func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore bool, progress io.Writer) (result meta.InitResult, err error) {
 	initialize := metadata.Initialize
 	if isForRestore {
 		initialize = metadata.InitializeForRestore
 	}
+	lastReason, startedAt := "", time.Now()
 	err = pollUntil(ctx, func() (bool, error) {
 		result, err = awaitResult(ctx, func(done func(meta.InitResult, error)) { initialize(getTableSpecs(), done) })
-		return ctx.Err() == nil && !errors.Is(err, meta.ErrUnavailable), err
+		isWaiting := errors.Is(err, meta.ErrUnavailable)
+		if isWaiting && time.Since(startedAt) > initReportDelay && err.Error() != lastReason {
+			lastReason = err.Error()
+			fmt.Fprintf(progress, "waiting: %s\n", lastReason)
+		}
+		return ctx.Err() == nil && !isWaiting, err
 	})
 	if err != nil || result.AlreadyInitialized {
 		return result, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,7 @@ func parseJoinAddresses(addresses []string) ([]keyspace.Address, error) {
 	}
 	var seeds []keyspace.Address
 	for _, address := range addresses {
+		address = strings.TrimSpace(address)
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, newUsageError("--join: %v", err)
 		}

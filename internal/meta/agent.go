@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -51,9 +52,9 @@ func (s *Server) CheckReady() error {
 	case a.isDraining.Load():
 		return errors.New("the node is shutting down")
 	case s.getMembership().ClusterID == 0:
-		return errors.New("the node has not joined a cluster; check --join, and run `jorvik init` for a new cluster")
+		return fmt.Errorf("the node has not joined a cluster; %w", cmp.Or(s.client.GetObstacle(), errors.New("check --join, and run `jorvik init` for a new cluster")))
 	}
-	if err := s.host.CheckReadiness(); err != nil {
+	if err := cmp.Or(s.checkClaim(), s.host.CheckReadiness()); err != nil {
 		return err
 	}
 	if a.isRecovered.Load() || a.isLeaderUnreachable.Load() && len(s.host.GetReplicas()) > 0 {
@@ -171,7 +172,7 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 		return
 	}
 	for _, descriptor := range answer.Create {
-		s.createReplica(descriptor)
+		s.createReplica(descriptor, func() {})
 	}
 	for _, descriptor := range answer.Obsolete {
 		s.host.ObserveDescriptor(descriptor)
@@ -190,6 +191,7 @@ func (a *agent) buildReport() nodeReport {
 	host := a.server.host
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
+	report.Seeds = a.server.client.config.Seeds
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}

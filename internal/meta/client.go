@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -44,13 +45,16 @@ type Client struct {
 	loop      loop.Loop
 	locator   *Locator
 	directory directoryCache
+	obstacle  atomic.Pointer[error]
 
 	// The loop owns the remaining fields. calls is sorted by ID.
 	calls     []*call
 	lastID    uint64
 	seedCheck seedCheck
-	// onAnnouncement reports whether to believe an unasked hint.
-	onAnnouncement func(reply) bool
+	// onAnnouncement, unless nil, receives the unasked hints.
+	onAnnouncement func(from keyspace.Address, announcement reply)
+
+	isSelectingCluster, isObstacleLogged bool
 }
 
 // call is a request that is resent until it is answered or its deadline passes.
@@ -77,9 +81,9 @@ func NewClient(config ClientConfig) *Client {
 	}
 	c.locator.versions.Store(&Versions{})
 	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
-	config.Network.Handle(transport.ChannelMetaReply, func(_ keyspace.Address, message []byte) {
+	config.Network.Handle(transport.ChannelMetaReply, func(from keyspace.Address, message []byte) {
 		if decoded, err := decode[reply](message); err == nil {
-			c.loop.Post(func() { c.handleReply(decoded) })
+			c.loop.Post(func() { c.handleReply(from, decoded) })
 		}
 	})
 	if !config.IsDirectoryLazy {
@@ -185,6 +189,9 @@ func (c *Client) resend(open *call) {
 }
 
 func (c *Client) newTimeoutError(open *call) error {
+	if obstacle := c.GetObstacle(); obstacle != nil && open.destination == "" {
+		return fmt.Errorf("%w: %w", ErrUnavailable, obstacle)
+	}
 	if destination := cmp.Or(open.destination, c.locator.getHint().Leader); destination != "" {
 		return fmt.Errorf("%w: no answer from %s", ErrUnavailable, destination)
 	}
@@ -211,12 +218,27 @@ func (c *Client) finishCall(open *call, r reply, err error) {
 	index, _ := c.findCall(open.request.ID)
 	c.calls = slices.Delete(c.calls, index, index+1)
 	open.timer.Stop()
+	if open.destination == "" && err == nil {
+		c.setObstacle(nil)
+	} else if open.destination == "" {
+		c.logObstacle()
+	}
 	open.done(r, err)
 }
 
-func (c *Client) handleReply(r reply) {
-	if r.AnnouncedTo == 0 || c.onAnnouncement != nil && c.onAnnouncement(r) {
+func (c *Client) handleReply(from keyspace.Address, r reply) {
+	switch {
+	case r.AnnouncedTo != 0:
+		if c.onAnnouncement != nil {
+			c.onAnnouncement(from, r)
+		}
+	case c.locator.getHint().ClusterID != 0:
 		c.locator.observe(r.Hint)
+	case r.Hint.Leader != "":
+		c.selectCluster()
+	}
+	if r.Error != nil && errors.Is(r.Error, ErrWrongCluster) {
+		c.setObstacle(r.Error)
 	}
 	index, isFound := c.findCall(r.ID)
 	if !isFound {

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -88,7 +89,7 @@ func (c *Client) requestFetch() {
 // CheckReady returns nil once the directory has been fetched.
 func (c *Client) CheckReady() error {
 	if c.directory.published.Load() == nil {
-		return errors.New("the shard directory has not been fetched; check --join and that `jorvik init` has run")
+		return fmt.Errorf("the shard directory has not been fetched; %w", cmp.Or(c.GetObstacle(), errors.New("check --join and that `jorvik init` has run")))
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta/placement"
@@ -23,7 +25,8 @@ type InitResult struct {
 }
 
 // Initialize makes a cluster of the running servers that the seeds lead to. Unless
-// the cluster exists, every server in any --join list must answer. Repeating it is
+// the cluster exists, every server in any --join list must answer, and the seeds must have run
+// for contactHeartbeats without a contact from another cluster. Repeating it is
 // safe, and completes an interrupted call.
 //
 // It has two commit points. The first voter durably accepts one Membership, which
@@ -59,22 +62,91 @@ type initializer struct {
 
 func (i *initializer) start() {
 	var err error
-	if i.membership, err = i.survey.getMembership(); err != nil {
+	i.membership, err = i.survey.getMembership()
+	switch {
+	case err != nil:
+		i.done(InitResult{}, err)
+	case i.membership.ClusterID != 0:
+		i.resumeCluster()
+	default:
+		i.createCluster()
+	}
+}
+
+// createCluster runs if no server has a cluster. One may still exist, and have yet to contact the seeds.
+func (i *initializer) createCluster() {
+	seeds := i.listSeedServers()
+	if err := cmp.Or(i.checkSeedsAnswer(), checkUnclaimed(seeds)); err != nil {
 		i.done(InitResult{}, err)
 		return
 	}
-	if i.membership.ClusterID != 0 {
-		i.bootstrapVoters(0)
-		return
+	var delay time.Duration
+	for _, seed := range seeds {
+		delay = max(delay, seed.RemainingContactTime)
 	}
-	missing := slices.DeleteFunc(slices.Clone(i.survey.silent), func(address keyspace.Address) bool { return !i.survey.seeds[address] })
-	if len(missing) > 0 || len(i.survey.servers) == 0 {
-		i.done(InitResult{}, fmt.Errorf("%w: no answer from %v; every server in a --join list must be running", ErrUnavailable, missing))
+	if delay > 0 {
+		i.client.loop.After(delay, func() { i.client.startInitializer(i) })
 		return
 	}
 	group := placement.NewMetaDescriptor(i.getNodesWithSeedsFirst())
 	i.membership = Membership{ClusterID: ClusterID(i.client.config.Runtime.Uint64() | 1), InitialGroup: &group}
 	i.bootstrapVoters(0)
+}
+
+// resumeCluster proposes a layout only if the cluster may lack one. The only voter of a
+// group cannot show that, because its disk may be an old copy from a cluster that has grown.
+func (i *initializer) resumeCluster() {
+	group := i.membership.InitialGroup
+	isMember := func(server probeReply) bool {
+		return server.Membership.ClusterID != 0 ||
+			group != nil && slices.ContainsFunc(group.Replicas, func(voter keyspace.Replica) bool { return voter.NodeID == server.Node.ID })
+	}
+	hasJoinedLater := func(server probeReply) bool {
+		return server.Membership.ClusterID != 0 && server.Membership.InitialGroup == nil
+	}
+	switch silenceErr := i.checkSeedsAnswer(); {
+	case !slices.ContainsFunc(i.listSeedServers(), isMember):
+		i.done(InitResult{}, i.addEarlierMembers(fmt.Errorf("%w: the servers in --join are empty, but other servers join through them", ErrUnavailable)))
+	case slices.ContainsFunc(i.survey.servers, hasJoinedLater):
+		i.callLeader(request{Status: true}, nil)
+	case len(group.Replicas) == 1 && silenceErr != nil:
+		i.callLeader(request{Status: true}, silenceErr)
+	default:
+		i.bootstrapVoters(0)
+	}
+}
+
+func (i *initializer) checkSeedsAnswer() error {
+	missing := slices.DeleteFunc(slices.Clone(i.survey.silent), func(address keyspace.Address) bool { return !i.survey.seeds[address] })
+	if len(missing) > 0 || len(i.survey.servers) == 0 {
+		return fmt.Errorf("%w: no answer from %v; every server in a --join list must be running", ErrUnavailable, missing)
+	}
+	return nil
+}
+
+// listSeedServers returns the servers that the client's seeds lead to through --join lists alone.
+func (i *initializer) listSeedServers() (servers []probeReply) {
+	for pending := slices.Clone(i.client.config.Seeds); len(pending) > 0; pending = pending[1:] {
+		answer, hasAnswered := i.survey.answers[pending[0]]
+		if hasAnswered && !slices.ContainsFunc(servers, func(server probeReply) bool { return server.Node == answer.Node }) {
+			servers, pending = append(servers, answer), append(pending, answer.Seeds...)
+		}
+	}
+	return servers
+}
+
+// checkUnclaimed fails if a cluster lists most of seeds as its nodes, because its gateways could then
+// select the new cluster. A minority may be the reused addresses of dead nodes.
+func checkUnclaimed(seeds []probeReply) error {
+	claimed := map[ClusterID][]keyspace.Address{}
+	for _, seed := range seeds {
+		id := seed.Claim.ClusterID
+		if claimed[id] = append(claimed[id], seed.Node.Address); id != 0 && 2*len(claimed[id]) > len(seeds) {
+			return fmt.Errorf("%w: the empty servers %v are nodes of cluster %s: add %s to their --join, or, to create a new cluster, decommission them there and restart them",
+				ErrUnavailable, claimed[id], id, seed.Claim.Sender)
+		}
+	}
+	return nil
 }
 
 // getNodesWithSeedsFirst ignores the client's own seeds, so that the first node
@@ -138,16 +210,29 @@ func (i *initializer) proposeLayout() {
 		nodes = append(nodes, server.Node.toPlacement())
 	}
 	proposal.Shards = placement.NewLayout(nodes, i.tables)
-	i.client.locator.setCluster(proposal.ClusterID)
-	i.client.startCall("", request{Initialize: proposal}, callTimeout, func(r reply, err error) {
-		if members := i.listEarlierMembers(); err != nil && len(members) > 0 {
-			err = fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, proposal.ClusterID)
+	i.callLeader(request{Initialize: proposal}, nil)
+}
+
+// callLeader ends the run with the leader's answer to an Initialize or a Status request.
+// If the call fails, explanation replaces its error unless it is nil.
+func (i *initializer) callLeader(sent request, explanation error) {
+	i.client.locator.setCluster(i.membership.ClusterID)
+	i.client.startCall("", sent, callTimeout, func(r reply, err error) {
+		if err != nil {
+			err = i.addEarlierMembers(cmp.Or(explanation, err))
 		}
 		i.done(InitResult{
-			AlreadyInitialized: r.AlreadyInitialized, ClusterID: proposal.ClusterID,
+			AlreadyInitialized: r.AlreadyInitialized || sent.Status, ClusterID: i.membership.ClusterID,
 			NodeCount: len(r.Status.Nodes), ShardCount: len(r.Status.Shards), IsForRestore: r.Status.IsForRestore,
 		}, err)
 	})
+}
+
+func (i *initializer) addEarlierMembers(err error) error {
+	if members := i.listEarlierMembers(); len(members) > 0 {
+		return fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, i.membership.ClusterID)
+	}
+	return err
 }
 
 // listEarlierMembers returns the servers that had a cluster before this call.

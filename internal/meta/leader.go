@@ -111,6 +111,7 @@ func (l *leader) tick() {
 	l.oracle.Advance()
 	l.advanceVersions()
 	l.announceToSilentNodes()
+	l.contactSilentSeeds()
 	l.updateZoneMetric()
 	l.requestPlan()
 }

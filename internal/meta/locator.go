@@ -105,14 +105,20 @@ func (l *Locator) setVersionsLocked(versions Versions) {
 	l.versions.Store(&versions)
 }
 
-// observe merges what is newer in hint. A locator without a cluster adopts that
-// of the first hint with a leader.
+// adoptCluster observes hint, and first takes its cluster unless the locator has one.
+func (l *Locator) adoptCluster(hint leaderHint) {
+	l.mutex.Lock()
+	if l.hint.ClusterID == 0 {
+		l.adoptClusterLocked(hint.ClusterID)
+	}
+	l.mutex.Unlock()
+	l.observe(hint)
+}
+
+// observe merges what is newer in hint, if it is about the locator's cluster.
 func (l *Locator) observe(hint leaderHint) {
 	var callbacks []func()
 	l.mutex.Lock()
-	if l.hint.ClusterID == 0 && hint.Leader != "" {
-		l.adoptClusterLocked(hint.ClusterID)
-	}
 	if hint.ClusterID != 0 && hint.ClusterID == l.hint.ClusterID {
 		if versions := l.hint.Versions.merge(hint.Versions); versions != l.hint.Versions {
 			l.setVersionsLocked(versions)

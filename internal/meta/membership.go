@@ -10,11 +10,14 @@ import (
 // maxVerifiedSeeds bounds the seeds that a starting node compares its cluster with.
 const maxVerifiedSeeds = 7
 
-// Membership is the cluster that a data directory belongs to. It is set once.
+// Membership is the cluster that a data directory belongs to. Its ClusterID is set once.
 type Membership struct {
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
 	// InitialGroup is the first descriptor of the metadata group, on its members.
 	InitialGroup *keyspace.Descriptor `json:"initial_metadata_group,omitzero"`
+	// IsInitialReplicaPending is set until the replica of InitialGroup is durable. A replica that
+	// is missing later is lost, and an empty one in its place could lead a group of one voter.
+	IsInitialReplicaPending bool `json:"is_initial_replica_pending,omitzero"`
 	// JoinEpoch is the metadata group's epoch when the directory joined an existing cluster.
 	// It keeps the server from helping an older membership of that group to recover (S27).
 	JoinEpoch uint64 `json:"join_epoch,omitzero"`
@@ -22,36 +25,53 @@ type Membership struct {
 
 func (s *Server) getMembership() Membership { return *s.membership.Load() }
 
-// join durably adopts offered unless the node has a cluster, then calls done. It
-// runs on the client's loop.
-func (s *Server) join(offered Membership, done func()) {
-	finish := func() {
-		done()
-		if s.membershipUpdates = s.membershipUpdates[1:]; len(s.membershipUpdates) > 0 {
-			s.client.loop.Post(s.membershipUpdates[0])
-		}
-	}
+// enqueueIdentityUpdate runs update after the earlier ones have called their finish, so that
+// no two calls of SaveIdentity overlap. It runs on the client's loop.
+func (s *Server) enqueueIdentityUpdate(update func(finish func())) {
 	s.membershipUpdates = append(s.membershipUpdates, func() {
-		if s.getMembership().ClusterID != 0 {
-			finish()
-			return
-		}
-		var err error
-		s.client.loop.Background(func() { err = s.config.SaveIdentity(offered, Versions{}) }, func() {
-			if err != nil {
-				s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", offered.ClusterID, err))
-				return
+		update(func() {
+			if s.membershipUpdates = s.membershipUpdates[1:]; len(s.membershipUpdates) > 0 {
+				s.client.loop.Post(s.membershipUpdates[0])
 			}
-			s.membership.Store(&offered)
-			s.client.locator.setCluster(offered.ClusterID)
-			s.config.Logger.Info("joined cluster", "cluster_id", offered.ClusterID.String())
-			s.createInitialReplica()
-			finish()
 		})
 	})
 	if len(s.membershipUpdates) == 1 {
 		s.client.loop.Post(s.membershipUpdates[0])
 	}
+}
+
+// saveMembership runs within an identity update. A failure is fatal, and done is then not called.
+func (s *Server) saveMembership(membership Membership, done func()) {
+	var err error
+	versions := s.recordedVersions
+	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership, versions) }, func() {
+		if err != nil {
+			s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", membership.ClusterID, err))
+			return
+		}
+		s.membership.Store(&membership)
+		done()
+	})
+}
+
+// join durably adopts offered unless the node has a cluster, then calls done. It
+// runs on the client's loop.
+func (s *Server) join(offered Membership, done func()) {
+	offered.IsInitialReplicaPending = offered.InitialGroup != nil
+	s.enqueueIdentityUpdate(func(finish func()) {
+		if s.getMembership().ClusterID != 0 {
+			done()
+			finish()
+			return
+		}
+		s.saveMembership(offered, func() {
+			s.client.locator.setCluster(offered.ClusterID)
+			s.config.Logger.Info("joined cluster", "cluster_id", offered.ClusterID.String())
+			s.createInitialReplica()
+			done()
+			finish()
+		})
+	})
 }
 
 // bootstrap answers with the membership that the node ends up with.
@@ -61,21 +81,33 @@ func (s *Server) bootstrap(offered Membership, respond func(reply)) {
 		respond(newErrorReply(fmt.Errorf("%w: the node at %s changed its identity during the initialization", ErrUnavailable, s.config.Network.LocalAddress())))
 		return
 	}
+	if selected := s.client.locator.getHint().ClusterID; s.getMembership().ClusterID == 0 && selected != 0 && selected != offered.ClusterID {
+		respond(newErrorReply(fmt.Errorf("%w: the node at %s is joining cluster %s; restart it if that cluster is gone", ErrUnavailable, s.config.Network.LocalAddress(), selected)))
+		return
+	}
 	s.join(offered, func() { respond(reply{Probe: probeReply{Membership: s.getMembership()}}) })
 }
 
 // createInitialReplica also runs at every start, since a crash may have come
 // between the membership and the replica.
 func (s *Server) createInitialReplica() {
-	if group := s.getMembership().InitialGroup; group != nil {
-		s.createReplica(*group)
+	membership := s.getMembership()
+	if !membership.IsInitialReplicaPending {
+		return
 	}
+	membership.IsInitialReplicaPending = false
+	s.createReplica(*membership.InitialGroup, func() {
+		s.client.loop.Post(func() { s.enqueueIdentityUpdate(func(finish func()) { s.saveMembership(membership, finish) }) })
+	})
 }
 
-func (s *Server) createReplica(descriptor keyspace.Descriptor) {
+// createReplica calls onDurable on one of the host's loops.
+func (s *Server) createReplica(descriptor keyspace.Descriptor, onDurable func()) {
 	s.host.Bootstrap(descriptor, func(err error) {
 		if err != nil {
 			s.config.Logger.Warn("cannot create replica", "shard", descriptor.ID, "error", err)
+		} else {
+			onDurable()
 		}
 		s.NotifyChange()
 	})
@@ -94,28 +126,31 @@ func (s *Server) getOtherSeeds() []keyspace.Address {
 
 // verifyCluster stops a node whose data directory belongs to another cluster than
 // most of its seeds. It repeats until a seed agrees or the node has become ready.
-func (s *Server) verifyCluster() {
+// If the other cluster's only server is at a peer's address, the node first claims that (checkClaim).
+func (s *Server) verifyCluster(hasClaimed bool) {
 	own, seeds := s.getMembership().ClusterID, s.getOtherSeeds()
 	seeds = seeds[:min(len(seeds), maxVerifiedSeeds)]
 	if own == 0 {
 		return
 	}
 	var matchingCount, foreignCount, answerCount int
-	var foreign ClusterID
+	var foreign leaderHint
 	for _, seed := range seeds {
 		s.client.startCall(seed, request{Locate: &locateRequest{}}, probeTimeout, func(r reply, _ error) {
 			if r.Hint.ClusterID == own {
 				matchingCount++
 			} else if r.Hint.ClusterID != 0 {
-				foreignCount, foreign = foreignCount+1, r.Hint.ClusterID
+				foreignCount, foreign = foreignCount+1, r.Hint
 			}
 			switch answerCount++; {
 			case answerCount < len(seeds) || matchingCount > 0:
+			case !hasClaimed && len(foreign.Members) == 1 && s.announceToMember(foreign.Members[0]):
+				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(true) })
 			case 2*foreignCount > len(seeds):
 				s.config.OnFatal(fmt.Errorf("%w: the data directory belongs to cluster %s, but the servers in --join to cluster %s; correct --join or --data-dir",
-					ErrWrongCluster, own, foreign))
+					ErrWrongCluster, own, foreign.ClusterID))
 			case !s.agent.isRecovered.Load():
-				s.client.loop.After(s.config.HeartbeatInterval, s.verifyCluster)
+				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(false) })
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
@@ -102,7 +103,10 @@ type probeReply struct {
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
 	// AnswersSurveys is false from a version that lacks the Recovery and Inspect requests.
-	AnswersSurveys bool `json:",omitzero"`
+	AnswersSurveys bool         `json:",omitzero"`
+	Claim          addressClaim `json:",omitzero"`
+	// RemainingContactTime is positive while a running cluster may have yet to contact this process.
+	RemainingContactTime time.Duration `json:",omitzero"`
 }
 
 type heartbeat struct {
@@ -124,6 +128,8 @@ type heartbeat struct {
 }
 
 type nodeReport struct {
+	// Seeds is the node's --join list.
+	Seeds    []keyspace.Address `json:",omitzero"`
 	IsReady  bool
 	Replicas []replicaReport
 	Health   healthReport       `json:",omitzero"`

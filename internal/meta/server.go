@@ -21,6 +21,9 @@ const (
 	// searcherExpiry is how long a server that searched for the leader is named in probes.
 	searcherExpiry   = 10 * time.Second
 	maxSearcherCount = 1 << 13
+	// contactHeartbeats is the number of heartbeat intervals within which a running cluster contacts a new
+	// process at the address of a node or a seed. It allows one lost message or one SYN retransmission.
+	contactHeartbeats = 2.5
 )
 
 // ServerConfig configures a Server.
@@ -54,10 +57,13 @@ type Server struct {
 	client *Client
 	host   *replica.Host
 	agent  agent
+	// contactDeadline is contactHeartbeats after Start.
+	contactDeadline time.Duration
 
 	machine    atomic.Pointer[machine]
 	oracle     atomic.Pointer[tso.Oracle]
 	membership atomic.Pointer[Membership]
+	claim      atomic.Pointer[addressClaim]
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
 	// The client's loop also owns these.
@@ -85,13 +91,14 @@ func NewServer(config ServerConfig) *Server {
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
+	s.contactDeadline = s.config.Runtime.Now() + time.Duration(contactHeartbeats*float64(s.config.HeartbeatInterval))
 	host.StartRecovery(recoveryCluster{s.client})
 	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
 		// Decoding here would grow the stack of every connection's goroutine.
 		s.client.loop.Post(func() { s.handleRequest(from, message) })
 	})
 	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
-		if oracle := s.oracle.Load(); oracle != nil {
+		if oracle := s.oracle.Load(); oracle != nil && s.checkClaim() == nil {
 			oracle.HandleRequest(from, message)
 		}
 	})
@@ -107,9 +114,9 @@ func (s *Server) Start(host *replica.Host) {
 		s.postToLeader(func(l *leader) { l.handleDisconnect(peer) })
 	})
 	s.client.loop.Post(func() {
-		s.client.onAnnouncement = s.isAnnouncementCredible
+		s.client.onAnnouncement = s.handleAnnouncement
 		s.createInitialReplica()
-		s.verifyCluster()
+		s.verifyCluster(false)
 		s.agent.start()
 	})
 }
@@ -132,6 +139,10 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	respond := func(answer reply) { s.sendReply(from, r, answer) }
 	if id := s.getMembership().ClusterID; id != 0 && r.ClusterID != 0 && r.ClusterID != id {
 		respond(newErrorReply(fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, s.config.Network.LocalAddress(), id, r.ClusterID)))
+		return
+	}
+	if err := s.checkClaim(); err != nil && !r.isToSeed() {
+		respond(newErrorReply(err))
 		return
 	}
 	if r.Locate != nil && r.Locate.IsServer {
@@ -191,6 +202,7 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: s.client.config.Version},
 		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
+		Claim: s.getClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
 	}}
 }
 

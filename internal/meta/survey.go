@@ -12,10 +12,13 @@ import (
 const probeTimeout = 3 * time.Second
 
 // survey is the result of probing the seeds, and every server that they name,
-// transitively. It needs no metadata group.
+// transitively. It needs no metadata group. Where a cluster's server names an address
+// that another cluster has reused, that address counts as silent.
 type survey struct {
 	// servers holds one answer per node, sorted by address.
 	servers []probeReply
+	// answers holds the same answers by the address that was probed.
+	answers map[keyspace.Address]probeReply
 	// seeds holds the addresses that the client or any server lists in --join.
 	seeds map[keyspace.Address]bool
 	// silent holds the sorted addresses that did not answer.
@@ -23,17 +26,18 @@ type survey struct {
 }
 
 func (c *Client) runSurvey(done func(survey)) {
-	result := survey{seeds: map[keyspace.Address]bool{}}
+	result := survey{seeds: map[keyspace.Address]bool{}, answers: map[keyspace.Address]probeReply{}}
 	isProbed := map[keyspace.Address]bool{}
 	openCount := 0
-	var probeAll func(addresses []keyspace.Address, areSeeds bool)
-	handleAnswer := func(address keyspace.Address, answer probeReply, err error) {
+	var probeAll func(addresses []keyspace.Address, areSeeds bool, expected ClusterID)
+	handleAnswer := func(address keyspace.Address, expected ClusterID, answer probeReply, err error) {
 		if err != nil {
 			result.silent = append(result.silent, address)
 		} else {
-			result.servers = append(result.servers, answer)
-			probeAll(answer.Seeds, true)
-			probeAll(answer.Peers, false)
+			result.servers, result.answers[address] = append(result.servers, answer), answer
+			expected = cmp.Or(expected, answer.Membership.ClusterID)
+			probeAll(answer.Seeds, true, expected)
+			probeAll(answer.Peers, false, expected)
 		}
 		if openCount--; openCount == 0 {
 			result.addUnansweredPeers()
@@ -43,17 +47,17 @@ func (c *Client) runSurvey(done func(survey)) {
 			done(result)
 		}
 	}
-	probeAll = func(addresses []keyspace.Address, areSeeds bool) {
+	probeAll = func(addresses []keyspace.Address, areSeeds bool, expected ClusterID) {
 		for _, address := range addresses {
 			result.seeds[address] = result.seeds[address] || areSeeds
 			if !isProbed[address] {
 				isProbed[address] = true
 				openCount++
-				c.startCall(address, request{Probe: true}, probeTimeout, func(r reply, err error) { handleAnswer(address, r.Probe, err) })
+				c.startCall(address, request{ClusterID: expected, Probe: true}, probeTimeout, func(r reply, err error) { handleAnswer(address, expected, r.Probe, err) })
 			}
 		}
 	}
-	if probeAll(c.config.Seeds, true); openCount == 0 {
+	if probeAll(c.config.Seeds, true, 0); openCount == 0 {
 		done(result)
 	}
 }

@@ -48,13 +48,18 @@ func (c *Client) GetGatewayVersion() keyspace.ClusterVersion {
 // recordVersions writes newly learned versions to the data directory, so that the server
 // enforces them from its next start on. It runs on the client's loop.
 func (s *Server) recordVersions() {
-	membership, versions := s.getMembership(), s.client.locator.getVersions()
-	if membership.ClusterID == 0 || versions == s.recordedVersions || s.isRecordingVersions {
+	versions := s.client.locator.getVersions()
+	if s.getMembership().ClusterID == 0 || versions == s.recordedVersions || s.isRecordingVersions {
 		return
 	}
 	s.isRecordingVersions = true
+	s.enqueueIdentityUpdate(func(finish func()) { s.saveVersions(versions, finish) })
+}
+
+func (s *Server) saveVersions(versions Versions, done func()) {
 	var err error
-	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership, versions) }, func() {
+	s.client.loop.Background(func() { err = s.config.SaveIdentity(s.getMembership(), versions) }, func() {
+		defer done()
 		s.isRecordingVersions = false
 		if err != nil {
 			s.config.Logger.Warn("cannot record the cluster version; the next heartbeat repeats it", "error", err)

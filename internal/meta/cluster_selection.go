@@ -1,0 +1,139 @@
+package meta
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const (
+	// selectionTimeout is the wait for a silent seed, unless most seeds have named one cluster.
+	selectionTimeout    = time.Second
+	selectionRetryDelay = 250 * time.Millisecond
+)
+
+// seedAnswers holds the replies to one probe of each seed.
+type seedAnswers struct {
+	seeds   []keyspace.Address
+	replies map[keyspace.Address]reply
+}
+
+// selectCluster gives the locator the cluster that the seeds identify, or reports why they
+// identify none. The next hint with a leader repeats it. It runs on the loop.
+func (c *Client) selectCluster() {
+	if c.isSelectingCluster || len(c.config.Seeds) == 0 {
+		return
+	}
+	c.isSelectingCluster = true
+	answers := seedAnswers{seeds: slices.Compact(slices.Sorted(slices.Values(c.config.Seeds))), replies: map[keyspace.Address]reply{}}
+	openCount := len(answers.seeds)
+	for _, seed := range answers.seeds {
+		c.startCall(seed, request{Probe: true}, selectionTimeout, func(r reply, err error) {
+			if openCount--; err == nil {
+				answers.replies[seed] = r
+			}
+			switch {
+			case c.locator.getHint().ClusterID != 0:
+			case 2*len(answers.groupByCluster()[r.Probe.Membership.ClusterID]) > len(answers.seeds):
+				c.finishSelection(r.Hint, nil)
+			case openCount == 0:
+				c.selectWithoutMajority(answers)
+			}
+		})
+	}
+}
+
+// selectWithoutMajority accepts a cluster only if no seed has another. Only the members of
+// the metadata group know all nodes, so it asks the leader about the silent seeds.
+func (c *Client) selectWithoutMajority(answers seedAnswers) {
+	hint, err := answers.findOnlyCluster()
+	if err != nil || hint.ClusterID == 0 {
+		c.finishSelection(hint, err)
+		return
+	}
+	if err = answers.checkSilentSeeds(hint.ClusterID, nil); err == nil || hint.Leader == "" {
+		c.finishSelection(hint, err)
+		return
+	}
+	c.startCall(hint.Leader, request{ClusterID: hint.ClusterID, Probe: true}, selectionTimeout, func(r reply, _ error) {
+		c.finishSelection(hint, answers.checkSilentSeeds(hint.ClusterID, r.Probe.Peers))
+	})
+}
+
+func (c *Client) finishSelection(hint leaderHint, err error) {
+	if c.setObstacle(err); err == nil {
+		c.locator.adoptCluster(hint)
+	} else {
+		c.logObstacle()
+	}
+	c.loop.After(selectionRetryDelay, func() { c.isSelectingCluster = false })
+}
+
+// groupByCluster returns the advertised addresses of each cluster's seeds, so that a server with two names counts once.
+func (a seedAnswers) groupByCluster() map[ClusterID][]keyspace.Address {
+	groups := map[ClusterID][]keyspace.Address{}
+	for _, seed := range a.seeds {
+		server := a.replies[seed].Probe
+		if id := server.Membership.ClusterID; id != 0 && !slices.Contains(groups[id], server.Node.Address) {
+			groups[id] = append(groups[id], server.Node.Address)
+		}
+	}
+	return groups
+}
+
+// findOnlyCluster returns the seeds' newest hint, which is zero if none has a cluster.
+func (a seedAnswers) findOnlyCluster() (newest leaderHint, err error) {
+	if groups := a.groupByCluster(); len(groups) > 1 {
+		var descriptions []string
+		for _, id := range slices.Sorted(maps.Keys(groups)) {
+			descriptions = append(descriptions, fmt.Sprintf("cluster %s at %v", id, groups[id]))
+		}
+		return leaderHint{}, fmt.Errorf("%w: no cluster has most of the servers in --join, which lead to %s; correct --join, or the --join and --data-dir of those servers",
+			ErrWrongCluster, strings.Join(descriptions, " and "))
+	}
+	for _, seed := range a.seeds {
+		if r := a.replies[seed]; r.Probe.Membership.ClusterID != 0 && r.Hint.Term >= newest.Term {
+			newest = r.Hint
+		}
+	}
+	return newest, nil
+}
+
+// checkSilentSeeds fails if another cluster may have more of the seeds than cluster id, or as many
+// while another cluster claims one of them. A silent seed counts for id if it is one of its nodes.
+func (a seedAnswers) checkSilentSeeds(id ClusterID, nodes []keyspace.Address) error {
+	isClaimed := false
+	for seed, r := range a.replies {
+		server := r.Probe
+		isClaimed = isClaimed || server.Claim.ClusterID != 0 && server.Claim.ClusterID != id
+		if server.Membership.ClusterID != id {
+			continue
+		}
+		nodes = append(nodes, server.Peers...)
+		if seed != server.Node.Address {
+			// The seeds are not advertised addresses, and a server knows other names only from its own --join.
+			nodes = append(nodes, server.Seeds...)
+		}
+	}
+	answering := a.groupByCluster()[id]
+	ownCount := len(answering)
+	var unknown []keyspace.Address
+	for _, seed := range a.seeds {
+		switch _, hasAnswered := a.replies[seed]; {
+		case hasAnswered:
+		case slices.Contains(nodes, seed):
+			ownCount++
+		default:
+			unknown = append(unknown, seed)
+		}
+	}
+	if ownCount > len(unknown) || ownCount == len(unknown) && !isClaimed {
+		return nil
+	}
+	return fmt.Errorf("--join leads to cluster %s at %v, but there is no answer from %v, which are not known as its nodes and may belong to another cluster; start them, or remove them from --join",
+		id, answering, unknown)
+}
