@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/dialing"
 )
 
 const (
@@ -49,8 +50,7 @@ func newGateway(client *Client, address string) (*gateway, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, err
 	}
-	// The passthrough scheme resolves the host name again on every reconnect.
-	connection, err := grpc.NewClient("passthrough:///"+address, client.config.GetDialOptions()...)
+	connection, err := dialing.NewGRPCClient(address, client.config.GetDialOptions()...)
 	if err != nil {
 		return nil, err
 	}

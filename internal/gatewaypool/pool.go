@@ -17,6 +17,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/dialing"
 )
 
 const (
@@ -50,7 +51,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	pool := &Pool{}
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
-			connection, err := grpc.NewClient("passthrough:///"+address, config.GetDialOptions()...)
+			connection, err := dialing.NewGRPCClient(address, config.GetDialOptions()...)
 			if err != nil {
 				pool.Close()
 				return nil, fmt.Errorf("gateway %s: %w", address, err)

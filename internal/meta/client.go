@@ -61,11 +61,11 @@ type Client struct {
 type call struct {
 	request request
 	// destination is empty for the leader.
-	destination keyspace.Address
-	deadline    time.Duration
-	resendDelay time.Duration
-	timer       loop.Timer
-	done        func(reply, error)
+	destination       keyspace.Address
+	timeout, deadline time.Duration
+	resendDelay       time.Duration
+	timer             loop.Timer
+	done              func(reply, error)
 }
 
 // NewClient returns the process's client, which takes transport.ChannelMetaReply.
@@ -143,7 +143,7 @@ func (c *Client) startCall(destination keyspace.Address, r request, timeout time
 	}
 	c.lastID++
 	r.ID, r.Version = c.lastID, c.config.Version
-	started := &call{request: r, destination: destination, deadline: c.config.Runtime.Now() + timeout, done: done}
+	started := &call{request: r, destination: destination, timeout: timeout, deadline: c.config.Runtime.Now() + timeout, done: done}
 	started.resendDelay = c.getFirstResendDelay(started)
 	c.calls = append(c.calls, started)
 	c.send(started)
@@ -177,6 +177,10 @@ func (c *Client) send(open *call) {
 }
 
 func (c *Client) resend(open *call) {
+	// A command makes most calls only once, so a slow nameserver must not use up their timeouts.
+	if inspector, isInspector := c.config.Network.(transport.LookupInspector); isInspector && inspector.HasFirstLookup() {
+		open.deadline = c.config.Runtime.Now() + maxResendDelay + open.timeout
+	}
 	if c.config.Runtime.Now() >= open.deadline {
 		c.finishCall(open, reply{}, c.newTimeoutError(open))
 		return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const (
@@ -18,8 +19,10 @@ const (
 
 // seedAnswers holds the replies to one probe of each seed.
 type seedAnswers struct {
-	seeds   []keyspace.Address
-	replies map[keyspace.Address]reply
+	// seeds has each IP address of a name for several servers, and joinEntries the entry of --join for each seed.
+	seeds       []keyspace.Address
+	joinEntries map[keyspace.Address]keyspace.Address
+	replies     map[keyspace.Address]reply
 }
 
 // selectCluster gives the locator the cluster that the seeds identify, or reports why they
@@ -29,7 +32,13 @@ func (c *Client) selectCluster() {
 		return
 	}
 	c.isSelectingCluster = true
-	answers := seedAnswers{seeds: slices.Compact(slices.Sorted(slices.Values(c.config.Seeds))), replies: map[keyspace.Address]reply{}}
+	answers := seedAnswers{joinEntries: map[keyspace.Address]keyspace.Address{}, replies: map[keyspace.Address]reply{}}
+	for _, entry := range c.config.Seeds {
+		for _, seed := range transport.ExpandSeed(c.config.Network, entry) {
+			answers.joinEntries[seed] = entry
+		}
+	}
+	answers.seeds = slices.Sorted(maps.Keys(answers.joinEntries))
 	openCount := len(answers.seeds)
 	for _, seed := range answers.seeds {
 		c.startCall(seed, request{Probe: true}, selectionTimeout, func(r reply, err error) {
@@ -114,7 +123,7 @@ func (a seedAnswers) checkSilentSeeds(id ClusterID, nodes []keyspace.Address) er
 			continue
 		}
 		nodes = append(nodes, server.Peers...)
-		if seed != server.Node.Address {
+		if a.joinEntries[seed] != server.Node.Address {
 			// The seeds are not advertised addresses, and a server knows other names only from its own --join.
 			nodes = append(nodes, server.Seeds...)
 		}
@@ -125,7 +134,7 @@ func (a seedAnswers) checkSilentSeeds(id ClusterID, nodes []keyspace.Address) er
 	for _, seed := range a.seeds {
 		switch _, hasAnswered := a.replies[seed]; {
 		case hasAnswered:
-		case slices.Contains(nodes, seed):
+		case slices.Contains(nodes, seed) || slices.Contains(nodes, a.joinEntries[seed]):
 			ownCount++
 		default:
 			unknown = append(unknown, seed)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const probeTimeout = 3 * time.Second
@@ -35,6 +36,7 @@ func (c *Client) runSurvey(done func(survey)) {
 			result.silent = append(result.silent, address)
 		} else {
 			result.servers, result.answers[address] = append(result.servers, answer), answer
+			probeAll(transport.ExpandSeed(c.config.Network, address), false, expected)
 			expected = cmp.Or(expected, answer.Membership.ClusterID)
 			probeAll(answer.Seeds, true, expected)
 			probeAll(answer.Peers, false, expected)

@@ -167,3 +167,8 @@ func (m *Monitor) SetMinVersions(server, client keyspace.ClusterVersion) {
 		filter.SetMinVersions(server, client)
 	}
 }
+
+// ExpandSeed implements transport.SeedExpander.
+func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
+	return transport.ExpandSeed(m.Network, seed)
+}

@@ -116,7 +116,7 @@ func TestInitializeRefusesADecommissionedSeedThatTheClusterStillJoinsThrough(t *
 }
 
 func (c *cluster) decommissionAndStop(s *server) {
-	require.NoError(c.t, c.awaitError(func(done func(error)) { c.metadata.Decommission(s.Address(), done) }))
+	c.decommission(s)
 	_, err := awaitResult(c, func(done func(meta.DecommissionProgress, error)) {
 		c.metadata.WaitForDecommission(s.Address(), func(meta.DecommissionProgress) {}, done)
 	})
@@ -312,5 +312,32 @@ func TestCommandsIgnoreAnotherClusterAtAFormerNodesAddress(t *testing.T) {
 		require.True(t, result.AlreadyInitialized)
 		serverCount, _ := awaitResult(c, func(done func(int, error)) { c.metadata.CountServers(func(count int) { done(count, nil) }) })
 		require.Equal(t, 3, serverCount)
+	})
+}
+
+// sharedNameNetwork has the name "all" for servers, and reaches the first of them through it.
+type sharedNameNetwork struct {
+	transport.Network
+	servers []keyspace.Address
+}
+
+func (n sharedNameNetwork) ExpandSeed(keyspace.Address) []keyspace.Address { return n.servers }
+
+func (n sharedNameNetwork) SendToSeed(seed keyspace.Address, channel transport.Channel, message []byte) {
+	if seed == "all" {
+		seed = n.servers[0]
+	}
+	n.Send(seed, channel, message)
+}
+
+func TestProcessesSelectTheClusterOfMostAddressesOfAName(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.moveToOtherCluster(c.servers[0])
+		process := c.AddHost("second-gateway").Start()
+		client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: sharedNameNetwork{process, c.seeds}, Seeds: []keyspace.Address{"all"}})
+		status, err := awaitResult(c, client.GetStatus)
+		require.NoError(t, err)
+		require.Equal(t, c.getStatus().ClusterID, status.ClusterID)
 	})
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,19 +75,6 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	defer idleChecks.Stop()
 	c.sendFrames(queue, idleChecks.C)
 	return c.getFailure()
-}
-
-// dial resolves address anew, and returns a connection to whichever server answers.
-func (t *TCP) dial(address keyspace.Address, own Hello) (*connection, endpoint, error) {
-	ctx, cancel := context.WithTimeout(t.context, dialTimeout)
-	defer cancel()
-	socket, err := t.config.Dial(ctx, "tcp", string(address))
-	if err != nil {
-		return nil, endpoint{}, fmt.Errorf("%w: %w", errNotConnected, err)
-	}
-	c := t.newConnection(socket)
-	acceptor, err := c.greetAcceptor(own)
-	return c, acceptor, err
 }
 
 func (t *TCP) dropFrames(peer keyspace.Address, frames []frame, err error) {

@@ -17,13 +17,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/jorvik-market/jorvik/internal/dialing"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 // clientPrefix starts the name of a process that has no listener.
 const clientPrefix = "client/"
 
-// DialFunc resolves address and opens a socket to it.
+// DialFunc opens a socket to address.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Config configures a TCP network. Zero sizes and durations get defaults.
@@ -38,6 +39,8 @@ type Config struct {
 	OnAddressInUse func(error)
 	// Dial defaults to net.Dialer.DialContext.
 	Dial DialFunc
+	// Resolve defaults to dialing.ResolveAddress. If only Dial is set, that receives the names.
+	Resolve dialing.ResolveFunc
 	// TLS serves both ends of a connection. Nil means plaintext.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -68,6 +71,7 @@ type TCP struct {
 
 	incarnation       incarnation
 	ownAddressChecked chan struct{}
+	firstLookupCount  atomic.Int64
 
 	mutex               sync.RWMutex
 	queues              map[route]*sendQueue
@@ -76,6 +80,7 @@ type TCP struct {
 	// owners has the process that the last dial of each server's address reached.
 	owners  map[keyspace.Address]incarnation
 	aliases map[keyspace.Address]alias
+	lookups map[keyspace.Address]lookupResult
 }
 
 // route identifies one of the at most two connections to a peer in one direction.
@@ -89,6 +94,11 @@ func NewTCP(config Config) *TCP {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.QueueSize = cmp.Or(config.QueueSize, 32<<20)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	if config.Resolve == nil && config.Dial == nil {
+		config.Resolve = dialing.ResolveAddress
+	} else if config.Resolve == nil {
+		config.Resolve = func(_ context.Context, address string) ([]string, error) { return []string{address}, nil }
+	}
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
@@ -103,6 +113,7 @@ func NewTCP(config Config) *TCP {
 		accepted: map[route]*connection{},
 		owners:   map[keyspace.Address]incarnation{},
 		aliases:  map[keyspace.Address]alias{},
+		lookups:  map[keyspace.Address]lookupResult{},
 
 		incarnation:       incarnation(mathrand.Uint64() | 1),
 		ownAddressChecked: make(chan struct{}),

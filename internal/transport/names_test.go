@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/dialing"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+const sharedName = "all:1"
+
+// newResolveFunc resolves sharedName to addresses.
+func newResolveFunc(addresses ...string) dialing.ResolveFunc {
+	return func(_ context.Context, address string) ([]string, error) {
+		if address == sharedName {
+			return addresses, nil
+		}
+		return []string{address}, nil
+	}
+}
+
+func TestSeedNameSkipsDeadAndPausedAddresses(t *testing.T) {
+	server, paused := startServer(t, Config{}), freeporttest.Listen(t)
+	defer paused.Close()
+	sender := startPeer(t, Config{
+		Resolve: newResolveFunc("dead:1", paused.Addr().String(), string(server.LocalAddress())),
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == "dead:1" {
+				return dialUntilCancelled(ctx, network, address)
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	})
+	sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
+	require.Equal(t, sender.LocalAddress(), receiveValue(t, server.messages).from)
+}
+
+func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
+	first, second := startServer(t, Config{}), startServer(t, Config{})
+	sender := startPeer(t, Config{Resolve: newResolveFunc(string(first.LocalAddress()), string(second.LocalAddress()))})
+	for _, server := range []*testPeer{first, second} {
+		sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
+		receiveValue(t, server.messages)
+		time.Sleep(aliasLifetime)
+	}
+	require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
+}
