@@ -89,7 +89,7 @@ func testRollingUpgrade(t *testing.T, from release, released string) {
 		s.restart("server-1")
 		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 		defer cancel()
-		require.ErrorContains(t, s.WaitUntilReady(ctx, "server-1"), fmt.Sprintf("it has format version 3, but this binary reads only up to %d", from.version))
+		require.ErrorContains(t, s.WaitUntilReady(ctx, "server-1"), fmt.Sprintf(" has format version 3, but this binary reads only up to %d", from.version))
 		require.NoError(t, s.SetBinary("server-1", *binaryPath))
 		s.restartAndWait("server-1")
 	})
@@ -112,7 +112,7 @@ func testRollingUpgradeOfServersBeforeGateways(t *testing.T, from release, relea
 		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
 		status := s.waitForUpgradeStatus(latestVersion, from.version, oldGatewayBlocker)
 		for _, node := range status.Nodes {
-			require.EqualValues(t, 2, node.Version, node.Address)
+			require.Equal(t, latestVersion, node.Version, node.Address)
 		}
 
 		// A machine that is rolled back has the old binary and the identity of a registered server.
