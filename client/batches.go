@@ -14,48 +14,83 @@ import (
 // per ID, in their order, and repeats those that are refused or unanswered until Config.Timeout.
 // The ErrorCode of a result whose effect is then unknown is codes.Unavailable.
 func (c *Client) BatchCaptureOrders(ctx context.Context, orderIDs []string) ([]*jorvikv1.BatchResult, error) {
-	return c.runBatch(ctx, orderIDs, func(ctx context.Context, remaining []string) ([]*jorvikv1.BatchResult, error) {
-		response, err := c.orderService.BatchCaptureOrders(ctx, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: remaining}, writeCall{})
+	return c.runBatch(ctx, jorvikv1.OrderService_CaptureOrder_FullMethodName, orderIDs, func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
+		response, err := c.orderService.BatchCaptureOrders(ctx, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: remaining}, option)
 		return response.GetResults(), err
 	})
 }
 
 // BatchCancelOrders is BatchCaptureOrders for CancelOrder.
 func (c *Client) BatchCancelOrders(ctx context.Context, orderIDs []string) ([]*jorvikv1.BatchResult, error) {
-	return c.runBatch(ctx, orderIDs, func(ctx context.Context, remaining []string) ([]*jorvikv1.BatchResult, error) {
-		response, err := c.orderService.BatchCancelOrders(ctx, &jorvikv1.BatchCancelOrdersRequest{OrderIds: remaining}, writeCall{})
+	return c.runBatch(ctx, jorvikv1.OrderService_CancelOrder_FullMethodName, orderIDs, func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
+		response, err := c.orderService.BatchCancelOrders(ctx, &jorvikv1.BatchCancelOrdersRequest{OrderIds: remaining}, option)
 		return response.GetResults(), err
 	})
 }
 
-func (c *Client) runBatch(ctx context.Context, orderIDs []string, send func(context.Context, []string) ([]*jorvikv1.BatchResult, error)) ([]*jorvikv1.BatchResult, error) {
+type batchSender func(ctx context.Context, orderIDs []string, option writeCall) ([]*jorvikv1.BatchResult, error)
+
+// runBatch sends orderIDs, each of which gets the answer of singleMethod.
+func (c *Client) runBatch(ctx context.Context, singleMethod string, orderIDs []string, send batchSender) ([]*jorvikv1.BatchResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	results, err := send(ctx, orderIDs)
-	isOpen := func(result *jorvikv1.BatchResult) bool { return c.canRetry(codes.Code(result.ErrorCode), 1) }
-	for failureCount := 1; slices.ContainsFunc(results, isOpen) && sleep(ctx, getBackoff(codes.ResourceExhausted, failureCount)); failureCount++ {
-		var indexes []int
-		var remaining []string
-		for index, result := range results {
-			if isOpen(result) {
-				indexes, remaining = append(indexes, index), append(remaining, result.OrderId)
-			}
-		}
-		repeated, err := send(ctx, remaining)
-		if err != nil || len(repeated) != len(remaining) {
+	batch := batchCall{client: c, orderIDs: orderIDs, results: make([]*jorvikv1.BatchResult, len(orderIDs)), isAmbiguous: make([]bool, len(orderIDs))}
+	if err := batch.sendOpenOrders(ctx, send); err != nil {
+		return nil, err
+	}
+	for failureCount := 1; slices.ContainsFunc(batch.results, batch.isOpen) && sleep(ctx, getBackoff(codes.ResourceExhausted, failureCount)); failureCount++ {
+		if batch.sendOpenOrders(ctx, send) != nil {
 			break
 		}
-		for position, index := range indexes {
-			results[index] = repeated[position]
-		}
 	}
-	// A later refusal says nothing about an earlier send, of which the stub may have made several.
-	for _, result := range results {
-		if isOpen(result) {
+	for index, result := range batch.results {
+		// Every gateway refuses a malformed ID.
+		code := codes.Code(result.ErrorCode)
+		isSettled := code == codes.OK || code == codes.InvalidArgument || settlesEarlierSends(singleMethod, code)
+		if batch.isOpen(result) || batch.isAmbiguous[index] && !isSettled {
 			result.ErrorCode = int32(codes.Unavailable)
 		}
 	}
-	return results, err
+	return batch.results, nil
+}
+
+// batchCall is the state of a batch across its sends. Its slices have an element for each order.
+type batchCall struct {
+	client      *Client
+	orderIDs    []string
+	results     []*jorvikv1.BatchResult
+	isAmbiguous []bool // A send was neither refused nor answered, and so may take effect.
+}
+
+func (b *batchCall) isOpen(result *jorvikv1.BatchResult) bool {
+	return result == nil || b.client.canRetry(codes.Code(result.ErrorCode), 1)
+}
+
+func (b *batchCall) sendOpenOrders(ctx context.Context, send batchSender) error {
+	var indexes []int
+	var remaining []string
+	for index, result := range b.results {
+		if b.isOpen(result) {
+			indexes, remaining = append(indexes, index), append(remaining, b.orderIDs[index])
+		}
+	}
+	var isAmbiguous bool
+	results, err := send(ctx, remaining, writeCall{isAmbiguous: &isAmbiguous})
+	if err == nil && len(results) != len(remaining) {
+		isAmbiguous, err = true, wrapUnknown(newResultCountError(len(results), len(remaining)))
+	}
+	for position, index := range indexes {
+		b.isAmbiguous[index] = b.isAmbiguous[index] || isAmbiguous
+		if err == nil {
+			code := codes.Code(results[position].ErrorCode)
+			b.results[index], b.isAmbiguous[index] = results[position], b.isAmbiguous[index] || code != codes.OK && mayTakeEffect(code)
+		}
+	}
+	return err
+}
+
+func newResultCountError(resultCount, requestCount int) error {
+	return status.Errorf(codes.Internal, "the gateway gave %d results for %d requests", resultCount, requestCount)
 }
 
 func (c *Client) captureTogether(ctx context.Context, orderIDs []string) ([]answer[*jorvikv1.Order], error) {

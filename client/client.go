@@ -100,10 +100,10 @@ func New(config Config) (*Client, error) {
 	c.orderService = jorvikv1.NewOrderServiceClient(retryingConnection{c})
 	c.catalogService = jorvikv1.NewCatalogServiceClient(retryingConnection{c})
 	c.adminService = jorvikv1.NewAdminServiceClient(retryingConnection{c})
-	c.captures.initialize(c, true, c.captureAlone, c.captureTogether)
-	c.cancellations.initialize(c, true, c.cancelAlone, c.cancelTogether)
-	c.reads.initialize(c, false, c.readAlone, c.readTogether)
-	c.itemReads.initialize(c, false, c.getItemAlone, c.getItemsTogether)
+	c.captures.initialize(c, jorvikv1.OrderService_CaptureOrder_FullMethodName, c.captureAlone, c.captureTogether)
+	c.cancellations.initialize(c, jorvikv1.OrderService_CancelOrder_FullMethodName, c.cancelAlone, c.cancelTogether)
+	c.reads.initialize(c, "", c.readAlone, c.readTogether)
+	c.itemReads.initialize(c, "", c.getItemAlone, c.getItemsTogether)
 	for _, address := range config.Addresses {
 		gateway, err := newGateway(c, address)
 		if err != nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,9 @@ const (
 // coalescer lets concurrent calls of one kind share a message, which costs a gateway far less than
 // one each. The shared send is never retried: a call that it does not settle is sent alone.
 type coalescer[Request, Response any] struct {
-	client  *Client
-	isWrite bool
+	client *Client
+	// writeMethod is the method of sendAlone, or empty for a read.
+	writeMethod string
 	// sendAlone has the retries of any other call.
 	sendAlone func(context.Context, Request) (Response, error)
 	// sendTogether returns one answer per request.
@@ -54,10 +54,10 @@ type sharedSend[Request, Response any] struct {
 	done    chan struct{}
 }
 
-func (c *coalescer[Request, Response]) initialize(client *Client, isWrite bool, sendAlone func(context.Context, Request) (Response, error),
+func (c *coalescer[Request, Response]) initialize(client *Client, writeMethod string, sendAlone func(context.Context, Request) (Response, error),
 	sendTogether func(context.Context, []Request) ([]answer[Response], error),
 ) {
-	c.client, c.isWrite, c.sendAlone, c.sendTogether = client, isWrite, sendAlone, sendTogether
+	c.client, c.writeMethod, c.sendAlone, c.sendTogether = client, writeMethod, sendAlone, sendTogether
 }
 
 func (c *coalescer[Request, Response]) call(ctx context.Context, request Request) (Response, error) {
@@ -66,6 +66,8 @@ func (c *coalescer[Request, Response]) call(ctx context.Context, request Request
 	if soloUntil := c.soloUntil.Load(); delay == 0 || c.client.config.DisableRetries || ctx.Err() != nil || soloUntil != nil && time.Now().Before(*soloUntil) {
 		return c.sendAlone(ctx, request)
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
+	defer cancel()
 	shared, index := c.join(request, delay)
 	var first answer[Response]
 	select {
@@ -83,8 +85,8 @@ func (c *coalescer[Request, Response]) call(ctx context.Context, request Request
 		sleep(ctx, getBackoff(code, 1))
 	}
 	response, err := c.sendAlone(ctx, request)
-	if err != nil && c.isWrite && !isRefusal(code) && !isFinalAnswer(status.Code(err)) && !errors.Is(err, ErrUnknown) {
-		err = wrapUnknown(err)
+	if c.writeMethod != "" && mayTakeEffect(code) {
+		err = wrapUnlessSettled(c.writeMethod, err)
 	}
 	return response, err
 }
@@ -115,7 +117,7 @@ func (c *coalescer[Request, Response]) send(shared *sharedSend[Request, Response
 	case code == codes.DeadlineExceeded || code == codes.Unimplemented || code == codes.PermissionDenied:
 		c.soloUntil.Store(new(time.Now().Add(soloDuration)))
 	case code == codes.OK && len(shared.answers) != len(shared.requests):
-		shared.err = status.Errorf(codes.Internal, "the gateway gave %d results for %d requests", len(shared.answers), len(shared.requests))
+		shared.err = newResultCountError(len(shared.answers), len(shared.requests))
 	}
 }
 

@@ -26,7 +26,7 @@ func (g *mockGateway) BatchCaptureOrders(ctx context.Context, request *jorvikv1.
 	response := &jorvikv1.BatchCaptureOrdersResponse{}
 	for _, orderID := range request.OrderIds {
 		code := status.Code(g.captureOrder(ctx, orderID, true))
-		if code == codes.Unimplemented {
+		if code == codes.Unimplemented || code == codes.Aborted {
 			return nil, status.Error(code, "")
 		}
 		response.Results = append(response.Results, &jorvikv1.BatchResult{OrderId: orderID, ErrorCode: int32(code), Order: &jorvikv1.Order{OrderId: orderID}})
@@ -90,7 +90,9 @@ func TestCaptureThatASharedMessageDoesNotSettleIsSentAlone(t *testing.T) {
 		{shared: status.Error(codes.Unimplemented, "")},
 		{shared: status.Error(codes.ResourceExhausted, "")},
 		{shared: stall},
-		{shared: status.Error(codes.Unavailable, ""), alone: status.Error(codes.NotFound, "")},
+		{shared: status.Error(codes.Unavailable, ""), alone: status.Error(codes.NotFound, ""), isUnknown: true},
+		{shared: status.Error(codes.Unavailable, ""), alone: status.Error(codes.FailedPrecondition, "")},
+		{shared: status.Error(codes.ResourceExhausted, ""), alone: status.Error(codes.NotFound, "")},
 		{shared: status.Error(codes.Unavailable, ""), alone: status.Error(codes.Unauthenticated, ""), isUnknown: true},
 	} {
 		t.Run(fmt.Sprint(status.Code(testCase.shared), status.Code(testCase.alone)), func(t *testing.T) {

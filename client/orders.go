@@ -57,7 +57,8 @@ func (c *Client) completeState(ctx context.Context, orderID string, outcome *jor
 }
 
 // CaptureOrder consumes the payment hold of a committed order. One that is cancelled or past its ExpiresAt gives
-// codes.FailedPrecondition, and one that has not committed gives codes.NotFound.
+// codes.FailedPrecondition, and one that has not committed gives codes.NotFound. After a send without an answer,
+// codes.NotFound also matches ErrUnknown, because that send may yet capture the order.
 func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
 	return c.captures.call(ctx, orderID)
 }

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
 // Ping returns nil as soon as a gateway responds. It does not check the storage nodes.
@@ -23,17 +25,21 @@ func (c *Client) Ping(ctx context.Context) error {
 type retryingConnection struct{ client *Client }
 
 // writeCall marks a call whose failure may leave its effect unknown.
-type writeCall struct{ grpc.EmptyCallOption }
+type writeCall struct {
+	grpc.EmptyCallOption
+	// isAmbiguous, unless nil, is set if a send without an answer may take effect, even if a later one succeeded.
+	isAmbiguous *bool
+}
 
 func (r retryingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	call := unaryCall{method: method, request: request.(proto.Message), response: response.(proto.Message)}
 	err := r.client.runCall(ctx, &call)
-	if err == nil || !call.isAmbiguous || isFinalAnswer(status.Code(err)) {
-		return err
-	}
 	for _, option := range options {
-		if _, isWrite := option.(writeCall); isWrite {
-			return wrapUnknown(err)
+		if write, isWrite := option.(writeCall); isWrite && call.isAmbiguous {
+			if write.isAmbiguous != nil {
+				*write.isAmbiguous = true
+			}
+			return wrapUnlessSettled(method, err)
 		}
 	}
 	return err
@@ -43,7 +49,24 @@ func (retryingConnection) NewStream(context.Context, *grpc.StreamDesc, string, .
 	return nil, errors.ErrUnsupported
 }
 
-// isFinalAnswer reports whether code describes the stored state, and so also settles earlier sends.
+// wrapUnlessSettled returns the error of a write whose last send gave err, and one of whose sends may take effect.
+func wrapUnlessSettled(method string, err error) error {
+	if err == nil || settlesEarlierSends(method, status.Code(err)) || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return wrapUnknown(err)
+}
+
+// settlesEarlierSends reports whether an answer of method proves that no earlier send can take effect.
+// A capture records nothing for an order that has not committed, so a delayed send may yet find it.
+func settlesEarlierSends(method string, code codes.Code) bool {
+	return isFinalAnswer(code) && (code != codes.NotFound || method != jorvikv1.OrderService_CaptureOrder_FullMethodName)
+}
+
+// mayTakeEffect reports whether a send that failed with code has an unknown effect.
+func mayTakeEffect(code codes.Code) bool { return !isRefusal(code) && !isFinalAnswer(code) }
+
+// isFinalAnswer reports whether code describes the stored state.
 func isFinalAnswer(code codes.Code) bool {
 	return code == codes.NotFound || code == codes.AlreadyExists || code == codes.FailedPrecondition || code == codes.OutOfRange
 }
@@ -52,7 +75,7 @@ type unaryCall struct {
 	method            string
 	request, response proto.Message
 	sendCount         int
-	isAmbiguous       bool // A send was not refused, and so may take effect.
+	isAmbiguous       bool // A send was neither refused nor answered, and so may take effect.
 }
 
 func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
@@ -67,7 +90,7 @@ func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
 		if err == nil {
 			return nil
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && c.lifetime.Err() == nil {
 			if !c.canRetry(status.Code(err), call.sendCount) {
 				return err
 			}
@@ -103,7 +126,7 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	// gRPC sets the peer only if it opened a stream for the request.
 	if remote.Addr != nil {
 		call.sendCount++
-		call.isAmbiguous = call.isAmbiguous || !isRefusal(status.Code(err))
+		call.isAmbiguous = call.isAmbiguous || mayTakeEffect(status.Code(err))
 	} else if status.Code(err) == codes.Unavailable {
 		g.isAvailable.Store(false)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"log"
 	"net/http"
 	"time"
@@ -90,7 +91,8 @@ func (s checkoutService) resolveOrder(writer http.ResponseWriter, request *http.
 
 // payOrder is called once the payment provider has authorized the amount. Collect it after "paid", and void it after "expired".
 func (s checkoutService) payOrder(writer http.ResponseWriter, request *http.Request) {
-	switch _, err := s.store.CaptureOrder(request.Context(), request.PathValue("id")); status.Code(err) {
+	_, err := s.store.CaptureOrder(request.Context(), request.PathValue("id"))
+	switch getKnownCode(err) {
 	case codes.OK:
 		writeResponse(writer, http.StatusOK, checkoutResponse{State: "paid"})
 	case codes.FailedPrecondition: // The hold has timed out, or the order was cancelled. Neither can be undone.
@@ -121,13 +123,21 @@ func writeOutcome(writer http.ResponseWriter, outcome *jorvikv1.Outcome, state j
 // writeFailure never tells the shopper that the order failed: an unknown order may have committed, and
 // a refusal says nothing about an earlier request with the same ID. The browser repeats its request.
 func writeFailure(writer http.ResponseWriter, err error) {
-	if code := status.Code(err); code == codes.InvalidArgument || code == codes.AlreadyExists {
+	if code := getKnownCode(err); code == codes.InvalidArgument || code == codes.AlreadyExists {
 		writeResponse(writer, http.StatusBadRequest, checkoutResponse{State: "invalid", Reason: status.Convert(err).Message()})
 		return
 	}
 	log.Printf("checkout is pending: %v", err)
 	writer.Header().Set("Retry-After", "1")
 	writeResponse(writer, http.StatusServiceUnavailable, checkoutResponse{State: "pending"})
+}
+
+// getKnownCode ignores the code of the last send if an earlier one may take effect.
+func getKnownCode(err error) codes.Code {
+	if errors.Is(err, client.ErrUnknown) {
+		return codes.Unknown
+	}
+	return status.Code(err)
 }
 
 func writeResponse(writer http.ResponseWriter, statusCode int, response checkoutResponse) {
