@@ -12,12 +12,11 @@ import (
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/prerequisite"
 )
 
 func TestPythonClient(t *testing.T) {
-	if err := exec.CommandContext(t.Context(), "python3", "--version").Run(); err != nil {
-		t.Skipf("python3 does not run: %v", err)
-	}
+	prerequisite.FindProgram(t, "python3")
 	binary, err := localcluster.BuildBinary(t.TempDir())
 	require.NoError(t, err)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary, GatewayFlags: []string{"--drain-delay=0"}})

@@ -5,18 +5,28 @@
 places, captures and refunds an order on the catalog of the README's quick start.
 """
 
+import concurrent.futures
 import http.client
 import itertools
 import json
 import os
 import random
+import socket
 import sys
+import threading
 import time
 import urllib.error
 import urllib.request
 
-RETRYABLE_HTTP_STATUSES = {429, 502, 503, 504}
-SEND_TIMEOUT_SECONDS = 15
+MAX_SEND_TIMEOUT_SECONDS = 15
+
+# gRPC status codes. After any other, a send may have taken effect.
+NOT_FOUND = 5
+RESOURCE_EXHAUSTED = 8
+# NOT_FOUND, ALREADY_EXISTS and FAILED_PRECONDITION describe the stored state.
+STATE_CODES = frozenset({NOT_FOUND, 6, 9})
+# INVALID_ARGUMENT, PERMISSION_DENIED, UNIMPLEMENTED and UNAUTHENTICATED describe one send to one gateway.
+REFUSAL_CODES = frozenset({3, 7, 12, 16})
 
 
 class RequestError(Exception):
@@ -35,12 +45,15 @@ class Client:
     """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings."""
 
     def __init__(self, gateway_urls, token=None, timeout_seconds=30):
+        gateway_urls = list(gateway_urls)
         self._gateway_urls = itertools.cycle(gateway_urls)
         self._gateway_url = next(self._gateway_urls)
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._timeout_seconds = timeout_seconds
+        # Every gateway gets a turn, even if all the others are silent.
+        self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / len(gateway_urls))
 
     def place_order(self, order_id, shopper_id, quantities, amount, **optional_fields):
         """Returns outcome and state. Only a state of held or captured confirms the order."""
@@ -51,27 +64,69 @@ class Client:
         return self._post("/v1/orders:resolve", order_id=order_id)
 
     def capture_order(self, order_id):
-        return self._post("/v1/orders:capture", order_id=order_id)["order"]
+        # A delayed send may find an order that a later send did not.
+        return self._post("/v1/orders:capture", STATE_CODES - {NOT_FOUND}, order_id=order_id)["order"]
 
     def refund_order(self, request_id, order_id, quantities, amount):
         return self._post("/v1/orders:refund", request_id=request_id, order_id=order_id, returned_lines=build_lines(quantities), amount=amount)["order"]
 
-    def _post(self, path, **fields):
+    def _post(self, path, final_codes=STATE_CODES, /, **fields):
+        """final_codes are the answers which prove that no earlier send can take effect."""
         deadline = time.monotonic() + self._timeout_seconds
-        for attempt_index in itertools.count():
-            request = urllib.request.Request(self._gateway_url + path, json.dumps(fields).encode(), self._headers)
+        body = json.dumps(fields).encode()
+        may_take_effect, last_error = False, None
+        max_delay_seconds = 0.01
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            request = urllib.request.Request(self._gateway_url + path, body, self._headers)
             try:
-                with urllib.request.urlopen(request, timeout=SEND_TIMEOUT_SECONDS) as response:
-                    return json.load(response)
+                return send_with_timeout(request, min(self._send_timeout_seconds, remaining_seconds))
+            except RequestError as error:
+                if error.code in STATE_CODES | REFUSAL_CODES:
+                    if error.code in final_codes or not may_take_effect:
+                        raise
+                    raise OutcomeUnknownError(f"POST {path} had a send without an answer, and then: {error}") from error
+                may_take_effect |= error.code != RESOURCE_EXHAUSTED
+                last_error = error
             except (OSError, http.client.HTTPException) as error:
-                if isinstance(error, urllib.error.HTTPError) and error.code not in RETRYABLE_HTTP_STATUSES:
-                    status = json.load(error)
-                    raise RequestError(status["code"], status["message"]) from None
-                if time.monotonic() > deadline:
-                    raise OutcomeUnknownError(f"POST {path} had no answer within {self._timeout_seconds} s") from error
+                may_take_effect |= not isinstance(getattr(error, "reason", None), (ConnectionRefusedError, socket.gaierror))
+                last_error = error
             self._gateway_url = next(self._gateway_urls)
             # Random, growing delays keep many clients from retrying at the same moment.
-            time.sleep(random.uniform(0, min(1, 0.01 * 2**attempt_index)))
+            time.sleep(max(0, min(random.uniform(0, max_delay_seconds), deadline - time.monotonic())))
+            max_delay_seconds = min(1, 2 * max_delay_seconds)
+        raise OutcomeUnknownError(f"POST {path} had no answer within {self._timeout_seconds} s") from last_error
+
+
+def send_with_timeout(request, timeout_seconds):
+    """Waits for a thread, because a socket's timeout bounds neither name resolution nor a reply that arrives in parts."""
+    reply = concurrent.futures.Future()
+
+    def complete_reply():
+        try:
+            reply.set_result(send_request(request, timeout_seconds))
+        except Exception as error:
+            reply.set_exception(error)
+
+    threading.Thread(target=complete_reply, daemon=True).start()
+    if not concurrent.futures.wait([reply], timeout_seconds).done:
+        raise TimeoutError(f"{request.full_url} did not answer within {timeout_seconds:.3f} s")
+    return reply.result()
+
+
+def send_request(request, timeout_seconds):
+    """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""
+    try:
+        response = urllib.request.urlopen(request, timeout=timeout_seconds)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        try:
+            reply = json.load(response)
+            if response.status == 200:
+                return reply
+            raise RequestError(int(reply["code"]), reply["message"])
+        except (ValueError, KeyError, TypeError) as error:
+            raise http.client.HTTPException(f"{request.full_url} gave HTTP {response.status} with a body that is not the API's") from error
 
 
 def build_lines(quantities):

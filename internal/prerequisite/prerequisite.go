@@ -3,6 +3,7 @@ package prerequisite
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -15,4 +16,14 @@ func ReportMissing(t testing.TB, name string, cause error) {
 		report = t.Fatalf
 	}
 	report("the test needs %s: %v", name, cause)
+}
+
+// FindProgram returns the path of the program name, or calls ReportMissing.
+func FindProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		ReportMissing(t, name, err)
+	}
+	return path
 }

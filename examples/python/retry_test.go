@@ -1,0 +1,109 @@
+package python
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/prerequisite"
+)
+
+const callScript = `
+import sys, time, jorvik_client
+start = time.monotonic()
+try:
+    getattr(jorvik_client.Client(sys.argv[3:], timeout_seconds=float(sys.argv[2])), sys.argv[1])("order")
+    result = "answered"
+except Exception as error:
+    result = type(error).__name__
+print(result, time.monotonic() - start)
+`
+
+// callMethod returns "answered" or the type of the exception, with one gateway for each handler.
+func callMethod(t *testing.T, method string, timeout time.Duration, handlers ...http.HandlerFunc) (result string, elapsedSeconds float64) {
+	cmd := exec.CommandContext(t.Context(), prerequisite.FindProgram(t, "python3"), "-B", "-c", callScript, method, fmt.Sprint(timeout.Seconds()))
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		defer server.Close()
+		cmd.Args = append(cmd.Args, server.URL)
+	}
+	cmd.Env = append(os.Environ(), "no_proxy=*")
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	_, err = fmt.Sscan(string(output), &result, &elapsedSeconds)
+	require.NoError(t, err, "%s", output)
+	return result, elapsedSeconds
+}
+
+type reply struct {
+	httpStatus int // Zero closes the connection.
+	body       string
+}
+
+func newFailure(httpStatus, code int) reply {
+	return reply{httpStatus, fmt.Sprintf(`{"code": %d, "message": "injected"}`, code)}
+}
+
+func newHandler(replies ...reply) http.HandlerFunc {
+	var callCount atomic.Int64
+	return func(w http.ResponseWriter, _ *http.Request) {
+		next := replies[min(int(callCount.Add(1)), len(replies))-1]
+		if next.httpStatus == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		w.WriteHeader(next.httpStatus)
+		fmt.Fprint(w, next.body)
+	}
+}
+
+var success = reply{200, `{"order": {}}`}
+
+func TestRequestErrorMeansThatNoSendCanTakeEffect(t *testing.T) {
+	var lost reply
+	for _, test := range []struct {
+		method   string
+		replies  []reply
+		expected string
+	}{
+		{"resolve_order", []reply{newFailure(401, 16)}, "RequestError"},
+		{"resolve_order", []reply{newFailure(429, 8), newFailure(401, 16)}, "RequestError"},
+		{"resolve_order", []reply{lost, newFailure(401, 16)}, "OutcomeUnknownError"},
+		{"resolve_order", []reply{newFailure(503, 14), newFailure(400, 3)}, "OutcomeUnknownError"},
+		{"resolve_order", []reply{newFailure(499, 1), newFailure(500, 13), {408, "<html>"}, {200, "{"}, success}, "answered"},
+		{"capture_order", []reply{newFailure(404, 5)}, "RequestError"},
+		{"capture_order", []reply{lost, newFailure(404, 5)}, "OutcomeUnknownError"},
+		{"capture_order", []reply{lost, newFailure(400, 9)}, "RequestError"},
+	} {
+		result, _ := callMethod(t, test.method, time.Minute, newHandler(test.replies...))
+		assert.Equal(t, test.expected, result, "%s with %v", test.method, test.replies)
+	}
+}
+
+func TestTimeoutBoundsTheWholeCall(t *testing.T) {
+	sendEndlessReply := func(w http.ResponseWriter, r *http.Request) {
+		for _, _ = io.Copy(io.Discard, r.Body); r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			fmt.Fprint(w, strings.Repeat(" ", 8<<10))
+		}
+	}
+	sendNothing := func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}
+	for _, handler := range []http.HandlerFunc{sendNothing, sendEndlessReply} {
+		result, elapsedSeconds := callMethod(t, "resolve_order", time.Second, handler)
+		require.Equal(t, "OutcomeUnknownError", result)
+		require.Less(t, elapsedSeconds, 8.0)
+	}
+	result, _ := callMethod(t, "resolve_order", 10*time.Second, sendNothing, newHandler(success))
+	require.Equal(t, "answered", result)
+}
