@@ -26,7 +26,7 @@ func newSetAvailabilityCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("request %q: %w", request.RequestId, err)
 		}
-		return flags.writeResult(cmd, &jorvikv1.SetAvailabilityResponse{CommitTs: commitTS}, formatCommittedRequest(request.RequestId, commitTS))
+		return flags.writeEffect(cmd, &jorvikv1.SetAvailabilityResponse{CommitTs: commitTS}, formatCommittedRequest(request.RequestId, commitTS))
 	})
 	addTimeFlag := func(target **timestamppb.Timestamp, name, usage string) {
 		cmd.Flags().Func(name, usage, func(text string) error {

@@ -99,7 +99,7 @@ func (t catalogTable) newAdjustCommand(counterName string, schema csvimport.Sche
 		if err != nil {
 			return fmt.Errorf("request %q: %w", adjustment.ID, err)
 		}
-		return flags.writeResult(cmd, &jorvikv1.AdjustStockResponse{CommitTs: commitTS}, formatCommittedRequest(adjustment.ID, commitTS))
+		return flags.writeEffect(cmd, &jorvikv1.AdjustStockResponse{CommitTs: commitTS}, formatCommittedRequest(adjustment.ID, commitTS))
 	})
 	cmd.Flags().StringVar(&adjustment.ID, "request-id", "", "unique `ID` of the adjustment, which makes repeating it safe")
 	cmd.Flags().StringVar(&adjustment.Target, t.idFlag, "", "`ID` of the "+t.name)

@@ -145,6 +145,15 @@ func (f *clientFlags) writeResult(cmd *cobra.Command, value any, text string) er
 	return table.Flush()
 }
 
+// writeEffect is writeResult after a write. If the output fails, the caller has not learned of the
+// effect, so the command must not exit as a failure.
+func (f *clientFlags) writeEffect(cmd *cobra.Command, value any, text string) error {
+	if err := f.writeResult(cmd, value, text); err != nil {
+		return &exitError{status: exitUnknown, cause: fmt.Errorf("the command has run, but its result could not be printed; repeating it is safe: %w", err)}
+	}
+	return nil
+}
+
 // requireFlags makes a command line without one of the named flags a usage error.
 func requireFlags(cmd *cobra.Command, names ...string) {
 	for _, name := range names {

@@ -82,7 +82,7 @@ so repeating an import is safe.
 			return fmt.Errorf("%s: %d of %d rows are confirmed, and repeating the import is safe:\n%w",
 				args[0], report.CreatedCount+report.ExistingCount, report.RowCount, err)
 		}
-		return flags.writeResult(cmd, report, report.format(name))
+		return flags.writeEffect(cmd, report, report.format(name))
 	}
 	return cmd
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -82,7 +81,7 @@ func captureOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, 
 	if err != nil {
 		return err
 	}
-	return flags.writeResult(cmd, &jorvikv1.CaptureOrderResponse{Order: order}, formatOrder(order))
+	return flags.writeEffect(cmd, &jorvikv1.CaptureOrderResponse{Order: order}, formatOrder(order))
 }
 
 func cancelOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
@@ -91,9 +90,9 @@ func cancelOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, o
 		return err
 	}
 	if response.Order == nil {
-		return flags.writeResult(cmd, response, formatOutcome(orderID, response.Outcome))
+		return flags.writeEffect(cmd, response, formatOutcome(orderID, response.Outcome))
 	}
-	return flags.writeResult(cmd, response, formatOrder(response.Order))
+	return flags.writeEffect(cmd, response, formatOrder(response.Order))
 }
 
 // writeOutcome writes outcome and state, and returns an error unless the order is held or captured.
@@ -105,7 +104,11 @@ func writeOutcome(cmd *cobra.Command, flags *clientFlags, orderID string, outcom
 			failure = fmt.Errorf("the order committed, and is now %s", formatOrderState(state))
 		}
 	}
-	return cmp.Or(flags.writeResult(cmd, &jorvikv1.PlaceOrderResponse{Outcome: outcome, State: state}, text), failure)
+	response := &jorvikv1.PlaceOrderResponse{Outcome: outcome, State: state}
+	if failure == nil {
+		return flags.writeEffect(cmd, response, text)
+	}
+	return errors.Join(failure, flags.writeResult(cmd, response, text))
 }
 
 func formatOutcome(orderID string, outcome *jorvikv1.Outcome) string {

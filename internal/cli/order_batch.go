@@ -36,9 +36,9 @@ func newOrderBatchCommand(verb string, send batchMethod) *cobra.Command {
 			case result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED:
 				text = client.GetOutcomeStatus(result.Outcome).String()
 			}
-			lines[index] = fmt.Sprintf("%q\t%s", result.OrderId, text)
+			lines[index] = fmt.Sprintf("%q\t%s", cmd.Flags().Arg(index), text)
 		}
-		switch err := flags.writeResult(cmd, &jorvikv1.BatchCaptureOrdersResponse{Results: results}, strings.Join(lines, "\n")); {
+		switch err := flags.writeEffect(cmd, &jorvikv1.BatchCaptureOrdersResponse{Results: results}, strings.Join(lines, "\n")); {
 		case err != nil || failedCount+unknownCount == 0:
 			return err
 		case unknownCount > 0:

@@ -43,7 +43,10 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 			return fmt.Errorf("order %q: %w\nIt may have committed. Repeat this command, or run `jorvik order resolve`", request.OrderId, result.Err)
 		default:
 			if result.Status == client.StatusCommitted && result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED {
-				return resolveOrder(cmd, store, flags, request.OrderId) // The gateway predates the state field.
+				var err error // The gateway predates the state field.
+				if _, result.State, err = store.GetOutcomeWithState(cmd.Context(), request.OrderId); err != nil {
+					return &exitError{status: exitUnknown, cause: fmt.Errorf("order %q has committed, but its state could not be read: %w", request.OrderId, err)}
+				}
 			}
 			return writeOutcome(cmd, flags, request.OrderId, result.Outcome, result.State)
 		}

@@ -21,7 +21,7 @@ func newOrderRefundCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("request %q: %w", request.RequestId, err)
 		}
-		return flags.writeResult(cmd, response, formatOrder(response.Order))
+		return flags.writeEffect(cmd, response, formatOrder(response.Order))
 	})
 	cmd.Flags().StringVar(&request.RequestId, "request-id", "", "unique `ID` of the refund, which makes repeating it safe")
 	cmd.Flags().StringVar(&request.OrderId, "order-id", "", "the order's `ID`")

@@ -13,7 +13,7 @@ import (
 )
 
 // protoJSON produces the same JSON as the HTTP interface.
-var protoJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+var protoJSON = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
 
 // writeJSON writes value as indented JSON. A protobuf message uses the standard proto mapping.
 func writeJSON(writer io.Writer, value any) error {
