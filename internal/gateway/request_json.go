@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,6 +33,9 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	if proto.Size(request) == 0 {
 		return nil // Like an empty body, it fails the validation of its ID.
 	}
+	if _, isRefund := request.(*jorvikv1.RefundOrderRequest); isRefund {
+		return checkRefundAmount(data)
+	}
 	var given requiredNumbers
 	if err := json.Unmarshal(data, &given); err != nil {
 		return err
@@ -42,11 +46,24 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	return nil
 }
 
+// checkRefundAmount refuses a null amount. A refund of units alone may omit the field.
+func checkRefundAmount(data []byte) error {
+	var given struct {
+		Amount json.RawMessage `json:"amount"`
+	}
+	if err := json.Unmarshal(data, &given); err != nil || string(given.Amount) != "null" {
+		return err
+	}
+	return errors.New("amount is null; give a number, which may be 0")
+}
+
 type adjustmentRequest interface{ GetDelta() int64 }
 
 func hasZeroInRequiredNumber(request proto.Message) bool {
 	switch request := request.(type) {
 	case *jorvikv1.PlaceOrderRequest:
+		return request.Amount == 0
+	case *jorvikv1.RefundOrderRequest:
 		return request.Amount == 0
 	case adjustmentRequest:
 		return request.GetDelta() == 0

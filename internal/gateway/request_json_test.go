@@ -81,3 +81,31 @@ func FuzzOrderJSONIsRefusedOnlyWithoutAmount(f *testing.F) {
 		requireEqualMessages(t, expected, actual)
 	})
 }
+
+func TestRefundAmountMayBeAbsentButNotNull(t *testing.T) {
+	const format = `{"request_id": "r", "order_id": "o", "returned_lines": [{"item_id": "lamp", "quantity": 1}]%s}`
+	for _, field := range []string{``, `, "amount": 0`, `, "amount": "5"`} {
+		require.NoError(t, decodeRequestJSON(fmt.Appendf(nil, format, field), new(jorvikv1.RefundOrderRequest)), field)
+	}
+	require.ErrorContains(t, decodeRequestJSON(fmt.Appendf(nil, format, `, "amount": null`), new(jorvikv1.RefundOrderRequest)), "amount is null")
+}
+
+func TestNoRouteIgnoresAQueryParameter(t *testing.T) {
+	f := startFixture(t)
+	var document struct {
+		Paths map[string]map[string]json.RawMessage
+	}
+	require.NoError(t, json.Unmarshal([]byte(f.sendHTTP("GET", "/openapi.json", "").body), &document))
+	targets := []string{"/v1/orders/a?order_id=b", "/v1/items/a?itemId=b", "/v1/outcomes/a?order_id=b"}
+	for path, operations := range document.Paths {
+		if operations["get"] != nil {
+			targets = append(targets, strings.NewReplacer("{", "", "}", "").Replace(path)+"?misspelt=1")
+		}
+	}
+	require.Contains(t, targets, "/v1/outcomes/order_id?misspelt=1")
+	for _, target := range targets {
+		response := f.sendHTTP("GET", target, "")
+		require.Equal(t, http.StatusBadRequest, response.statusCode, target)
+		require.Contains(t, response.body, "query parameter", target)
+	}
+}

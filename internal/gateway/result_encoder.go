@@ -1,11 +1,10 @@
 package gateway
 
 import (
-	"unicode/utf8"
-
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 // maxEchoedIDSize admits order IDs that are invalid only for their length.
@@ -46,9 +45,6 @@ func (m *resultMessages) fill(result *placementResult) *jorvikv1.PlaceOrderResul
 	}
 	failure := status.Convert(result.err)
 	m.result.ErrorCode, m.result.ErrorMessage = int32(failure.Code()), failure.Message()
-	// Invalid UTF-8 would make the client's decoder reject the other results too.
-	if len(m.result.OrderId) > maxEchoedIDSize || !utf8.ValidString(m.result.OrderId) {
-		m.result.OrderId = ""
-	}
+	m.result.OrderId = order.GetEchoedID(m.result.OrderId, maxEchoedIDSize)
 	return &m.result
 }

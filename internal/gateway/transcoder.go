@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
@@ -23,6 +24,9 @@ import (
 // The library keeps the query parser in a global, which each mux with this
 // option writes, so it is set once.
 var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{}))
+
+// outcomesPath is the route whose only field is in the path, so that its generated handler never calls the query parser.
+const outcomesPath = "/v1/outcomes/"
 
 var responseFormat = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
 
@@ -50,6 +54,8 @@ func (g *Gateway) newTranscoder() http.Handler {
 				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
 		case r.Method == http.MethodPost && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
+		case strings.HasPrefix(r.URL.Path, outcomesPath) && r.URL.RawQuery != "":
+			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; GetOutcome takes none", r.URL.RawQuery))
 		default:
 			g.serveCall(w, r, mux)
 		}
@@ -95,6 +101,8 @@ func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFie
 		switch {
 		case field == nil:
 			return fmt.Errorf("unknown query parameter %q", name)
+		case pathFields.HasCommonPrefix([]string{field.TextName()}):
+			return fmt.Errorf("query parameter %q repeats a part of the path", name)
 		case name != field.TextName() && values.Has(field.TextName()):
 			return fmt.Errorf("query parameter %q repeats %q", name, field.TextName())
 		case values.Get(name) == "" && field.TextName() != "page_token": // An empty token selects the first page.
@@ -114,6 +122,10 @@ func handleCallError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler
 
 func writeCallError(w http.ResponseWriter, err error) {
 	failure := status.Convert(err)
+	if failure.Code() == codes.Canceled {
+		// net/http cancels a request at the end of its connection's input, although the client may still read the reply.
+		failure = status.New(codes.Unavailable, "outcome unknown: the sending side of the connection closed before the reply")
+	}
 	writeError(w, runtime.HTTPStatusFromCode(failure.Code()), failure)
 }
 

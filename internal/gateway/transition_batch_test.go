@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -82,4 +85,51 @@ func TestConcurrentClientCallsGetTheirOwnFreshAnswers(t *testing.T) {
 	}
 	require.NoError(t, callers.Wait())
 	f.requireCatalog(orderCount, 10*orderCount)
+}
+
+func TestBatchReplyFitsTheDefaultMessageSize(t *testing.T) {
+	const orderCount = 330
+	f := startFixture(t)
+	f.createAccount("alice", 10*orderCount)
+	var items []*jorvikv1.Item
+	var lines []*jorvikv1.OrderLine
+	for index := range jorvikv1.MaxLineCount {
+		itemID := fmt.Sprintf("%0*d", jorvikv1.MaxIdentifierSize, index)
+		items, lines = append(items, &jorvikv1.Item{ItemId: itemID, Stock: orderCount}), append(lines, &jorvikv1.OrderLine{ItemId: itemID, Quantity: 1})
+	}
+	callOK(f, f.CreateItems, &jorvikv1.CreateItemsRequest{Items: items})
+	orders := newOrders("o", orderCount)
+	var orderIDs []string
+	for _, request := range orders {
+		request.Lines, orderIDs = lines, append(orderIDs, request.OrderId)
+	}
+	require.Equal(t, orderCount, countCommitted(f.placeOrders(orders)))
+
+	var refusedIDs []string
+	for _, result := range callOK(f, f.BatchCaptureOrders, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}).Results {
+		if codes.Code(result.ErrorCode) == codes.ResourceExhausted {
+			refusedIDs = append(refusedIDs, result.OrderId)
+			require.Equal(t, jorvikv1.OrderState_ORDER_STATE_HELD, callOK(f, f.GetOrder, &jorvikv1.GetOrderRequest{OrderId: result.OrderId}).State)
+		}
+	}
+	require.NotEmpty(t, refusedIDs)
+	require.Less(t, len(refusedIDs), orderCount)
+}
+
+func TestBatchOfMalformedIDsHasADecodableReply(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(1, 10)
+	f.placeOrder(newOrder("o"))
+	for _, malformed := range []string{strings.Repeat("\x01", jorvikv1.MaxIdentifierSize), strings.Repeat("x", 500)} {
+		orderIDs := append(slices.Repeat([]string{malformed}, jorvikv1.MaxBatchSize-1), "o")
+		results := callOK(f, f.BatchCancelOrders, &jorvikv1.BatchCancelOrdersRequest{OrderIds: orderIDs}).Results
+		require.EqualValues(t, codes.InvalidArgument, results[len(results)-2].ErrorCode)
+		require.Equal(t, jorvikv1.OrderState_ORDER_STATE_CANCELLED, results[len(results)-1].State)
+	}
+	// The standard encoder refuses invalid UTF-8 as its decoder does. The client's sends it.
+	results, err := f.newClient().BatchCancelOrders(f.ctx, []string{"caf\xe9", "o"})
+	require.NoError(t, err)
+	require.EqualValues(t, codes.InvalidArgument, results[0].ErrorCode)
+	_, err = proto.Marshal(&jorvikv1.BatchCancelOrdersResponse{Results: results})
+	require.NoError(t, err)
 }

@@ -20,6 +20,10 @@ var (
 
 // CaptureOrder implements OrderService.CaptureOrder.
 func (s *Service) CaptureOrder(request *jorvikv1.CaptureOrderRequest, done func(*jorvikv1.CaptureOrderResponse, error)) {
+	s.captureOrder(request, nil, done)
+}
+
+func (s *Service) captureOrder(request *jorvikv1.CaptureOrderRequest, admit admitFunc, done func(*jorvikv1.CaptureOrderResponse, error)) {
 	if err := ValidateIdentifier("order_id", request.OrderId); err != nil {
 		done(nil, err)
 		return
@@ -34,11 +38,16 @@ func (s *Service) CaptureOrder(request *jorvikv1.CaptureOrderRequest, done func(
 			done(&jorvikv1.CaptureOrderResponse{Order: decided.record}, nil)
 		}
 	})
+	t.admit = admit
 	s.Coordinator.Inspect(t.key, t.handleLookup)
 }
 
 // CancelOrder implements OrderService.CancelOrder.
 func (s *Service) CancelOrder(request *jorvikv1.CancelOrderRequest, done func(*jorvikv1.CancelOrderResponse, error)) {
+	s.cancelOrder(request, nil, done)
+}
+
+func (s *Service) cancelOrder(request *jorvikv1.CancelOrderRequest, admit admitFunc, done func(*jorvikv1.CancelOrderResponse, error)) {
 	if err := ValidateIdentifier("order_id", request.OrderId); err != nil {
 		done(nil, err)
 		return
@@ -50,8 +59,12 @@ func (s *Service) CancelOrder(request *jorvikv1.CancelOrderRequest, done func(*j
 		}
 		done(&jorvikv1.CancelOrderResponse{Order: decided.record, Outcome: decided.outcome.buildMessage()}, nil)
 	})
+	t.admit = admit
 	s.Coordinator.Fence(t.key, abortedFence, t.handleLookup)
 }
+
+// admitFunc may refuse the change of a held order, before it has any effect.
+type admitFunc func(held decision) error
 
 // transition moves a held order to a final state. A held record changes once, so comparing its
 // value is enough to let at most one transition commit, and no snapshot is needed.
@@ -61,7 +74,9 @@ type transition struct {
 	key     []byte
 	target  jorvikv1.OrderState
 	// done gets no record if the order has not committed.
-	done         func(decision)
+	done func(decision)
+	// admit may be nil.
+	admit        admitFunc
 	hasSubmitted bool
 	// isLate is set once the record comes from a snapshot at or after its expires_at.
 	isLate bool
@@ -86,6 +101,12 @@ func (t *transition) handleLookup(result txn.Result) {
 	case t.hasSubmitted:
 		t.done(decision{err: newCorruptionError("stock, balance or purchase count of order", t.orderID)})
 	default:
+		if t.admit != nil {
+			if err := t.admit(decided); err != nil {
+				t.done(decision{err: err})
+				return
+			}
+		}
 		t.hasSubmitted = true
 		change := txn.Transaction{
 			Mutations: buildTransition(new(arena), decided.record, kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}, t.target),

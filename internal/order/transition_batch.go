@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
@@ -19,8 +17,8 @@ const (
 
 // BatchCaptureOrders implements OrderService.BatchCaptureOrders.
 func (s *Service) BatchCaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
-	s.runBatch(request, func(orderID string, finish finishFunc) {
-		s.CaptureOrder(&jorvikv1.CaptureOrderRequest{OrderId: orderID}, func(response *jorvikv1.CaptureOrderResponse, err error) {
+	s.runBatch(request, stateCaptured, func(orderID string, admit admitFunc, finish finishFunc) {
+		s.captureOrder(&jorvikv1.CaptureOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CaptureOrderResponse, err error) {
 			finish(response.GetOrder(), nil, err)
 		})
 	}, func(results []*jorvikv1.BatchResult, err error) {
@@ -30,8 +28,8 @@ func (s *Service) BatchCaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest
 
 // BatchCancelOrders implements OrderService.BatchCancelOrders.
 func (s *Service) BatchCancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
-	s.runBatch(request, func(orderID string, finish finishFunc) {
-		s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: orderID}, func(response *jorvikv1.CancelOrderResponse, err error) {
+	s.runBatch(request, stateCancelled, func(orderID string, admit admitFunc, finish finishFunc) {
+		s.cancelOrder(&jorvikv1.CancelOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CancelOrderResponse, err error) {
 			finish(response.GetOrder(), response.GetOutcome(), err)
 		})
 	}, func(results []*jorvikv1.BatchResult, err error) {
@@ -47,13 +45,13 @@ type BatchRequest interface {
 
 type finishFunc func(*jorvikv1.Order, *jorvikv1.Outcome, error)
 
-func (s *Service) runBatch(request BatchRequest, start func(orderID string, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
+func (s *Service) runBatch(request BatchRequest, target jorvikv1.OrderState, start func(orderID string, admit admitFunc, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
 	orderIDs := request.GetOrderIds()
 	if err := validateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
 		done(nil, err)
 		return
 	}
-	results, deadline := make([]*jorvikv1.BatchResult, len(orderIDs)), s.Runtime.Now()+batchStartTimeout
+	reply, deadline := newBatchReply(request, target), s.Runtime.Now()+batchStartTimeout
 	var startedCount, finishedCount atomic.Int64
 	var startNext func()
 	startNext = func() {
@@ -62,22 +60,16 @@ func (s *Service) runBatch(request BatchRequest, start func(orderID string, fini
 			return
 		}
 		finish := func(order *jorvikv1.Order, outcome *jorvikv1.Outcome, err error) {
-			failure := status.Convert(err)
-			results[index] = &jorvikv1.BatchResult{
-				OrderId: orderIDs[index], State: order.GetState(), ErrorCode: int32(failure.Code()), ErrorMessage: failure.Message(), Outcome: outcome,
-			}
-			if request.GetIncludeOrders() {
-				results[index].Order = order
-			}
+			reply.setResult(index, order, outcome, err)
 			if int(finishedCount.Add(1)) == len(orderIDs) {
-				done(results, nil)
+				done(reply.listResults(), nil)
 			}
 			startNext()
 		}
 		if s.Runtime.Now() > deadline || s.Coordinator.IsOverloaded() {
 			finish(nil, nil, cmp.Or(ValidateIdentifier("order_id", orderIDs[index]), ErrOverloaded))
 		} else {
-			start(orderIDs[index], finish)
+			start(orderIDs[index], func(held decision) error { return reply.admitChange(index, held) }, finish)
 		}
 	}
 	for range min(len(orderIDs), MaxBatchConcurrency) {

@@ -22,6 +22,15 @@ func ValidateIdentifier(field, identifier string) error {
 	return nil
 }
 
+// GetEchoedID returns identifier as a result may repeat it: empty if it exceeds maxSize or is not
+// UTF-8, which would make the client's decoder reject the other results too.
+func GetEchoedID(identifier string, maxSize int) string {
+	if len(identifier) > maxSize || !utf8.ValidString(identifier) {
+		return ""
+	}
+	return identifier
+}
+
 func validateOptionalIdentifier(field, identifier string) error {
 	if identifier == "" {
 		return nil
