@@ -24,9 +24,10 @@ Each shard without a leader continues from the newest log on the other nodes. Th
 finds and does, asks nothing, and exits with 0 only if every shard then commits. It needs neither gateways
 nor a metadata quorum, and has no effect on later faults.
 
-It trusts the remaining disks: an order that only the declared nodes had is lost. If such a commit is
-known to exist, the shard stays unavailable until you pass --accept-loss, which needs no address.
-Erase the data directory of a declared node before you start it again.`,
+It trusts the remaining disks: if one is an old copy, an order that only the declared nodes had is lost.
+A shard that lacks a known commit, or a majority of its voters, stays unavailable until you pass
+--accept-loss, which needs no address. Start a declared node again only on an empty data directory, and
+keep its present one until you have checked the latest confirmed orders.`,
 		Example: `  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402
   jorvik node declare-lost db2:7402 db3:7402 --accept-loss --join db1:7402`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -55,7 +56,7 @@ Erase the data directory of a declared node before you start it again.`,
 		printer.writeSuccess(progress, declaration.Addresses)
 		return nil
 	})
-	command.Flags().BoolVar(&declaration.AcceptsLoss, "accept-loss", false, "continue without commits that are known to be missing")
+	command.Flags().BoolVar(&declaration.AcceptsLoss, "accept-loss", false, "continue without commits that are known to be missing, or without a majority of the voters")
 	command.Flags().DurationVar(&declaration.Timeout, "timeout", time.Minute, "how long to wait for every shard to commit")
 	return command
 }

@@ -51,7 +51,9 @@ func (p *declarationPrinter) writeSuccess(progress recovery.Progress, declared [
 	for _, address := range declared {
 		// A server that answers at a declared address has a new disk, or may be a survivor.
 		if progress.Survey.Failures[address] != nil {
-			fmt.Fprintf(p.writer, "Erase the data directory of %s before you start it again.\n", address)
+			// No survey shows that disk to be redundant: another one may be an old copy, and cannot know it.
+			fmt.Fprintf(p.writer, "Start %s again only on an empty data directory. Keep its present one until you have checked the latest\n"+
+				"confirmed orders: if a remaining disk is an old copy, or a loss was accepted, it may hold their only copy.\n", address)
 		}
 	}
 }
@@ -69,7 +71,7 @@ func (p *declarationPrinter) writeFailures(progress recovery.Progress) {
 		} else {
 			message += "\n  what helps: read the servers' logs, and repeat the command"
 		}
-		if errors.Is(result.Err, recovery.ErrCommitsMissing) {
+		if errors.Is(result.Err, recovery.ErrCommitsMissing) || errors.Is(result.Err, recovery.ErrMajorityMissing) {
 			message += "\n  --accept-loss would continue " + describePlan(result.Plan)
 		}
 		failures.add(result.Shard, message)
@@ -145,8 +147,10 @@ func describePlan(plan recovery.Plan) string {
 	for _, member := range plan.NewerLogs {
 		text += fmt.Sprintf("\n  the log at %s is newer, up to %s, and is not used", member.Address, formatEntry(member.Report.Log.GetLast()))
 	}
-	if plan.LosesCommits {
+	if plan.LacksKnownCommits {
 		text += "\n  the commits that the survivor lacks are lost"
+	} else if plan.LosesCommits {
+		text += "\n  any commit that only the missing voters have is lost"
 	}
 	return text
 }

@@ -47,6 +47,13 @@ func (c *cluster) decommission(s *server) {
 	require.NoError(c.t, c.awaitError(func(done func(error)) { c.metadata.Decommission(s.Address(), done) }))
 }
 
+func (c *cluster) requireDeclaration(addresses ...keyspace.Address) {
+	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) {
+		c.metadata.DeclareLost(meta.Declaration{Addresses: addresses, Timeout: time.Minute}, done)
+	})
+	require.NoError(c.t, err, "%+v", progress.Results)
+}
+
 func (g *obsoleteGroup) waitForDecommission() {
 	require.True(g.t, g.RunUntil(func() bool { return g.isDecommissioned }, waitTimeout), "the progress is %+v", g.progress)
 }
@@ -124,10 +131,7 @@ func TestDeclareLostEndsTheWaitForAnUnknownSeed(t *testing.T) {
 		c.start(c.servers[1])
 		c.RunFor(20 * time.Second)
 		require.ErrorContains(t, c.servers[0].node.CheckReady(), unknownSeed)
-		_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-			c.metadata.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{unknownSeed}, Timeout: time.Minute}, done)
-		})
-		require.NoError(t, err)
+		c.requireDeclaration(unknownSeed, c.servers[2].Address())
 		c.requireRows()
 	})
 }

@@ -51,8 +51,8 @@ func TestEveryDiskIsErasedInTurn(t *testing.T) {
 }
 
 // A power loss closes no connection, so the survivor still acts as the leader when the empty server asks to join.
-func TestQuickDiskReplacementBesideDeadServerNeedsNoOperator(t *testing.T) {
-	runSeeds(t, func(_ *testing.T, c *cluster) {
+func TestQuickDiskReplacementBesideDeadServerAwaitsADeclaration(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(3)
 		c.servers[2].LosePower()
 		c.RunFor(10 * time.Second)
@@ -63,6 +63,16 @@ func TestQuickDiskReplacementBesideDeadServerNeedsNoOperator(t *testing.T) {
 		erased.LosePower()
 		erased.ReplaceDisk(simenv.NewDisk())
 		c.start(erased)
+		c.RunFor(20 * time.Second)
+		for _, s := range c.servers[:2] {
+			if err := s.node.CheckReady(); s == erased {
+				require.Error(t, err)
+			} else {
+				require.ErrorContains(t, err, "the servers at [server-2] do not answer")
+				require.ErrorContains(t, err, "declare-lost")
+			}
+		}
+		c.requireDeclaration(c.servers[2].Address())
 		c.waitUntil(erased.node.CheckReady)
 		c.requireRows()
 	})

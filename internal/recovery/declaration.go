@@ -84,7 +84,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		server := survey.findServer(address)
 		if server != nil {
 			identities = slices.DeleteFunc(identities, func(id keyspace.NodeID) bool { return id == server.NodeID })
-		} else if len(identities) > 0 || survey.isUnknownSeed(address) {
+		} else if len(identities) > 0 || survey.isSilentSeed(address) {
 			// A later survey covers fewer groups, and may lack the one that knows the identity.
 			d.run.Authority.NamedSeeds = append(d.run.Authority.NamedSeeds, address)
 		}
@@ -94,8 +94,12 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		case server != nil && isAwaited:
 			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
 		case server != nil:
-			return fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
-		case !survey.isKnownAddress(address) && !survey.isUnknownSeed(address):
+			err := fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
+			if len(d.Addresses) > 1 {
+				err = fmt.Errorf("%w; repeat the command without that address", err)
+			}
+			return err
+		case !survey.isKnownAddress(address) && !survey.isSilentSeed(address):
 			unknown = address
 		}
 		for _, id := range identities {

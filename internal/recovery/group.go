@@ -13,7 +13,7 @@ type Authority struct {
 	Named []keyspace.NodeID
 	// NamedSeeds holds the declared addresses that do not answer, for a survey in which no server knows an identity there.
 	NamedSeeds []keyspace.Address
-	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4).
+	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4), or without a majority of the voters.
 	AcceptsLoss bool
 }
 
@@ -33,6 +33,7 @@ func (r *ReplicaReport) canSurvive() bool { return r.Condition.hasStore() && r.L
 
 // group is a survey's view of one shard (S27 step 1).
 type group struct {
+	shard     keyspace.ShardID
 	survey    *Survey
 	authority Authority
 	known     Membership
@@ -44,7 +45,7 @@ type group struct {
 }
 
 func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isStoppedOnly bool) *group {
-	g := &group{survey: survey, authority: authority, known: survey.FindMembership(shard)}
+	g := &group{shard: shard, survey: survey, authority: authority, known: survey.FindMembership(shard)}
 	var pending []keyspace.Descriptor
 	for _, replica := range g.known.Replicas {
 		server, report := g.findReport(replica)
@@ -82,7 +83,7 @@ func (g *group) findReport(replica keyspace.Replica) (*ServerReport, *ReplicaRep
 	if server == nil || server.NodeID != replica.NodeID {
 		return server, nil
 	}
-	if report := server.findReplica(g.known.ID); report != nil && report.ID == replica.ID {
+	if report := server.findReplica(g.shard); report != nil && report.ID == replica.ID {
 		return server, report
 	}
 	return server, nil
@@ -104,28 +105,30 @@ func (g *group) isLost(replica keyspace.Replica) bool {
 	}
 }
 
-// hasManyLostVoters reports whether two disks that may have shared a commit are gone.
-func (g *group) hasManyLostVoters() bool {
-	lost := slices.DeleteFunc(slices.Clone(g.missing), func(voter keyspace.Replica) bool { return !g.isNamed(voter) && g.hasSkippedSplit(voter) })
-	return len(lost) > 1
+// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that has
+// skipped the group's split counts too, because a copy of a disk from before the split looks the same.
+func (g *group) hasManyLostVoters() bool { return len(g.missing) > 1 }
+
+// isMajorityMissing reports whether the missing voters could have committed by themselves, under the
+// known membership or a pending one. No other log can then be shown to have every commit.
+func (g *group) isMajorityMissing() bool {
+	isMissing := func(voter keyspace.Replica) bool {
+		return slices.ContainsFunc(g.missing, func(missing keyspace.Replica) bool { return missing.ID == voter.ID })
+	}
+	return slices.ContainsFunc(g.listDescriptors(), func(descriptor keyspace.Descriptor) bool { return descriptor.HasQuorum(isMissing) })
 }
 
-// hasSkippedSplit reports whether a split should have created a lost voter whose disk
-// has no record of the shard. That needs no disk fault.
-func (g *group) hasSkippedSplit(voter keyspace.Replica) bool {
-	server := g.survey.findServer(voter.Address)
-	if server.NodeID != voter.NodeID || server.findReplica(g.known.ID) != nil {
-		return false
-	}
-	for _, m := range g.members {
-		if len(m.Report.SplitVoters) > 0 {
-			return slices.Contains(m.Report.SplitVoters, voter)
+// listDescriptors returns the known descriptor, and the newer ones in the logs of its replicas.
+func (g *group) listDescriptors() []keyspace.Descriptor {
+	descriptors := []keyspace.Descriptor{g.known.Descriptor}
+	for _, m := range slices.Concat(g.members, g.overruled) {
+		for _, pending := range m.Report.Pending {
+			if pending.Epoch > g.known.Epoch {
+				descriptors = append(descriptors, pending)
+			}
 		}
 	}
-	// The disk outlasts those members, but cannot tell whether it was a voter or a learner at the split.
-	return slices.ContainsFunc(server.InitialRanges, func(initial HeldRange) bool {
-		return initial.Replica == voter.ID && isSplitFrom(g.known.Range, initial.Range)
-	})
+	return descriptors
 }
 
 func (g *group) isRequired(id keyspace.ReplicaID) bool {
@@ -137,27 +140,53 @@ func (g *group) isRecoveryNeeded() bool {
 	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) })
 }
 
-// mayBeObsolete reports whether a newer membership could exist that no member
-// reports. An empty disk that has not joined is the one faulty disk that R1 allows,
-// so the other members are current. Once it has joined, one of them may be an old
-// copy. And an earlier recovery may have dropped a damaged member without telling it.
-// An operator vouches only for the voters that the command names.
+// mayBeObsolete reports whether a newer membership could exist that no member reports. A lost
+// voter may have been replaced long ago, beside a member that is an old copy. And an earlier recovery may
+// have dropped a damaged member without telling it. An operator vouches only for the voters that the command names.
 func (g *group) mayBeObsolete() bool {
-	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool {
-		return !g.isNamed(voter) && g.survey.findServer(voter.Address).HasJoined
-	})
+	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isNamed(voter) })
 }
 
-// listUnknownSeeds returns the silent servers that only the empty disk of a lost voter has heard of. If
-// that disk is the one faulty disk they are irrelevant, but they are also all that remains of the
-// newer membership if another member is an old copy.
-func (g *group) listUnknownSeeds() (addresses []keyspace.Address) {
+// needsEveryMember reports whether the learners must answer too. They need not if the operator has named every missing
+// voter, and none of those servers answers. Naming a disk whose server reports its loss adds no evidence.
+func (g *group) needsEveryMember() bool {
+	return g.mayBeObsolete() || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return g.survey.findServer(voter.Address) != nil })
+}
+
+// listSilentWitnesses returns the members and seeds that must answer, because they may know a newer membership.
+func (g *group) listSilentWitnesses() []keyspace.Address {
+	addresses := g.listSilentSeeds()
+	if g.needsEveryMember() {
+		addresses = append(addresses, g.listSilentMembers()...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// listSilentMembers returns the addresses of the members, learners and pending ones included, that are not named
+// and have not said which membership they know. Any of them may have become a voter, with newer commits.
+func (g *group) listSilentMembers() (addresses []keyspace.Address) {
+	for _, descriptor := range append(g.listDescriptors(), g.survey.findNewestDescriptor(g.shard)) {
+		for _, replica := range descriptor.Replicas {
+			server, report := g.findReport(replica)
+			isSilent := server == nil || report != nil && report.Condition == ConditionUnavailable
+			if isSilent && !g.isNamed(replica) && !slices.Contains(addresses, replica.Address) {
+				addresses = append(addresses, replica.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+// listSilentSeeds returns the silent servers in the --join list of a lost voter's empty disk. They may be
+// all that remains of a newer membership, if another member is an old copy.
+func (g *group) listSilentSeeds() (addresses []keyspace.Address) {
 	for _, voter := range g.missing {
 		if g.isNamed(voter) {
 			continue
 		}
 		for _, seed := range g.survey.findServer(voter.Address).Seeds {
-			if g.survey.isUnknownSeed(seed) && !slices.Contains(g.authority.NamedSeeds, seed) && !slices.Contains(addresses, seed) {
+			if g.survey.isSilentSeed(seed) && !slices.Contains(g.authority.NamedSeeds, seed) {
 				addresses = append(addresses, seed)
 			}
 		}
@@ -165,31 +194,9 @@ func (g *group) listUnknownSeeds() (addresses []keyspace.Address) {
 	return addresses
 }
 
-// listWitnesses returns the servers of which one would report a newer membership: those of the
-// directory. The metadata group cannot ask the directory, so the servers of its members stand in,
-// learners and pending members included. A forced membership stays on them (buildMembership,
-// addSpare), and one that has an empty disk reports the epoch at which it joined.
-func (g *group) listWitnesses() (witnesses []Identity) {
-	if g.known.ID != keyspace.MetaShardID {
-		return g.survey.Directory.Servers
-	}
-	replicas := g.known.Replicas
-	for _, m := range g.members {
-		for _, pending := range m.Report.Pending {
-			if pending.Epoch > g.known.Epoch {
-				replicas = slices.Concat(replicas, pending.Replicas)
-			}
-		}
-	}
-	for _, replica := range replicas {
-		witnesses = append(witnesses, Identity{replica.Address, replica.NodeID})
-	}
-	return witnesses
-}
-
-// listUnsurveyedServers returns the witnesses that have not answered, except those that the operator has named.
+// listUnsurveyedServers returns the directory's servers that have not answered, except those that the operator has named.
 func (g *group) listUnsurveyedServers() (addresses []keyspace.Address) {
-	for _, server := range g.listWitnesses() {
+	for _, server := range g.survey.Directory.Servers {
 		if g.survey.findServer(server.Address) == nil && !slices.Contains(g.authority.Named, server.NodeID) && !slices.Contains(addresses, server.Address) {
 			addresses = append(addresses, server.Address)
 		}
@@ -226,7 +233,7 @@ func (g *group) isLeavingIn(source Member, id keyspace.ReplicaID) bool {
 // missing voter, the staying voters have every commit. Any replica that resumes
 // must ask them, so none can return to Raft while one of them holds a plan.
 func (g *group) listCandidates() []Member {
-	if g.hasManyLostVoters() {
+	if g.hasManyLostVoters() || g.isMajorityMissing() {
 		return g.members
 	}
 	return slices.DeleteFunc(slices.Clone(g.members), func(m Member) bool { return m.IsLearner || g.isLeavingIn(m, m.ID) })

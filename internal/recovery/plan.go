@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -27,6 +28,8 @@ var (
 	ErrNeedsOperator = errors.New("more than one voter is lost")
 	// ErrCommitsMissing reports a recovery that only Authority.AcceptsLoss allows.
 	ErrCommitsMissing = errors.New("no intact replica has or can copy every commit")
+	// ErrMajorityMissing reports a recovery that may lose commits of which no member has heard. It needs Authority.AcceptsLoss too.
+	ErrMajorityMissing = errors.New("a majority of the voters is lost or declared lost, so commits may be missing from the other replicas")
 	// ErrNoSurvivor reports a group without an intact replica.
 	ErrNoSurvivor = errors.New("no replica has an intact store")
 	// ErrNoSpareServer reports that the survivor would be the only voter.
@@ -49,28 +52,31 @@ type Plan struct {
 	NewerLogs []Member
 	// LosesCommits reports that the plan needs Authority.AcceptsLoss.
 	LosesCommits bool
+	// LacksKnownCommits reports a loss that the survey shows. Otherwise LosesCommits means that it cannot exclude one.
+	LacksKnownCommits bool
 	// PassesOverVoters reports a survivor that is compared only because commits are lost anyway.
 	PassesOverVoters bool
 }
 
 // NewPlan plans the recovery of shard from a first survey.
 func NewPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (Plan, error) {
-	return newGroup(shard, survey, authority, false).plan(shard)
+	return newGroup(shard, survey, authority, false).plan()
 }
 
 // ConfirmPlan plans it again from the second survey, on which KeepStopped has
 // been called. Only this plan may be forced.
 func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (Plan, error) {
-	return newGroup(shard, survey, authority, true).plan(shard)
+	return newGroup(shard, survey, authority, true).plan()
 }
 
-func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
-	if err := g.checkSurvey(shard); err != nil {
+func (g *group) plan() (Plan, error) {
+	if err := g.checkSurvey(); err != nil {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
 	survivor, source, isFound := g.chooseSurvivor(candidates)
-	plan := Plan{Members: g.members, Missing: g.missing, LosesCommits: !isFound || !g.isComplete(survivor, source, candidates)}
+	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
+	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing()
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss) {
 		// No other replica is kept then, so the newest log of any member loses least.
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
@@ -86,8 +92,10 @@ func (g *group) plan(shard keyspace.ShardID) (Plan, error) {
 		}
 	}
 	switch {
-	case plan.LosesCommits && !g.authority.AcceptsLoss:
+	case plan.LacksKnownCommits && !g.authority.AcceptsLoss:
 		return plan, ErrCommitsMissing
+	case plan.LosesCommits && !g.authority.AcceptsLoss:
+		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
@@ -122,27 +130,50 @@ func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (f
 }
 
 // checkSurvey returns nil if the survey shows every log that may hold a commit.
-func (g *group) checkSurvey(shard keyspace.ShardID) error {
+func (g *group) checkSurvey() error {
 	switch {
-	case g.survey.HasLeader(shard):
+	case g.survey.HasLeader(g.shard):
 		return ErrHasLeader
 	case g.known.Epoch == 0:
-		return fmt.Errorf("%w: no server that answers has held the shard", ErrNoSurvivor)
+		return g.explainUnreportedShard()
 	case len(g.silent) > 0:
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
 		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
-	case len(g.listUnknownSeeds()) > 0:
-		return g.newSilenceError(g.listUnknownSeeds())
+	case len(g.listSilentWitnesses()) > 0:
+		return g.newSilenceError(g.listSilentWitnesses())
 	case !g.mayBeObsolete():
 		return nil
-	case g.survey.Directory == nil && shard != keyspace.MetaShardID:
+	case g.shard == keyspace.MetaShardID:
+		// It cannot ask the directory, so the servers of its members stand in. A forced membership stays on
+		// them (buildMembership, addSpare), and one that has an empty disk reports the epoch at which it joined.
+		return nil
+	case g.survey.Directory == nil:
 		return ErrNeedsDirectory
 	}
 	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
 		return g.newSilenceError(addresses)
 	}
 	return nil
+}
+
+// explainUnreportedShard returns ErrNoSurvivor only if every server that could hold the shard has answered or is named.
+func (g *group) explainUnreportedShard() error {
+	if addresses := g.listSilentMembers(); len(addresses) > 0 {
+		return g.newSilenceError(addresses)
+	}
+	var addresses []keyspace.Address
+	if g.survey.Directory != nil {
+		addresses = g.listUnsurveyedServers()
+	} else {
+		addresses = slices.DeleteFunc(slices.Sorted(maps.Keys(g.survey.Failures)), func(address keyspace.Address) bool {
+			return slices.Contains(g.authority.NamedSeeds, address)
+		})
+	}
+	if len(addresses) > 0 {
+		return g.newSilenceError(addresses)
+	}
+	return fmt.Errorf("%w: no server that answers has held the shard", ErrNoSurvivor)
 }
 
 // SilenceError is an ErrSilentServers that names the servers.
@@ -201,7 +232,7 @@ func (g *group) canCopy(survivor, source Member) bool {
 func (g *group) explainNoSurvivor() error {
 	for _, m := range g.members {
 		if m.Report.canSurvive() {
-			return fmt.Errorf("%w among the voters; to continue from the one at %s, declare every voter lost", ErrNoSurvivor, m.Address)
+			return fmt.Errorf("%w among the voters; to continue from the one at %s, declare every voter lost with --accept-loss", ErrNoSurvivor, m.Address)
 		}
 	}
 	var damaged []keyspace.Address

@@ -177,27 +177,3 @@ func TestAcceptedLossAwaitsTheServersThatMayHoldAChild(t *testing.T) {
 		require.Equal(t, &SilenceError{Addresses: []keyspace.Address{replicaC.Address}}, err)
 	}
 }
-
-func TestAbsentVoterIsASecondLossUnlessItsDiskSkippedTheSplit(t *testing.T) {
-	state := newState(dataShardID, replicaA, replicaB, replicaC)
-	state.Membership.Range = childRange
-	ancestor := []HeldRange{{wholeRange, replicaC.ID}}
-	earlierReplica := []ReplicaReport{{ID: replicaC.ID - 1, Condition: ConditionLost, State: State{Membership: state.Membership}}}
-	for name, test := range map[string]struct {
-		server   ServerReport
-		expected error
-	}{
-		"skipped split":                     {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor}, nil},
-		"split is yet to apply":             {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor, HeldRanges: ancestor}, ErrSilentServers},
-		"another disk":                      {ServerReport{NodeID: replicaC.NodeID + 1, InitialRanges: ancestor}, ErrNeedsOperator},
-		"copy from before the ancestor":     {ServerReport{NodeID: replicaC.NodeID}, ErrNeedsOperator},
-		"ancestor with another ID":          {ServerReport{NodeID: replicaC.NodeID, InitialRanges: []HeldRange{{wholeRange, replicaC.ID - 1}}}, ErrNeedsOperator},
-		"parent joined after the split":     {ServerReport{NodeID: replicaC.NodeID, InitialRanges: []HeldRange{{parentRange, replicaC.ID}}}, ErrNeedsOperator},
-		"earlier replica of the same shard": {ServerReport{NodeID: replicaC.NodeID, InitialRanges: ancestor, Replicas: earlierReplica}, ErrNeedsOperator},
-	} {
-		test.server.Address, test.server.Process = replicaC.Address, 1
-		survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), test.server}}
-		_, err := NewPlan(dataShardID, survey, Authority{})
-		require.ErrorIs(t, err, test.expected, name)
-	}
-}

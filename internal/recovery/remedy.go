@@ -12,7 +12,9 @@ func GetRemedy(err error) string {
 	case errors.Is(err, ErrNeedsDirectory):
 		return "bring back the metadata group first"
 	case errors.Is(err, ErrNeedsOperator):
-		return "if their disks cannot be brought back, run `jorvik node declare-lost` with their addresses"
+		return "if their disks cannot be brought back, run `jorvik node declare-lost` with their addresses, and with --accept-loss if they are a majority"
+	case errors.Is(err, ErrMajorityMissing):
+		return "bring back one of their disks, or give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrCommitsMissing):
 		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrNoSurvivor):

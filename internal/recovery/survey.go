@@ -101,8 +101,6 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
-	// SplitVoters are the group's first voters, if a split has created this replica.
-	SplitVoters []keyspace.Replica `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.
@@ -114,7 +112,8 @@ type ServerReport struct {
 	Address keyspace.Address
 	NodeID  keyspace.NodeID
 	Process ProcessID
-	// HasJoined is false for an empty disk that cannot be in the directory yet.
+	// HasJoined is false for an empty disk that cannot be in the directory yet. Only release 838b2c3
+	// reads it: without it, that release would recover a group without asking the directory.
 	HasJoined bool
 	// Seeds is the --join list of a server that has not joined. It is all that such a server knows of the cluster.
 	Seeds []keyspace.Address `json:",omitzero"`
@@ -124,10 +123,7 @@ type ServerReport struct {
 	HasDiskFault  bool
 	// HeldRanges is the argument of ClassifyAbsence.
 	HeldRanges []HeldRange
-	// InitialRanges holds the range with which each of the disk's replicas was created. It includes
-	// the deleted replicas whose shards had split by then.
-	InitialRanges []HeldRange `json:",omitzero"`
-	Replicas      []ReplicaReport
+	Replicas   []ReplicaReport
 	// RetainedLogs are those of damaged replicas that have been removed. They never change, so they need no stop.
 	RetainedLogs []ReplicaReport `json:",omitzero"`
 }
@@ -179,11 +175,10 @@ func (s *Survey) findServer(address keyspace.Address) *ServerReport {
 	return nil
 }
 
-// isUnknownSeed reports whether address does not answer, and is a seed of a server that has not
-// joined, but in no reported membership. It may have been added after all of those.
-func (s *Survey) isUnknownSeed(address keyspace.Address) bool {
+// isSilentSeed reports whether address does not answer, and is a seed of a server that has not joined.
+func (s *Survey) isSilentSeed(address keyspace.Address) bool {
 	isSeed := func(server ServerReport) bool { return slices.Contains(server.Seeds, address) }
-	return s.Failures[address] != nil && slices.ContainsFunc(s.Servers, isSeed) && !s.isKnownAddress(address)
+	return s.Failures[address] != nil && s.findServer(address) == nil && slices.ContainsFunc(s.Servers, isSeed)
 }
 
 // isKnownAddress reports whether address has answered, or is in a reported membership, even an obsolete one.

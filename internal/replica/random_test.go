@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -31,6 +34,8 @@ type faultRun struct {
 	images      map[*testNode][]diskImage
 	// mayLoseData allows one erased, old or corrupt disk until the next repair.
 	mayLoseData bool
+	// openedReplicas holds the replicas that have had a store.
+	openedReplicas map[raftlog.GroupID]bool
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -51,10 +56,17 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 	voterCount := []int{3, 3, 5}[seed%3]
+	openedReplicas := map[raftlog.GroupID]bool{}
 	c := newCluster(t, clusterOptions{
 		seed: seed, voterCount: voterCount, nodeCount: voterCount + int(seed/3%3),
 		simulator: simenv.Config{SlowTaskRate: 0.02 * float64(seed%2)},
 		tune: func(config *Config) {
+			openMachine := config.OpenMachine
+			config.OpenMachine = func(group Group, state []byte, view storage.View) (StateMachine, error) {
+				member, _ := group.Descriptor().FindMemberOnNode(config.NodeID)
+				openedReplicas[raftlog.GroupID{Shard: group.Descriptor().ID, Replica: member.ID}] = true
+				return openMachine(group, state, view)
+			}
 			config.CheckpointBytes = 2000 << (seed % 5)
 			config.WriteBufferBytes = 4000 << (seed % 7)
 			config.MaxUncommittedBytes = 2000 << (seed % 11)
@@ -68,7 +80,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 	})
 	run := &faultRun{
 		cluster: c, voterCount: voterCount, lastShardID: firstShard,
-		images: map[*testNode][]diskImage{},
+		images: map[*testNode][]diskImage{}, openedReplicas: openedReplicas,
 	}
 	for range 3 {
 		run.injectFaults()
@@ -187,12 +199,43 @@ func (r *faultRun) repair() {
 	r.SetNetworkConditions(simenv.NetworkConditions{})
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
-		r.write(position)
+		if !r.tryWrite(position, waitTimeout) {
+			r.recoverSkippedSplits()
+			r.write(position)
+		}
+		r.registerNodes()
 	}
 	r.waitUntil("the repair", func() bool {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
+}
+
+// recoverSkippedSplits is the operator for one documented wait: a split's child lacks two voters,
+// of which at most one has ever had a store. Every commit is still required afterwards.
+func (r *faultRun) recoverSkippedSplits() {
+	waitingCount := 0
+	for _, n := range r.nodes {
+		for _, status := range n.host.GetReplicas() {
+			if !errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {
+				continue
+			}
+			waitingCount++
+			shard, lostCount := status.Descriptor.ID, 0
+			for _, voter := range status.Descriptor.ListVoters() {
+				isIntact := slices.ContainsFunc(r.nodes, func(other *testNode) bool {
+					return other.getStatus(shard).ReplicaID == voter.ID && !other.getStatus(shard).IsCorrupt
+				})
+				if !isIntact && r.openedReplicas[raftlog.GroupID{Shard: shard, Replica: voter.ID}] {
+					lostCount++
+				}
+			}
+			require.True(r.t, shard != firstShard && lostCount <= 1, "an undocumented wait\n%s", r.describeState())
+		}
+	}
+	require.Positive(r.t, waitingCount, "no write was acknowledged\n%s", r.describeState())
+	progress, err := r.tryDeclareLost(true)
+	require.NoError(r.t, err, "%+v", progress.Results)
 }
 
 // isFullyReplicated also requires that no removed replica remains.

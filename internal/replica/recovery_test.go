@@ -196,8 +196,8 @@ func TestOpenDeletesTheDeclarationsOfFormatVersion1(t *testing.T) {
 	require.NotContains(t, n.host.log.ListGroups(), declarationsGroupID)
 }
 
-func TestSurvivorRecoversWhileDemotedLearnerIsDead(t *testing.T) {
-	for name, hasJoined := range map[string]bool{"by itself": false, "by a declaration once the empty disk has joined": true} {
+func TestSurvivorAwaitsADeclarationWhileDemotedLearnerIsDead(t *testing.T) {
+	for name, hasJoined := range map[string]bool{"before the empty disk has joined": false, "once the empty disk has joined": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
 			c.nodes[2].Kill()
@@ -207,10 +207,10 @@ func TestSurvivorRecoversWhileDemotedLearnerIsDead(t *testing.T) {
 			c.nodes[1].start()
 			if hasJoined {
 				c.registerNodes()
-				require.False(t, c.tryWrite(0, 15*time.Second))
-				require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "the servers at [node-2] do not answer")
-				c.declareLost(c.nodes[2])
 			}
+			require.False(t, c.tryWrite(0, 15*time.Second))
+			require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "the servers at [node-2] do not answer")
+			c.declareLost(c.nodes[2])
 			c.write(0)
 			c.requireVoters(c.nodes[:2]...)
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 	"github.com/jorvik-market/jorvik/internal/transport"
@@ -21,8 +22,23 @@ func (c *cluster) blockShard(shard keyspace.ShardID, n *testNode) {
 	})
 }
 
-// Only the disk of node 2 shows that it skipped the split: the child's other first voters have left.
-func TestSkippedSplitIsKnownAfterTheFirstVotersLeave(t *testing.T) {
+// recoverWithoutMajority requires that the shard at position waits and says why, that a plain
+// command is not enough, and that it has every commit once the operator has accepted a loss.
+func (c *cluster) recoverWithoutMajority(position keyspace.Position, survivor *testNode) {
+	c.t.Helper()
+	require.False(c.t, c.tryWrite(position, 15*time.Second))
+	require.ErrorIs(c.t, survivor.host.CheckReadiness(), recovery.ErrNeedsOperator)
+	require.ErrorContains(c.t, survivor.host.CheckReadiness(), "--accept-loss")
+	progress, err := c.tryDeclareLost(false)
+	require.ErrorIs(c.t, err, recovery.ErrIncomplete)
+	require.ErrorIs(c.t, progress.Results[len(progress.Results)-1].Err, recovery.ErrMajorityMissing)
+	progress, err = c.tryDeclareLost(true)
+	require.NoError(c.t, err, "%+v", progress.Results)
+	c.write(position)
+}
+
+// The disk of node 2 has skipped the split, but a copy from before the split would look the same.
+func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
 	for name, isRemoved := range map[string]bool{"corrupt parent": false, "parent removed twice": true} {
 		t.Run(name, func(t *testing.T) {
@@ -61,9 +77,7 @@ func TestSkippedSplitIsKnownAfterTheFirstVotersLeave(t *testing.T) {
 			c.Intercept(nil)
 			c.Heal()
 			faulty.start()
-			getForceCount := watchPath("recovery_membership_forced")
-			c.write(childPosition)
-			require.NotZero(t, getForceCount())
+			c.recoverWithoutMajority(childPosition, survivor)
 		})
 	}
 }
@@ -93,7 +107,7 @@ func TestSkippedSplitWithVersion1TombstoneSurvivesOneDiskFault(t *testing.T) {
 	skipping.start()
 	faulty.start()
 	c.write(0)
-	c.write(childPosition)
+	c.recoverWithoutMajority(childPosition, c.nodes[1])
 }
 
 // Node 3 is a learner at the split, and is promoted in the child. Its old copy and an empty disk are two faults.
@@ -119,4 +133,31 @@ func TestOldCopyOfPromotedLearnerBesideEmptyDiskWaits(t *testing.T) {
 		n.start()
 	}
 	require.False(t, c.tryWrite(childPosition, waitTimeout))
+}
+
+// Node 3 is a first voter of the child, and acknowledges its last commit. Its copy has no replica.
+func TestOldCopyOfFirstVoterBesideEmptyDiskWaits(t *testing.T) {
+	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	erased, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[3]
+	c.write(0)
+	oldImage := restored.copyDisk()
+	c.addVoter(restored)
+	c.changeMember(Remove, c.nodes[2])
+	require.NoError(t, c.tryChange(erased, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	c.write(childPosition)
+	c.waitForConvergence()
+	lagging.Kill()
+	c.write(childPosition)
+	currentImage := restored.copyDisk()
+	erased.eraseDisk()
+	restored.restoreDisk(oldImage)
+	for _, n := range []*testNode{erased, lagging, restored} {
+		n.start()
+	}
+	require.False(t, c.tryWrite(childPosition, waitTimeout))
+	require.ErrorIs(t, lagging.getStatus(child).Obstacle, recovery.ErrNeedsOperator)
+	restored.restoreDisk(currentImage)
+	restored.start()
+	c.write(childPosition)
 }

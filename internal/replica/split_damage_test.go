@@ -12,8 +12,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-// One store and every log are intact, so neither shard needs an operator.
-func TestChildRecoversIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T) {
+// One store and every log of the parent are intact, but two of the child's voters have no log.
+func TestChildAwaitsACommandIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)
@@ -26,7 +26,7 @@ func TestChildRecoversIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T
 		require.Nil(t, n.host.replicas[child])
 		n.failMachine(firstShard, storage.ErrCorrupt)
 	}
-	c.write(childPosition)
+	c.recoverWithoutMajority(childPosition, leader)
 	c.write(0)
 }
 
@@ -53,10 +53,8 @@ func TestChildThatAVoterNeverCreatedSurvivesOneDiskFault(t *testing.T) {
 			faulty.start()
 			skipping.start()
 			c.registerNodes()
-			getForceCount := watchPath("recovery_membership_forced")
-			c.write(childPosition)
 			c.write(0)
-			require.NotZero(t, getForceCount())
+			c.recoverWithoutMajority(childPosition, c.nodes[1])
 		})
 	}
 }

@@ -50,12 +50,8 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation,
 		HasDiskFault: h.hasDiskFault.Load(), HeldRanges: h.listHeldRangesLocked(),
 	}
-	for _, r := range h.sortedReplicas {
-		server.InitialRanges = append(server.InitialRanges, r.getInitialRange())
-	}
 	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {
 		removed := h.tombstones[shard]
-		server.InitialRanges = append(server.InitialRanges, removed.initialRanges...)
 		if isSelected(shard) && h.replicas[shard] == nil {
 			server.Replicas = append(server.Replicas, recovery.ReplicaReport{
 				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.membership},
@@ -145,9 +141,6 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		}
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
-	if r.registration.parent != 0 {
-		report.SplitVoters = r.registration.membership.ListVoters()
-	}
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

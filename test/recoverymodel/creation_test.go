@@ -1,8 +1,6 @@
 package recoverymodel
 
 import (
-	"math/bits"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
@@ -10,9 +8,6 @@ import (
 // createReplica creates server i's member of the membership, without a store.
 func (m *model) createReplica(g *group, i int, membership entryID, rejoin recovery.Rejoin) {
 	g.replicas[i] = replica{replicaProcess{role: roleWaiting, known: membership}, replicaDisk{id: m.get(membership).replicaIDs[i], registered: membership}}
-	if m.includes(withSplit) && g.id == parentGroup && m.get(membership).split == 0 {
-		m.servers[i].disk.unsplitIDs |= 1 << g.replicas[i].disk.id
-	}
 	m.rejoins[g.id][i] = &rejoin
 	m.updateRejoin(g, i, func(*recovery.Rejoin) {})
 }
@@ -62,15 +57,6 @@ func (m *model) listRanges(held heldRanges) (ranges []recovery.HeldRange) {
 	for id, membership := range held.memberships {
 		if membership != 0 {
 			ranges = append(ranges, recovery.HeldRange{Range: m.getMembership(membership).Range, Replica: keyspace.ReplicaID(held.ids[id])})
-		}
-	}
-	return ranges
-}
-
-func (d serverDisk) listInitialRanges() (ranges []recovery.HeldRange) {
-	for id := range keyspace.ReplicaID(bits.Len32(d.unsplitIDs)) {
-		if d.unsplitIDs&(1<<id) != 0 {
-			ranges = append(ranges, recovery.HeldRange{Range: unsplitRange, Replica: id})
 		}
 	}
 	return ranges

@@ -96,12 +96,6 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 		view := r.views[i].replica
 		if slices.Contains(named, voter.NodeID) {
 			m.recordLoss(g, i, uint8(voter.ID))
-			// The declaration applies to the surveyed state, even if another disk's fault has ended since.
-			for _, other := range plan.Missing {
-				if j := getServer(other.Address); r.faulty.has(j) {
-					m.recordLoss(g, j, uint8(other.ID))
-				}
-			}
 			if makeID(i, m.servers[i].disk.identity) == uint64(voter.NodeID) && g.replicas[i].disk.id < uint8(voter.ID) {
 				g.faults[i].declaredID, g.faults[i].mayBeCreated = uint8(voter.ID), true
 			}

@@ -87,7 +87,7 @@ func (m *model) mayNeedOperator() bool {
 			hasKnown = hasKnown || m.hasEntry(g.replicas[j].last, known)
 			for _, membership := range []entryID{known, g.replicas[j].last} {
 				for i := range m.get(membership).voters.all() {
-					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost) && !m.mayHaveSkippedSplit(g, membership, i) {
+					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost) {
 						lost |= makeSet(i)
 					}
 				}
@@ -95,13 +95,6 @@ func (m *model) mayNeedOperator() bool {
 		}
 		return lost.count() > 1 || !hasKnown
 	})
-}
-
-// mayHaveSkippedSplit reports whether server i lacks any record of a voter that a split has given the group.
-func (m *model) mayHaveSkippedSplit(g *group, membership entryID, i int) bool {
-	root := m.findRoot(membership)
-	first := m.get(root)
-	return first.origin != 0 && first.voters.has(i) && first.replicaIDs[i] == m.get(membership).replicaIDs[i] && m.isCreatable(g, i, root)
 }
 
 // isSettled reports whether the server is one of three or more voters that have all rejoined under one membership.

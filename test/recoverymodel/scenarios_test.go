@@ -23,6 +23,10 @@ const (
 	withOverlappingRuns
 	// withAtomicRuns makes a whole run one step.
 	withAtomicRuns
+	// withOneCommand lets only the first run be an operator's.
+	withOneCommand
+	// withTwoNames lets a command name two servers.
+	withTwoNames
 
 	withTruncatedLogs
 	withUnreadableLogs
@@ -34,6 +38,9 @@ const (
 	withTwoFaults
 	// withDecommission erases a disk only after its decommission, and leaves it out of the limit of R1.
 	withDecommission
+	// withForgottenChild copies a disk before the split, and restores it after an erasure that follows
+	// a commit of the child. No replica of the child is created afterwards, which would be an old copy of it.
+	withForgottenChild
 
 	withMetadataGroup
 	// withFirstEpoch starts in epoch 1, before the last member has created its replica.
@@ -104,36 +111,45 @@ const (
 
 // The arguments are the name, the numbers of voters, learners and servers, maxTerm, the limits and the features.
 var (
-	oldDisk          = newScenario("old_disk", 3, 0, 3, 2, counts{entries: 2, restarts: 1, restores: 1}, withUnsyncedWrites)
-	oldDiskTerms     = newScenario("old_disk_terms", 3, 0, 3, 3, counts{entries: 2, restores: 1}, withUnsyncedWrites)
-	delayedAppend    = newScenario("delayed_append", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, delays: 1}, withChanges|withDelayedAppends)
-	delayedResponse  = newScenario("delayed_response", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, delays: 1}, withDemotion|withDelayedResponses)
-	delayedStop      = newScenario("delayed_response_and_stop", 3, 0, 3, 1, counts{entries: 2, restarts: 1, runs: 1, delays: 1}, withOperator|withDelayedResponses)
-	demotion         = newScenario("demotion", 3, 0, 3, 2, counts{entries: 3, changes: 2, restores: 1}, withApplyLag|withChanges)
-	promotion        = newScenario("promotion", 2, 1, 3, 2, counts{entries: 3, changes: 1, restores: 1}, withUnsyncedWrites|withChanges)
-	move             = newScenario("move", 4, 0, 4, 2, counts{entries: 2, changes: 1, restores: 1}, withRemoval|withDemotion).restrictTargets(serverD, serverB)
-	fiveVoters       = newScenario("five_voters", 5, 0, 5, 2, counts{entries: 1, restores: 1}, withPhases).restrictTargets(serverA|serverB, 0)
-	emptyDisk        = newScenario("empty_disk", 3, 0, 3, 3, counts{entries: 2, erasures: 1, runs: 1}, 0)
-	emptyDiskChanges = newScenario("empty_disk_changes", 3, 0, 3, 2, counts{entries: 3, changes: 1, erasures: 1, runs: 1}, withChanges|withOperator|withAtomicRuns)
-	oneOfTwo         = newScenario("one_of_two", 2, 1, 3, 3, counts{entries: 3, changes: 1, erasures: 1, runs: 1}, withPromotion|withAtomicRuns)
-	twoVoters        = newScenario("two_voters", 2, 0, 3, 3, counts{entries: 3, restarts: 1, erasures: 1, runs: 2}, 0)
-	command          = newScenario("command", 3, 0, 3, 3, counts{entries: 2, runs: 1}, withOperator)
-	slowCommand      = newScenario("slow_command", 3, 0, 3, 2, counts{entries: 2, runs: 1}, withOperator|withSlowSurveys)
-	twoCommands      = newScenario("two_commands", 3, 0, 3, 1, counts{entries: 2, runs: 2}, withOperator|withOverlappingRuns)
-	abandonedCommand = newScenario("abandoned_command", 3, 0, 3, 2, counts{entries: 2, restores: 1, runs: 1}, withOperator|withPhases).restrictTargets(serverB, 0)
-	commandLearner   = newScenario("command_learner", 2, 1, 3, 3, counts{entries: 2, runs: 1}, withOperator)
-	commandOldDisk   = newScenario("command_old_disk", 2, 0, 3, 3, counts{entries: 2, restores: 1, runs: 1}, withOperator)
-	history          = newScenario("history", 3, 1, 4, 2, counts{entries: 4, changes: 3, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withAtomicRuns)
-	historyRecovery  = newScenario("history_recovery", 2, 1, 3, 3, counts{entries: 4, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withOperator|withAtomicRuns)
-	historyAddition  = newScenario("history_addition", 2, 0, 3, 3, counts{entries: 5, changes: 3, restores: 1, erasures: 1, runs: 1}, withChanges&^withDemotion|withPhases|withOperator|withAtomicRuns)
-	decommission     = newScenario("decommission", 3, 1, 4, 3, counts{entries: 3, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withDecommission|withAtomicRuns).restrictTargets(serverA, serverB|serverD)
-	firstEpoch       = newScenario("first_epoch", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, runs: 1}, withFirstEpoch|withDemotion|withAtomicRuns)
-	upgrade          = newScenario("upgrade", 3, 0, 3, 2, counts{entries: 2, changes: 1}, withReleasedServers|withUnsyncedWrites|withDemotion)
+	oldDisk              = newScenario("old_disk", 3, 0, 3, 2, counts{entries: 2, restarts: 1, restores: 1}, withUnsyncedWrites)
+	oldDiskTerms         = newScenario("old_disk_terms", 3, 0, 3, 3, counts{entries: 2, restores: 1}, withUnsyncedWrites)
+	delayedAppend        = newScenario("delayed_append", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, delays: 1}, withChanges|withDelayedAppends)
+	delayedResponse      = newScenario("delayed_response", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, delays: 1}, withDemotion|withDelayedResponses)
+	delayedStop          = newScenario("delayed_response_and_stop", 3, 0, 3, 1, counts{entries: 2, restarts: 1, runs: 1, delays: 1}, withOperator|withDelayedResponses)
+	demotion             = newScenario("demotion", 3, 0, 3, 2, counts{entries: 3, changes: 2, restores: 1}, withApplyLag|withChanges)
+	promotion            = newScenario("promotion", 2, 1, 3, 2, counts{entries: 3, changes: 1, restores: 1}, withUnsyncedWrites|withChanges)
+	move                 = newScenario("move", 4, 0, 4, 2, counts{entries: 2, changes: 1, restores: 1}, withRemoval|withDemotion).restrictTargets(serverD, serverB)
+	fiveVoters           = newScenario("five_voters", 5, 0, 5, 2, counts{entries: 1, restores: 1}, withPhases).restrictTargets(serverA|serverB, 0)
+	emptyDisk            = newScenario("empty_disk", 3, 0, 3, 3, counts{entries: 2, erasures: 1, runs: 1}, 0)
+	emptyDiskChanges     = newScenario("empty_disk_changes", 3, 0, 3, 2, counts{entries: 3, changes: 1, erasures: 1, runs: 1}, withChanges|withOperator|withAtomicRuns)
+	oneOfTwo             = newScenario("one_of_two", 2, 1, 3, 3, counts{entries: 3, changes: 1, erasures: 1, runs: 1}, withPromotion|withAtomicRuns)
+	twoVoters            = newScenario("two_voters", 2, 0, 3, 3, counts{entries: 3, restarts: 1, erasures: 1, runs: 2}, 0)
+	command              = newScenario("command", 3, 0, 3, 3, counts{entries: 2, runs: 1}, withOperator)
+	slowCommand          = newScenario("slow_command", 3, 0, 3, 2, counts{entries: 2, runs: 1}, withOperator|withSlowSurveys)
+	twoCommands          = newScenario("two_commands", 3, 0, 3, 1, counts{entries: 2, runs: 2}, withOperator|withOverlappingRuns)
+	abandonedCommand     = newScenario("abandoned_command", 3, 0, 3, 2, counts{entries: 2, restores: 1, runs: 1}, withOperator|withPhases).restrictTargets(serverB, 0)
+	commandLearner       = newScenario("command_learner", 2, 1, 3, 3, counts{entries: 2, runs: 1}, withOperator)
+	commandPromotion     = newScenario("command_promotion", 2, 1, 4, 3, counts{entries: 3, changes: 1, runs: 1}, withPromotion|withOperator|withAtomicRuns)
+	commandOldDisk       = newScenario("command_old_disk", 2, 0, 3, 3, counts{entries: 2, restores: 1, runs: 1}, withOperator)
+	history              = newScenario("history", 3, 1, 4, 2, counts{entries: 4, changes: 3, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withAtomicRuns)
+	historyRecovery      = newScenario("history_recovery", 2, 1, 3, 3, counts{entries: 4, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withOperator|withAtomicRuns)
+	historyAddition      = newScenario("history_addition", 2, 0, 3, 3, counts{entries: 5, changes: 3, restores: 1, erasures: 1, runs: 1}, withChanges&^withDemotion|withPhases|withOperator|withAtomicRuns)
+	decommission         = newScenario("decommission", 3, 1, 4, 3, counts{entries: 3, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withDecommission|withAtomicRuns).restrictTargets(serverA, serverB|serverD)
+	decommissionAddition = newScenario("decommission_addition", 3, 0, 4, 3, counts{entries: 4, changes: 3, restores: 1, erasures: 1, runs: 1}, withChanges&^withDemotion|withPhases|withDecommission|withAtomicRuns).restrictTargets(serverA, serverB|serverD)
+	silentLearner        = newScenario("silent_learner", 2, 1, 3, 3, counts{entries: 3, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withDecommission|withAtomicRuns)
+	overlappingCommands  = newScenario("overlapping_commands", 2, 1, 4, 3, counts{entries: 3, erasures: 1, runs: 2}, withOperator|withOverlappingRuns|withSlowSurveys)
+	firstEpoch           = newScenario("first_epoch", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, runs: 1}, withFirstEpoch|withDemotion|withAtomicRuns)
+	upgrade              = newScenario("upgrade", 3, 0, 3, 2, counts{entries: 2, changes: 1}, withReleasedServers|withUnsyncedWrites|withDemotion)
 
 	// These exceed the limit of R1.
-	twoOldDisks    = newScenario("two_old_disks", 3, 0, 3, 2, counts{entries: 2, restores: 2}, withTwoFaults|withCommitIndexes)
-	oldAndDeclared = newScenario("old_and_declared", 3, 0, 3, 2, counts{entries: 2, restores: 1, runs: 1}, withTwoFaults|withCommitIndexes|withOperator|withAtomicRuns)
-	twoEmptyDisks  = newScenario("two_empty_disks", 3, 0, 3, 3, counts{entries: 2, erasures: 2, runs: 1}, withTwoFaults|withAtomicRuns)
+	twoOldDisks       = newScenario("two_old_disks", 3, 0, 3, 2, counts{entries: 2, restores: 2}, withTwoFaults|withCommitIndexes)
+	oldAndDeclared    = newScenario("old_and_declared", 3, 0, 3, 2, counts{entries: 2, restores: 1, runs: 1}, withTwoFaults|withCommitIndexes|withOperator|withAtomicRuns)
+	twoEmptyDisks     = newScenario("two_empty_disks", 3, 0, 3, 3, counts{entries: 2, erasures: 2, runs: 1}, withTwoFaults|withAtomicRuns)
+	emptyAndDeclared  = newScenario("empty_and_declared", 3, 0, 3, 3, counts{entries: 2, erasures: 1, runs: 1}, withTwoFaults|withOperator|withAtomicRuns)
+	twoDeclared       = newScenario("two_declared", 3, 0, 4, 3, counts{entries: 2, runs: 1}, withTwoFaults|withOperator|withTwoNames|withAtomicRuns)
+	twoOfFourDeclared = newScenario("two_of_four_declared", 4, 0, 4, 3, counts{entries: 3, changes: 1, runs: 1}, withTwoFaults|withRemoval|withOperator|withTwoNames|withAtomicRuns).restrictTargets(0, serverD)
+	declaredReturns   = newScenario("declared_returns", 2, 1, 3, 4, counts{entries: 3, erasures: 1, runs: 2}, withTwoFaults|withOperator|withOneCommand|withAtomicRuns)
+	forgottenChild    = newScenario("forgotten_child", 3, 0, 3, 3, counts{entries: 4, changes: 2, restores: 1, erasures: 1, runs: 1}, withTwoFaults|withSplit|withRemoval|withForgottenChild|withAtomicRuns).restrictTargets(serverB, serverB)
 
 	// One damaged store is the faulty disk of R1.
 	damagedStore   = newScenario("damaged_store", 3, 0, 3, 2, counts{entries: 2, damages: 1, runs: 1}, withTruncatedLogs|withUnreadableLogs|withCommitIndexes)

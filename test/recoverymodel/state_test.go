@@ -84,8 +84,6 @@ type group struct {
 
 // serverDisk is what a disk holds beside its replicas.
 type serverDisk struct {
-	// unsplitIDs has a bit for the ID of each replica of the parent that was created before the split, deleted or not.
-	unsplitIDs              uint32
 	identity, metadataEpoch uint8
 	hasJoined               bool
 }

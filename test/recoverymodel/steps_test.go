@@ -124,7 +124,7 @@ type stepList struct {
 }
 
 func (l *stepList) addIf(isAllowed bool, kind stepKind, peer int, argument uint32) {
-	if isAllowed && (!l.includes(withPhases) || l.isInPhase(kind)) {
+	if isAllowed && (!l.includes(withPhases) || l.isInPhase(kind)) && (!l.includes(withForgottenChild) || l.isInChildPhase(kind)) {
 		l.steps = append(l.steps, step{kind, l.group, uint8(l.actor), uint8(peer), argument})
 	}
 }
@@ -240,7 +240,7 @@ func (l *stepList) addRunSteps(g *group, slot int) {
 	}
 }
 
-// addRunStarts lets an operator name one server, or none of this group. Two would be two faulty disks.
+// addRunStarts lets an operator name one server, or none of this group. Two are two faulty disks.
 func (l *stepList) addRunStarts(g *group, slot int) {
 	known, mayNeedRun := l.findNewestKnown(g, l.getServers()), l.used.erasures+l.used.damages+l.used.restores > 0
 	for i := range l.get(known).getMembers().all() {
@@ -251,8 +251,12 @@ func (l *stepList) addRunStarts(g *group, slot int) {
 			continue
 		}
 		l.addIf(mayNeedRun, stepStartRun, slot, uint32(reachable))
-		for named := serverSet(0); named <= l.getServers() && l.includes(withOperator); named = max(1, named<<1) {
-			l.addIf(mayNeedRun || named != 0, stepStartCommand, slot, uint32(named)<<8|uint32(reachable))
+		if !l.includes(withOperator) || l.includes(withOneCommand) && l.used.runs > 0 {
+			continue
+		}
+		for named := range l.getServers() + 1 {
+			isAllowed := named == 0 && mayNeedRun || named.count() == 1 || named.count() == 2 && l.includes(withTwoNames)
+			l.addIf(isAllowed, stepStartCommand, slot, uint32(named)<<8|uint32(reachable))
 		}
 	}
 }
@@ -273,6 +277,24 @@ func (m *model) isInPhase(kind stepKind) bool {
 		return hasCommittedChanges || hasFaults
 	case stepCampaign, stepStartRun, stepStartCommand:
 		return hasFaults
+	default:
+		return true
+	}
+}
+
+// isInChildPhase orders the steps of a scenario that has withForgottenChild.
+func (l *stepList) isInChildPhase(kind stepKind) bool {
+	switch kind {
+	case stepCopy:
+		return l.used.entries == 0 && l.diskCopies[0].owner == 0
+	case stepErase:
+		return l.hasProposedEntry(l.groups[childGroup].acknowledged)
+	case stepRestore:
+		return l.used.erasures > 0
+	case stepApplySplit, stepAnnounce:
+		return l.used.restores == 0
+	case stepCampaign, stepPropose, stepStartRun:
+		return l.group == childGroup
 	default:
 		return true
 	}

@@ -37,9 +37,7 @@ type run struct {
 	excusedID, excusedEpoch uint8
 	force                   forceRequest
 	// namedCounts holds how many identities of each server the operator has named.
-	namedCounts [maxServerCount]uint8
-	// faulty is ghost state: the faulty disks at the start of a command's second survey.
-	faulty                  serverSet
+	namedCounts             [maxServerCount]uint8
 	isOperator, acceptsLoss bool
 	group                   groupID
 	number                  uint8
@@ -77,7 +75,7 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 		report := recovery.ServerReport{
 			Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, view.disk.identity)), Process: recovery.ProcessID(makeID(i, view.restartCount)),
 			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
-			InitialRanges: view.disk.listInitialRanges(), HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
+			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
 		}
 		report.Replicas = m.appendReport(nil, i, view.replica)
 		// Only such a run looks at the child, and no other step comes between its own.
@@ -100,12 +98,8 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	if view.known == 0 {
 		return reports
 	}
-	var splitVoters []keyspace.Replica
-	if root := m.findRoot(view.known); m.get(root).origin != 0 && m.get(root).replicaIDs[i] == view.id {
-		splitVoters = m.getMembership(root).ListVoters()
-	}
 	return append(reports, recovery.ReplicaReport{
-		ID: keyspace.ReplicaID(view.id), SplitVoters: splitVoters, Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range,
 	})
@@ -136,9 +130,7 @@ func (m *model) surveyServer(r *run, i int) bool {
 		return false
 	}
 	if r.phase == phaseStopping {
-		if r.phase = phaseConfirming; r.isOperator {
-			r.faulty = m.findFaultyServers()
-		}
+		r.phase = phaseConfirming
 	}
 	r.surveyed |= makeSet(i)
 	r.views[i] = serverView{replica: m.getView(&m.groups[r.group], i), held: m.getHeldRanges(i), disk: m.servers[i].disk, restartCount: m.servers[i].restartCount}
@@ -243,7 +235,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	}
 	m.checkPlan(&next, plan, source)
 	r.force = forceRequest{m.intern(forced), log.last, uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}
-	r.phase, r.surveyed, r.faulty, r.views = phaseForcing, 0, 0, [maxServerCount]serverView{}
+	r.phase, r.surveyed, r.views = phaseForcing, 0, [maxServerCount]serverView{}
 	return nil
 }
 

@@ -58,6 +58,9 @@ const (
 	acceptsLossSilently
 	neverRecoversAutomatically
 	actsAsOperator
+	declaresMajority
+	exemptsSkippedSplit
+	ignoresSilentLearner
 	surveysOnlyMembers
 	ignoresMetadataEpoch
 	alwaysComparesLearners
@@ -133,7 +136,7 @@ func (w weakening) filterDeparture(err error) error {
 
 func (w weakening) filterAuthority(authority recovery.Authority) recovery.Authority {
 	authority.IsOperator = authority.IsOperator || w == actsAsOperator
-	authority.AcceptsLoss = authority.AcceptsLoss || w == acceptsLossSilently
+	authority.AcceptsLoss = authority.AcceptsLoss || w == acceptsLossSilently || w == actsAsOperator || w == declaresMajority && authority.IsOperator
 	return authority
 }
 
@@ -151,8 +154,23 @@ func (w weakening) filterSurvey(survey *recovery.Survey) {
 		}
 		for j := range server.Replicas {
 			w.filterReport(&server.Replicas[j])
+			w.filterMembers(&server.Replicas[j].Membership, survey)
 		}
 	}
+}
+
+// filterMembers hides the members whose lack of evidence the weakening takes for proof.
+func (w weakening) filterMembers(membership *recovery.Membership, survey *recovery.Survey) {
+	if w != exemptsSkippedSplit && w != ignoresSilentLearner {
+		return
+	}
+	membership.Replicas = slices.DeleteFunc(slices.Clone(membership.Replicas), func(member keyspace.Replica) bool {
+		index := slices.IndexFunc(survey.Servers, func(server recovery.ServerReport) bool { return server.Address == member.Address })
+		if w == ignoresSilentLearner {
+			return index < 0 && member.IsLearner
+		}
+		return index >= 0 && membership.Range == splitRanges[childGroup] && survey.Servers[index].NodeID == member.NodeID && len(survey.Servers[index].HeldRanges) == 0
+	})
 }
 
 func (w weakening) filterReport(report *recovery.ReplicaReport) {

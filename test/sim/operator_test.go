@@ -27,8 +27,8 @@ var (
 )
 
 // operator acts only in the cases that docs/recovery.md lists, which it tells from the
-// injected faults. Every other recovery must be automatic. The only loss that it accepts is that
-// of a forced entry, so the checker still requires every commit.
+// injected faults. Every other recovery must be automatic. The only losses that it accepts are those
+// of a forced entry and of a voter that was never created, so the checker still requires every commit.
 type operator struct {
 	*injector
 	commandCount, runningCount int
@@ -39,7 +39,7 @@ type operator struct {
 }
 
 func (o *operator) superviseShards() {
-	if len(o.removedServers) == 0 && !o.scenario.damagesManyStores {
+	if len(o.removedServers) == 0 && !o.scenario.damagesManyStores && !slices.ContainsFunc(o.replicaMonitor.refreshShards(), (*shardHistory).hasUncreatedVoter) {
 		for _, shard := range o.replicaMonitor.refreshShards() {
 			shard.confirmTime = o.Now()
 		}
@@ -71,6 +71,9 @@ func (o *operator) superviseShards() {
 	case o.runningCount > 0:
 	case !o.isActive && o.scenario.damagesManyStores && o.lacksOnlyForcedEntries():
 		pathForcedEntryLost.Record()
+		o.runCommands(lost, true, func() {})
+	case !o.isActive && o.lacksOnlyUncreatedVoters():
+		pathSkippedSplitAccepted.Record()
 		o.runCommands(lost, true, func() {})
 	case len(lost) > 0:
 		o.declareLost(lost, func() {})

@@ -71,6 +71,11 @@ func (m *replicaMonitor) wrapFactory(process *simenv.Process, openMachine replic
 		monitored := &monitoredMachine{
 			StateMachine: machine, monitor: m, process: process, group: group, shard: m.observeDescriptor(group.Descriptor()), position: position,
 		}
+		for _, member := range group.Descriptor().Replicas {
+			if member.Address == process.LocalAddress() {
+				monitored.shard.openedReplicas[member.ID] = true
+			}
+		}
 		m.machines = append(m.machines, monitored)
 		return monitored, nil
 	}

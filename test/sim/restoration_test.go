@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
-	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
 var (
@@ -63,13 +61,7 @@ func canContinue(log, source *raftlog.Group) bool {
 }
 
 func (o *operator) isReportedAsIncomplete(shard keyspace.ShardID) bool {
-	hasObstacle := func(status replica.Status) bool {
-		return status.Descriptor.ID == shard && errors.Is(status.Obstacle, recovery.ErrCommitsMissing)
-	}
-	return slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), hasObstacle) }) ||
-		slices.ContainsFunc(o.lastResults, func(result recovery.Result) bool {
-			return result.Shard == shard && errors.Is(result.Err, recovery.ErrCommitsMissing)
-		})
+	return o.isReportedAs(shard, recovery.ErrCommitsMissing)
 }
 
 func (o *operator) undoStoreDamage(cause *shardHistory) (hasChanged bool) {

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+)
+
+// demoteServer kills one of three servers, and waits until observer has stored its demotion in every group.
+func (f *injector) demoteServer(demoted, observer *server) {
+	demoted.Kill()
+	f.waitUntil("the demotion", func() error {
+		for _, status := range observer.getReplicas() {
+			if len(status.Descriptor.ListVoters()) != 2 {
+				return fmt.Errorf("shard %d has %+v", status.Descriptor.ID, status.Descriptor.Replicas)
+			}
+		}
+		return nil
+	})
+}
+
+// requireWaitFor fails if a group continues without the silent server, or does not name it.
+func (f *injector) requireWaitFor(silent *server) {
+	f.RunFor(20 * time.Second)
+	for _, shard := range f.replicaMonitor.refreshShards() {
+		if shard.leader != nil && shard.leader.process.IsAlive() || !f.operator.isReportedAsAwaited(shard.newest.ID, silent) {
+			f.failf("shard %d does not wait for %s", shard.newest.ID, silent.Address())
+		}
+	}
+}
+
+// TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner has two faulty disks, which no random seed injects. The
+// declared disk knows the server with the latest commits only as a learner.
+func TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner(t *testing.T) {
+	const seed = 1
+	settings := drawScenario(seed)
+	settings.serverCount, settings.meta.DeadNodeDelay = 3, 2*time.Second
+	_, err := runSimulation(seed, settings, getLogWriter(), func(f *injector) {
+		learner, erased, declared := f.servers[0], f.servers[1], f.servers[2]
+		f.demoteServer(learner, declared)
+		f.RunFor(time.Second)
+		declared.Kill()
+		f.startServer(learner)
+		f.RunFor(time.Second)
+		f.operator.declareLost([]*server{declared}, func() {})
+		f.waitForCommitsWithout(declared)
+		f.workload.startBurst()
+		f.RunFor(2 * declarationTimeout)
+		require.Len(t, f.replicaMonitor.shards[keyspace.MetaShardID].newest.ListVoters(), 2)
+
+		learner.Kill()
+		erased.Kill()
+		erased.replaceDisk(simenv.NewDisk())
+		f.startServer(erased)
+		f.startServer(declared)
+		f.requireWaitFor(learner)
+	})
+	require.NoError(t, err)
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replica"
+)
+
+var pathSkippedSplitAccepted = coverage.NewPath("sim_skipped_split_accepted")
+
+// isReportedAs reports whether a replica, or the last command, gives target as the reason why the shard waits.
+func (o *operator) isReportedAs(shard keyspace.ShardID, target error) bool {
+	hasObstacle := func(status replica.Status) bool {
+		return status.Descriptor.ID == shard && errors.Is(status.Obstacle, target)
+	}
+	return slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), hasObstacle) }) ||
+		slices.ContainsFunc(o.lastResults, func(result recovery.Result) bool { return result.Shard == shard && errors.Is(result.Err, target) })
+}
+
+func (o *operator) isReportedWithoutMajority(shard *shardHistory) bool {
+	return o.isReportedAs(shard.newest.ID, recovery.ErrNeedsOperator) || o.isReportedAs(shard.newest.ID, recovery.ErrMajorityMissing)
+}
+
+// hasUncreatedVoter reports a split's child with a voter that has never had a store, and so has acknowledged nothing.
+func (h *shardHistory) hasUncreatedVoter() bool {
+	return h.parent != nil && slices.ContainsFunc(h.newest.ListVoters(), func(voter keyspace.Replica) bool { return !h.openedReplicas[voter.ID] })
+}
+
+// lacksOnlyUncreatedVoters reports whether some shards ask for --accept-loss, and each of
+// them because a voter has skipped its split, which the servers cannot tell from a lost disk.
+func (o *operator) lacksOnlyUncreatedVoters() (isFound bool) {
+	for _, shard := range o.replicaMonitor.listShards() {
+		downtime := o.Now() - shard.confirmTime
+		switch {
+		case downtime <= declarationDelay:
+		case o.isReportedAsIncomplete(shard.newest.ID):
+			return false
+		case !o.isReportedWithoutMajority(shard):
+		case !shard.hasUncreatedVoter() || downtime <= 2*restorationDelay:
+			return false
+		default:
+			isFound = true
+		}
+	}
+	return isFound
+}
