@@ -104,7 +104,10 @@ func (m *machine) publishHint() {
 	if hint.ClusterID == 0 {
 		hint.ClusterID = m.server.getMembership().ClusterID
 	}
-	hint.Leader, hint.Term = m.group.Leader()
+	if hint.Leader, hint.Term = m.group.Leader(); hint.Leader == "" {
+		// The disk may have another history, whose epoch every process would keep. These members rank below all others.
+		hint.Epoch = 1
+	}
 	for _, member := range descriptor.Replicas {
 		hint.Members = append(hint.Members, member.Address)
 	}

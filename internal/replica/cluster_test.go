@@ -58,6 +58,8 @@ type testNode struct {
 	hasJoined bool
 	host      *Host
 	machines  map[keyspace.ShardID]*listMachine
+	// isStray exempts the values of a node on another history's disk from the comparison with cluster.history.
+	isStray bool
 }
 
 // diskImage is a copy of a node's data directory, with the identity stored in it.

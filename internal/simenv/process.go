@@ -22,7 +22,9 @@ type Process struct {
 	// monotonicOffset differs between processes, so comparing their clocks is a visible bug.
 	monotonicOffset time.Duration
 
-	isPaused      bool
+	isPaused bool
+	// isSaved holds while the process is in an Image.
+	isSaved       bool
 	parkedActions []func()
 
 	handlers            [transport.ChannelCount]transport.Handler
@@ -83,8 +85,8 @@ func (p *Process) NewLoop(string) loop.Loop {
 
 func (p *Process) runAction(action func()) {
 	switch {
-	case !p.IsAlive():
-	case p.isPaused:
+	case !p.IsAlive() && !p.isSaved:
+	case p.isPaused || p.isSaved:
 		p.parkedActions = append(p.parkedActions, action)
 	default:
 		action()
