@@ -8,11 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-const (
-	formulaCharacters = "=+-@＝＋－＠"
-	// These get into a cell by copying or by a failed conversion, and no caller would type them in an ID.
-	strayCharacters = "\u00a0\u00ad\u2007\u2009\u200b\u200e\u200f\u202f\ufeff\ufffd"
-)
+const formulaCharacters = "=+-@＝＋－＠"
 
 var errAmbiguousApostrophe = errors.New("starts with an apostrophe, which may be a spreadsheet's text marker; remove it, or double it if it is part of the identifier")
 
@@ -86,12 +82,33 @@ func isSpreadsheetArtifact(cell string) bool {
 	return isCandidate && spreadsheetArtifact.MatchString(cell)
 }
 
-// findStrayCharacter returns the first of strayCharacters in text, or 0.
+// findStrayCharacter returns a character of text that gets into a cell by copying or by a failed
+// conversion, and that no caller would type in an ID, or 0.
 func findStrayCharacter(text string) rune {
+	const ideographicSpace = '\u3000'
+	var modifier rune
+	isOtherwiseASCII := true
 	for _, r := range text {
-		if r >= utf8.RuneSelf && strings.ContainsRune(strayCharacters, r) {
+		switch {
+		case r < utf8.RuneSelf:
+		case isInvisibleModifier(r):
+			modifier = r
+		case r == ideographicSpace || unicode.Is(unicode.Prepended_Concatenation_Mark, r):
+			isOtherwiseASCII = false
+		case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.Z, unicode.Other_Default_Ignorable_Code_Point):
 			return r
+		default:
+			isOtherwiseASCII = false
 		}
 	}
+	if isOtherwiseASCII {
+		return modifier
+	}
 	return 0
+}
+
+// isInvisibleModifier reports whether r changes the shape of its neighbors in some scripts or in emoji.
+func isInvisibleModifier(r rune) bool {
+	const mongolianVowelSeparator, firstTag, lastTag = '\u180e', '\U000e0020', '\U000e007f'
+	return unicode.In(r, unicode.Join_Control, unicode.Variation_Selector) || r == mongolianVowelSeparator || firstTag <= r && r <= lastTag
 }

@@ -25,6 +25,9 @@ type Header struct {
 	columnCount                      int
 	idIndex, targetIndex, valueIndex int // -1 if the schema has no such column.
 	redemptionColumns                []redemptionColumn
+	restrictionColumns               []restrictionColumn
+	// cellCount also counts the unnamed cells after the last column.
+	cellCount int
 }
 
 // findHeader returns the first line of prefix that has every column of one of schemas, and the offset
@@ -92,8 +95,9 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 	}
 	usedIndexes := []int{header.idIndex, header.targetIndex, header.valueIndex}
 	if header.Schema == Coupons {
-		header.redemptionColumns = findRedemptionColumns(names)
+		header.redemptionColumns = findRedemptionColumns(cells)
 	}
+	header.cellCount, header.restrictionColumns = len(cells), findRestrictionColumns(header.Schema, cells)
 	for index, name := range names {
 		if name == "" {
 			continue

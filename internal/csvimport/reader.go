@@ -3,6 +3,7 @@ package csvimport
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -68,14 +69,16 @@ func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
 	if before, _, isInvalid := bytes.Cut(prefix[:dataOffset], []byte(replacementCharacter)); isUTF16 && isInvalid {
 		return nil, &LineError{Line: 1 + int64(bytes.Count(before, []byte("\n"))), Cause: errInvalidUTF16}
 	}
-	if _, err := buffered.Discard(dataOffset); err != nil {
-		return nil, err
-	}
 	limiter := &recordLimiter{source: buffered}
-	return &rowReader{
+	reader := &rowReader{
 		header: header, source: limiter, records: newCSVReader(limiter, header.delimiter), lastLine: header.Line,
 		isUTF16: isUTF16, footer: footerDetector{header: &header}, hashSeed: maphash.MakeSeed(),
-	}, nil
+	}
+	if err := reader.checkNoRowIsAboveHeader(prefix, dataOffset); err != nil {
+		return nil, err
+	}
+	_, err = buffered.Discard(dataOffset)
+	return reader, err
 }
 
 // readRow returns the next row that is not empty, a *LineError after which reading may continue,
@@ -89,15 +92,13 @@ func (r *rowReader) readRow() (Row, error) {
 		}
 		line, _ := r.records.FieldPos(0)
 		r.lastLine = r.header.Line + int64(line)
-		for index, cell := range cells {
-			cells[index] = trimPadding(cell)
-		}
-		if !slices.ContainsFunc(cells, isNotEmpty) {
+		quotingError := r.checkNoRowIsQuoted(cells) // Trimming removes line breaks.
+		if trimCells(cells); !slices.ContainsFunc(cells, isNotEmpty) {
 			continue
 		}
 		row, err := r.parseRow(cells)
 		if err == nil {
-			err = r.checkNoRowIsQuoted(cells)
+			err = cmp.Or(quotingError, r.header.checkNoCellIsShifted(cells), checkRestrictions(r.header.restrictionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])
@@ -129,8 +130,7 @@ func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 		return Row{}, errInvalidUTF16
 	}
 	if len(cells) > header.columnCount && slices.ContainsFunc(cells[header.columnCount:], isNotEmpty) {
-		return Row{}, fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q",
-			len(cells), header.columnCount, header.delimiter)
+		return Row{}, header.newCellCountError(cells)
 	}
 	if len(cells) <= max(header.idIndex, header.targetIndex, header.valueIndex) {
 		return Row{}, fmt.Errorf("the row has only %d of the header's %d cells", len(cells), header.columnCount)
@@ -165,18 +165,10 @@ func (r *rowReader) hashIgnoredCells(cells []string) (sum uint64) {
 	return sum
 }
 
-// checkNoRowIsQuoted detects a stray pair of quotes, which makes the rows between them part of one cell.
-func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
-	for _, cell := range cells {
-		_, laterLines, _ := strings.Cut(cell, "\n")
-		for line := range strings.Lines(laterLines) {
-			lineCells := strings.Split(strings.TrimSpace(line), string(r.header.delimiter))
-			if _, err := r.parseRow(lineCells); err == nil && len(lineCells) == r.header.columnCount {
-				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
-			}
-		}
+func trimCells(cells []string) {
+	for index, cell := range cells {
+		cells[index] = trimPadding(cell)
 	}
-	return nil
 }
 
 func trimPadding(cell string) string {

@@ -1,0 +1,117 @@
+package csvimport
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// fileCase is a file and a part of its error, which is empty for a valid file.
+type fileCase struct {
+	schema              Schema
+	text, expectedError string
+}
+
+func checkFiles(t *testing.T, cases []fileCase) {
+	t.Helper()
+	for _, file := range cases {
+		staged, err := Stage(t.Context(), strings.NewReader(file.text), file.schema)
+		if err == nil {
+			staged.Close()
+		}
+		if file.expectedError == "" {
+			assert.NoError(t, err, file.text)
+		} else {
+			assert.ErrorContains(t, err, file.expectedError, file.text)
+		}
+	}
+}
+
+func TestStageRefusesShiftedCells(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{Items, "item_id,stock,note\nrug,20,wool\nlamp,1,500,\n", "line 3: the row has 4 cells"},
+		{Items, "item_id,stock,note,,\nrug,20,7,,\nlamp,1,500,,,\n", "line 3: the row has 6 cells"},
+		{Items, "item_id;stock;note\nlamp;2;500;\n", "line 2: the row has 4 cells"},
+		{Accounts, "shopper_id,balance,a,b\nalice,1,250,000,,\n", "line 2: the row has 6 cells"},
+		{Accounts, "shopper_id,balance,a,b\nalice,1,250.00,x,\n", "line 2: the row has 5 cells"},
+		{Coupons, "owner,coupon_code,note\nSmith, John,X7K2-91,\n", "line 2: the row has 4 cells"},
+		{StockAdjustments, "request_id,delta,item_id,note\nr,1,500,lamp,\n", "line 2: the row has 5 cells"},
+		{Items, "item_id,stock\nlamp,5,\n", ""},
+		{Items, "item_id,stock,note\nrug,20,wool,\nlamp,5,,\n", ""},
+	})
+}
+
+func TestStageRefusesRowsThatStrayQuotesMerge(t *testing.T) {
+	const problem = "line 2: a quoted cell spans several lines"
+	checkFiles(t, []fileCase{
+		{Accounts, "shopper_id,city,balance\nbob,\",200\ncarol,\",900000\n", problem},
+		{Accounts, "shopper_id,city,balance\r\nbob,\",12.50\r\n\r\ncarol,\",900000\r\n", problem},
+		{Accounts, "shopper_id,city,balance,note\nbob,\",200\ncarol,\",900000\n", problem},
+		{Accounts, "shopper_id,balance,city\nbob,200,\"\ncarol,900000,\"\n", problem},
+		{Items, "name\titem_id\tstock\n\"Big\tlamp\t3\nPizza 12\"\tpizza\t5000\n", problem},
+		{Coupons, "coupon_code,note,used\nA-1,\",yes\nB-2,\",no\n", problem},
+		{Accounts, "shopper_id,address,balance\nalice,\"Flat 1, High St\nYork, UK\",100\n", ""},
+		{Items, "item_id,stock,note\nlamp,5,\"see\naisle, 7\"\n", ""},
+		{Coupons, "coupon_code,note\nA-1,\"two\nlines\n\"\n", ""},
+	})
+}
+
+func TestStageRefusesRowsAboveTheHeader(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{Items, "Stock\nbed,3\nitem_id,stock\nlamp,5\n", `line 2: "bed,3" looks like a row, but the header is on line 3`},
+		{Accounts, "alice;5\nbob;6\nshopper_id;balance\n", "line 1"},
+		{Coupons, "A-1\ncoupon_code\nZ-1\n", "line 1"},
+		{Coupons, "autumn\ncoupon_code\nwinter\n", "line 1"},
+		{Coupons, "BUY 10\ncoupon_code\nSAVE 10\n", "line 1"},
+		{Items, "Midnight sale,\nExported,2030-01-01\nRows:,1\nitem_id,stock\nlamp,5\n", ""},
+		{Coupons, "sep=,\nCoupons\nMidnight sale 2030\n-----\ncoupon_code\nZ-1\n", ""},
+	})
+}
+
+func TestStageRefusesRowsThatMustNotBeSoldOrRedeemed(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{Items, "item_id,stock,opens_at\nrug,1,\nlamp,5,2030-11-11T00:00:00Z\n", `line 3: column "opens_at"`},
+		{Items, "item_id,stock,Closes at (UTC)\nlamp,5,11/11/2030\n", "set-availability"},
+		{Items, "item_id,paused,stock\nrug,FALSE,1\nlamp,TRUE,5\n", `line 3: column "paused"`},
+		{Coupons, "coupon_code,is_active\nA,1\nB,0\n", `line 3: column "is_active"`},
+		{Coupons, "coupon_code,status\nA,active\nB,Revoked\n", `line 3: column "status"`},
+		{Items, "item_id,stock,opens_at,closes_at,paused,status\nlamp,5,null,,false,active\nrug,1\n", ""},
+	})
+}
+
+func TestStageRefusesInvisibleCharacters(t *testing.T) {
+	for _, character := range "\u202a\u202c\u202e\u2066\u2068\u2069\u061c\u2060\u200c\u200d\u200a\u2028\u034f\u3164\ufe0f" {
+		identifier := "al" + string(character) + "ice"
+		checkFiles(t, []fileCase{{Coupons, "coupon_code\n" + identifier + "\n", fmt.Sprintf("%U", character)}})
+		requireRoundTrip(t, identifier)
+	}
+	for _, identifier := range []string{"می\u200cخرم", "👩\u200d💻", "❤\ufe0f", "山田\u3000太郎"} {
+		checkFiles(t, []fileCase{{Coupons, "coupon_code\n" + identifier + "\n", ""}})
+	}
+}
+
+func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
+	hasRedeemedRows := func(name, cell string) bool {
+		staged, err := Stage(t.Context(), strings.NewReader("coupon_code,"+name+"\nA,"+cell+"\n"), Coupons)
+		require.NoError(t, err, name)
+		defer staged.Close()
+		return staged.HasRedeemedRows
+	}
+	for names, cells := range map[string][2]string{
+		"used_count,redeemed_count,usageCount,USEDCOUNT,uses,num_redemptions,Has been used?": {"1", "0"},
+		"date_redeemed,date_used,redemption_date,redeemed_time,redeemed_at_utc,last_used_at": {"2030-01-01", "never"},
+		"coupon_status,Redemption state":  {"Fully redeemed", "not redeemed"},
+		"unused,remaining_uses,uses_left": {"0", "1"},
+	} {
+		for name := range strings.SplitSeq(names, ",") {
+			assert.True(t, hasRedeemedRows(name, cells[0]), name)
+			assert.False(t, hasRedeemedRows(name, cells[1]) || hasRedeemedRows(name, ""), name)
+		}
+	}
+	for _, name := range []string{"usage_limit", "max_redemptions", "maxUses", "redeem_by", "can_be_used_from", "refused_by", "redemption_url", "user_id"} {
+		assert.False(t, hasRedeemedRows(name, "1"), name)
+	}
+}

@@ -1,0 +1,114 @@
+package csvimport
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// This file finds valid CSV whose rows or cells are probably not the ones that its author meant.
+
+var (
+	decimalNumber   = regexp.MustCompile(`^[-+]?\d+([.,]\d+)?$`)
+	capitalizedWord = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
+)
+
+func (h *Header) newCellCountError(cells []string) error {
+	return fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q", len(cells), h.columnCount, h.delimiter)
+}
+
+func (h *Header) isNumber(cell string) bool {
+	_, err := h.Schema.parseValue(cell)
+	return err == nil || decimalNumber.MatchString(cell)
+}
+
+// checkNoCellIsShifted takes a valid row. Its surplus empty cells are padding, unless unquoted
+// delimiters may have moved the last required cell, or a part of it, into the cells after it.
+func (h *Header) checkNoCellIsShifted(cells []string) error {
+	surplusCount := len(cells) - h.columnCount
+	if surplusCount <= 0 || len(cells) == h.cellCount {
+		return nil
+	}
+	lastIndex, mayBeShifted := max(h.idIndex, h.targetIndex, h.valueIndex), isNotEmpty
+	if lastIndex == h.valueIndex {
+		mayBeShifted = h.isNumber
+	}
+	if slices.ContainsFunc(cells[lastIndex+1:][:surplusCount], mayBeShifted) {
+		return h.newCellCountError(cells)
+	}
+	return nil
+}
+
+// resemblesRow trims cells, and reports whether they are a row, if only one with an invalid number.
+func (r *rowReader) resemblesRow(cells []string) bool {
+	trimCells(cells)
+	if index := r.header.valueIndex; 0 <= index && index < len(cells) && r.header.isNumber(cells[index]) {
+		cells = slices.Clone(cells)
+		cells[index] = "0"
+	}
+	_, err := r.parseRow(cells)
+	return err == nil
+}
+
+// checkNoRowIsQuoted detects a stray pair of quotes, which makes the text between them part of one cell.
+func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
+	splitLine := func(line string) []string { return strings.Split(line, string(r.header.delimiter)) }
+	isWholeRow := func(lineCells []string) bool {
+		return len(lineCells) >= min(len(cells), r.header.columnCount) && r.resemblesRow(lineCells)
+	}
+	for index, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		lines := strings.Split(cell, "\n")
+		startsInRow := r.resemblesRow(slices.Concat(cells[:index], splitLine(lines[0])))
+		for offset, line := range lines[1:] {
+			endsInRow := offset == len(lines)-2 && isWholeRow(slices.Concat(splitLine(line), cells[index+1:]))
+			if isWholeRow(splitLine(line)) || startsInRow && endsInRow {
+				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
+			}
+		}
+	}
+	return nil
+}
+
+// checkNoRowIsAboveHeader detects a header that was sorted with its rows. prefix is the start of the file.
+func (r *rowReader) checkNoRowIsAboveHeader(prefix []byte, dataOffset int) error {
+	var firstID string
+	for line := range bytes.Lines(prefix[dataOffset:]) {
+		if firstID = r.findRowID(line); firstID != "" {
+			break
+		}
+	}
+	lineNumber := int64(0)
+	for line := range bytes.Lines(prefix) {
+		if lineNumber++; lineNumber == r.header.Line {
+			break
+		}
+		if id := r.findRowID(line); id != "" && !r.isTitle(id, firstID) {
+			return &LineError{Line: lineNumber, Cause: fmt.Errorf("%.40q looks like a row, but the header is on line %d; move the header to the top, or delete this line",
+				bytes.TrimSpace(line), r.header.Line)}
+		}
+	}
+	return nil
+}
+
+// findRowID returns the ID cell of line, or nothing unless line resembles a row.
+func (r *rowReader) findRowID(line []byte) string {
+	cells, err := newCSVReader(bytes.NewReader(line), r.header.delimiter).Read()
+	if err != nil || !r.resemblesRow(cells) {
+		return ""
+	}
+	return cells[r.header.idIndex]
+}
+
+// isTitle takes the ID cell of a line above the header. Without a value column any text is a valid
+// row, so there a title is prose, unless the first row's ID has that form too.
+func (r *rowReader) isTitle(id, firstID string) bool {
+	if isFooterLabel(id) || strings.HasSuffix(id, ":") || strings.HasPrefix(id, "sep=") {
+		return true
+	}
+	return r.header.valueIndex < 0 && (hasSpace(id) && !hasSpace(firstID) || capitalizedWord.MatchString(id) && !capitalizedWord.MatchString(firstID))
+}

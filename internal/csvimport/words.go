@@ -1,0 +1,36 @@
+package csvimport
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+var (
+	nullCells  = []string{"", "-", "n/a", "na", "nan", "nat", "none", "null", `\n`}
+	falseCells = []string{"0", "0.0", "0.00", "0,0", "0,00", "f", "false", "n", "no", "off"}
+	trueCells  = []string{"1", "t", "true", "y", "yes"}
+)
+
+func isPresent(cell string) bool { return !slices.Contains(nullCells, strings.ToLower(cell)) }
+func isFalse(cell string) bool   { return slices.Contains(falseCells, strings.ToLower(cell)) }
+func isTrue(cell string) bool    { return slices.Contains(trueCells, strings.ToLower(cell)) }
+
+// isSet reports whether cell has a true flag, a count above zero, a date or any other value.
+func isSet(cell string) bool { return isPresent(cell) && !isFalse(cell) }
+
+// joinWords converts "lastUsedAt", "LAST_USED_AT" and "Last used (at)" to "last used at".
+func joinWords(text string) string {
+	var words strings.Builder
+	var previous rune
+	for _, r := range text {
+		if unicode.IsLetter(r) {
+			if words.Len() > 0 && (!unicode.IsLetter(previous) || unicode.IsLower(previous) && unicode.IsUpper(r)) {
+				words.WriteByte(' ')
+			}
+			words.WriteRune(unicode.ToLower(r))
+		}
+		previous = r
+	}
+	return words.String()
+}
