@@ -5,6 +5,9 @@ import "time"
 // LogicalBits is the width of a timestamp's logical counter.
 const LogicalBits = 18
 
+// MaxClockLag bounds how far a new timestamp trails synchronized clocks.
+const MaxClockLag = 2 * time.Second
+
 // Timestamp is Unix milliseconds followed by a logical counter. The oracle
 // issues each value at most once, in increasing order. Zero means none.
 type Timestamp uint64

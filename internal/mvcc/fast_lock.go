@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"time"
+
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -25,6 +27,8 @@ type Floors struct {
 	closed               map[keyspace.Timestamp]struct{}
 	// closeOrder lists closed, oldest first.
 	closeOrder []keyspace.Timestamp
+	// wallTime is no floor. With synchronized clocks it is after the send of every pushed prewrite.
+	wallTime time.Time
 }
 
 // CoverEarlierLeaders takes a timestamp that was requested during this leadership (S20).

@@ -13,8 +13,8 @@ import (
 // Floors.Push has been given a timestamp that was requested after its arrival. It is never sent.
 const NeedsPush kv.Status = 0x3f
 
-// closingMargin exceeds the age of any prefetched start_ts.
-const closingMargin = 200 * time.Millisecond
+// closingMargin exceeds the age of any prefetched start_ts, together with its lag behind the clocks.
+const closingMargin = 200*time.Millisecond + keyspace.MaxClockLag
 
 var (
 	pathGateClosed  = coverage.NewPath("gate_closed")
@@ -24,6 +24,7 @@ var (
 
 // checkGate decides at a timestamp that the attempt's commit_ts cannot be below. That may be older
 // than the order, so it must be renewed before it rejects as too early or accepts near the end.
+// Even a new timestamp trails the clocks, so it is renewed while a limit lies between the two.
 func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
 	if command.Kind != kv.Add || command.Delta >= 0 {
 		return kv.StatusOK
@@ -31,10 +32,10 @@ func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
 	gate, _ := kv.DecodeGate(row.counter.gate) // Every source of a gate has validated it.
 	now := max(command.StartTS, row.counter.maxCommitTS, e.Floors.commitFloor).Time()
 	switch isEarly := gate.IsBeforeOpening(now); {
-	case gate.IsPaused || gate.HasClosed(now) || isEarly && command.IsPushed:
+	case gate.IsPaused || gate.HasClosed(now) || isEarly && command.IsPushed && gate.IsBeforeOpening(e.Floors.wallTime):
 		pathGateClosed.Record()
 		return kv.StatusClosed
-	case !command.IsPushed && (isEarly || gate.HasClosed(command.StartTS.Time().Add(closingMargin))):
+	case isEarly || gate.HasClosed(e.Floors.wallTime) || !command.IsPushed && gate.HasClosed(command.StartTS.Time().Add(closingMargin)):
 		pathGatePush.Record()
 		return NeedsPush
 	}
@@ -56,4 +57,12 @@ func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time
 // held back no one. Older requests pass it, since it may be waiting for a lock that waits for them.
 func (r *Row) isBehindGateChange(request *kv.Lock) bool {
 	return r.GateChangePriority != 0 && r.GateChangePriority < request.Priority
+}
+
+// ObserveWallTime takes the leader's wall time from just before it requested pushTS. A clock that is
+// ahead of pushTS by more than keyspace.MaxClockLag is not synchronized, and must delay no order.
+func (f *Floors) ObserveWallTime(wallTime time.Time, pushTS keyspace.Timestamp) {
+	if f.wallTime = wallTime; wallTime.Sub(pushTS.Time()) > keyspace.MaxClockLag {
+		f.wallTime = pushTS.Time()
+	}
 }

@@ -41,7 +41,7 @@ func TestGateJudgesAnOldStartTimestampByANewOne(t *testing.T) {
 	h.requireStatus(kv.StatusOK, firstID)
 	require.Equal(t, getTimestampAt(0), h.replies[firstID].CommitTS, "min_commit_ts")
 
-	h.requireStatus(kv.StatusOK, h.send(newDecrement(getTimestampAt(59*time.Second), 1)))
+	h.requireStatus(kv.StatusOK, h.send(newDecrement(getTimestampAt(57*time.Second), 1)))
 	last := h.send(newDecrement(getTimestampAt(time.Minute-95*time.Millisecond), 1))
 	h.answerOracle(getTimestampAt(time.Minute-time.Millisecond), nil)
 	h.requireStatus(kv.StatusOK, last)
@@ -87,5 +87,40 @@ func TestRepeatedGateChangeDoesNotUndoALaterOne(t *testing.T) {
 		h.requireStatus(kv.StatusClosed, h.send(newDecrement(30, 1)))
 		h.writeCheckpoint()
 		h.changeLeader()
+	}
+}
+
+func TestGateWaitsWhileTimestampsTrailTheClockAcrossALimit(t *testing.T) {
+	for _, lag := range []time.Duration{0, 10 * time.Millisecond, time.Second} {
+		for _, expected := range []kv.Status{kv.StatusOK, kv.StatusClosed} {
+			h := newHarness(t, 100)
+			limit := h.GetTrueTime().Add(time.Minute).Truncate(time.Second).Add(100 * time.Microsecond)
+			gate := kv.Gate{OpensAt: limit}
+			if expected == kv.StatusClosed {
+				gate = kv.Gate{ClosesAt: limit}
+			}
+			h.setGate(10, gate)
+			h.isOracleSilent = true
+			h.RunFor(limit.Sub(h.GetTrueTime()))
+			id := h.send(newDecrement(keyspace.NewTimestamp(limit.Add(-lag-199*time.Millisecond)), 1))
+			h.requireNoReply(id)
+			h.answerOracle(keyspace.NewTimestamp(limit.Add(-lag)), nil)
+			h.requireNoReply(id)
+			h.answerOracle(keyspace.NewTimestamp(limit.Add(time.Millisecond)), nil)
+			h.requireStatus(expected, id)
+		}
+	}
+}
+
+func TestGateIgnoresAClockThatIsFarAhead(t *testing.T) {
+	h := newHarness(t, 100)
+	now := h.GetTrueTime().Add(-time.Minute).Truncate(time.Second)
+	h.setGate(10, kv.Gate{OpensAt: now.Add(time.Second), ClosesAt: now.Add(2 * time.Second)})
+	h.isOracleSilent = true
+	for _, expected := range []kv.Status{kv.StatusClosed, kv.StatusOK} {
+		id := h.send(newDecrement(keyspace.NewTimestamp(now), 1))
+		h.answerOracle(keyspace.NewTimestamp(now)+1, nil)
+		h.requireStatus(expected, id)
+		now = now.Add(time.Second)
 	}
 }

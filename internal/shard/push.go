@@ -26,7 +26,7 @@ func (l *leader) startPush() {
 	if l.isPushing || len(l.unpushed) == 0 {
 		return
 	}
-	batch := l.unpushed
+	batch, wallTime := l.unpushed, l.machine.service.config.Runtime.WallTime()
 	l.unpushed, l.isPushing = nil, true
 	l.machine.service.config.Oracle.GetTimestamps(1, func(pushTS keyspace.Timestamp, err error) {
 		l.post(func() {
@@ -34,6 +34,7 @@ func (l *leader) startPush() {
 				return // The routers repeat the prewrites.
 			}
 			l.evaluator.Floors.Push(pushTS)
+			l.evaluator.Floors.ObserveWallTime(wallTime, pushTS)
 			for i := range batch {
 				batch[i].IsPushed = true
 				l.handleRequest(&batch[i])

@@ -15,6 +15,8 @@ const (
 	clockPollInterval = 250 * time.Millisecond
 	// clockRetryInterval replaces it while requests wait for the first readings.
 	clockRetryInterval = 10 * time.Millisecond
+	// maxClockRoundTrip leaves room in keyspace.MaxClockLag for the truncation of a reading and of a timestamp.
+	maxClockRoundTrip = keyspace.MaxClockLag - 2*time.Millisecond
 )
 
 // majorityClock is the highest time that a majority of the metadata voters' wall clocks
@@ -114,7 +116,7 @@ func BuildClockReply(request []byte, wallTime time.Time) []byte {
 func (o *Oracle) HandleClockReply(from keyspace.Address, message []byte) {
 	reader, receivedAt := wire.NewReader(message), o.config.Runtime.Now()
 	session, sentAt, wallTime := reader.Uint64(), time.Duration(reader.Uint64()), time.UnixMicro(reader.Varint())
-	if reader.Err() != nil || session != o.clockSession {
+	if reader.Err() != nil || session != o.clockSession || receivedAt-sentAt > maxClockRoundTrip {
 		return
 	}
 	o.config.Group.Loop().Post(func() {

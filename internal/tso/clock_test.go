@@ -114,3 +114,24 @@ func TestOracleWorksAtTheLargestClock(t *testing.T) {
 	f.startTerm()
 	require.Greater(t, f.getTimestamp(), MaxTimestamp)
 }
+
+func TestLateClockReplyIsNoReading(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.getTimestamp()
+	var replies []simenv.Message
+	f.Intercept(func(message simenv.Message) bool {
+		if message.Channel == transport.ChannelClockReply {
+			replies = append(replies, message)
+		}
+		return message.Channel != transport.ChannelClockReply
+	})
+	f.startTerm()
+	f.RunFor(time.Second)
+	late := replies[len(replies)-1]
+	f.RunFor(keyspace.MaxClockLag)
+	for index, reply := range []simenv.Message{late, replies[len(replies)-1]} {
+		f.oracle.HandleClockReply(reply.From, reply.Data)
+		f.RunFor(time.Millisecond)
+		require.Equal(t, index > 0, f.oracle.clock.isKnown)
+	}
+}
