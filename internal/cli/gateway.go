@@ -48,9 +48,9 @@ Then it closes its listeners, answers the calls in progress, and exits.`,
 			}
 			running := gateway.Start(config)
 			config.Logger.Info("serving", "grpc", config.Listener.Addr().String(), "http", config.HTTPListener.Addr().String())
-			<-cmd.Context().Done()
+			err = running.WaitForFailure(cmd.Context())
 			config.Logger.Info("draining")
-			return running.Close()
+			return errors.Join(err, running.Close())
 		},
 	}
 	set := command.Flags()

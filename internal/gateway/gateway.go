@@ -97,6 +97,8 @@ type Gateway struct {
 	gracePeriod time.Duration
 	startDrain  context.CancelFunc
 	goroutines  sync.WaitGroup
+	// failure is done, with the reason as its cause, once the gateway can serve no more calls.
+	failure context.Context
 }
 
 // Start starts a gateway. It serves at once, and is ready when it has reached
@@ -111,7 +113,11 @@ func Start(config Config) *Gateway {
 	g.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
-	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.monitor, Seeds: config.Seeds, Logger: config.Logger})
+	var fail context.CancelCauseFunc
+	g.failure, fail = context.WithCancelCause(context.Background())
+	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.monitor, Seeds: config.Seeds, Logger: config.Logger, OnRollback: fail})
+	// Answers from the earlier state could contradict what the gateway has confirmed. Without a listener, Close has no error.
+	context.AfterFunc(g.failure, func() { _ = g.network.Close() })
 	g.monitor.Start(g.metadata, monitor.Server{})
 	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.monitor, Locator: g.metadata.Locator()})
 	g.coordinator = txn.NewCoordinator(txn.Config{
@@ -136,6 +142,15 @@ func Start(config Config) *Gateway {
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)
 	return g
+}
+
+// WaitForFailure returns the reason for which the gateway must be closed, or nil once ctx ends.
+func (g *Gateway) WaitForFailure(ctx context.Context) error {
+	select {
+	case <-g.failure.Done():
+	case <-ctx.Done():
+	}
+	return context.Cause(g.failure)
 }
 
 func (g *Gateway) runPeriodicTasks() {

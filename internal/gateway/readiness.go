@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,19 +17,17 @@ const (
 	unreachableTimeout = 5 * time.Second
 )
 
-var errUnreachable = fmt.Errorf("the cluster has not answered in the last %s; check --join and the servers", unreachableTimeout)
-
 // CheckReady returns nil if the gateway can reach the cluster and is not draining.
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
 	if g.isClosing.Load() || g.draining.Err() != nil {
 		return errDraining
 	}
-	if err := g.metadata.CheckReady(); err != nil {
+	if err := cmp.Or(context.Cause(g.failure), g.metadata.CheckReady()); err != nil {
 		return err
 	}
 	if reachedAt := g.reachedAt.Load(); reachedAt == nil || time.Since(*reachedAt) > unreachableTimeout {
-		return errUnreachable
+		return fmt.Errorf("the cluster has not answered in the last %s; %w", unreachableTimeout, cmp.Or(g.metadata.GetObstacle(), errors.New("check --join and the servers")))
 	}
 	return nil
 }

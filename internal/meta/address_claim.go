@@ -17,7 +17,7 @@ type addressClaim struct {
 
 // handleAnnouncement runs on the client's loop.
 func (s *Server) handleAnnouncement(from keyspace.Address, announcement reply) {
-	if s.isAnnouncementCredible(announcement) {
+	if s.isAnnouncementCredible(announcement) && s.checkReplicaCluster(announcement.Hint.ClusterID) == nil {
 		s.client.locator.adoptCluster(announcement.Hint)
 	}
 	own, claiming := s.getMembership().ClusterID, announcement.Hint.ClusterID

@@ -35,6 +35,9 @@ type ClientConfig struct {
 	// Version is what the process reports to support. The default is
 	// keyspace.LatestClusterVersion; a simulation of an upgrade starts lower.
 	Version keyspace.ClusterVersion
+	// OnRollback, unless nil, is called once if the cluster has returned to a state before one that the
+	// process has seen. The process cannot follow that, and must stop. The callback must not block.
+	OnRollback func(error)
 }
 
 // Client is a process's access to the metadata group. It implements
@@ -48,9 +51,12 @@ type Client struct {
 	obstacle  atomic.Pointer[error]
 
 	// The loop owns the remaining fields. calls is sorted by ID.
-	calls     []*call
-	lastID    uint64
-	seedCheck seedCheck
+	calls         []*call
+	lastID        uint64
+	seedCheck     seedCheck
+	rollbackCheck rollbackCheck
+	// checkCluster, unless nil, fails for a cluster that the process must not select.
+	checkCluster func(ClusterID) error
 	// onAnnouncement, unless nil, receives the unasked hints.
 	onAnnouncement func(from keyspace.Address, announcement reply)
 
@@ -230,6 +236,15 @@ func (c *Client) finishCall(open *call, r reply, err error) {
 	open.done(r, err)
 }
 
+func (c *Client) observeHint(from keyspace.Address, hint leaderHint) {
+	c.locator.observe(hint)
+	if known := c.locator.getHint(); from == known.Leader && hint.ClusterID == known.ClusterID && hint.Term == known.Term {
+		c.rollbackCheck.leaderHeardAt = c.config.Runtime.Now()
+		c.locator.setMembers(hint.Members)
+	}
+	c.checkRollback(hint)
+}
+
 func (c *Client) handleReply(from keyspace.Address, r reply) {
 	switch {
 	case r.AnnouncedTo != 0:
@@ -237,7 +252,7 @@ func (c *Client) handleReply(from keyspace.Address, r reply) {
 			c.onAnnouncement(from, r)
 		}
 	case c.locator.getHint().ClusterID != 0:
-		c.locator.observe(r.Hint)
+		c.observeHint(from, r.Hint)
 	case r.Hint.Leader != "":
 		c.selectCluster()
 	}

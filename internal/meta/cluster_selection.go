@@ -74,6 +74,9 @@ func (c *Client) selectWithoutMajority(answers seedAnswers) {
 }
 
 func (c *Client) finishSelection(hint leaderHint, err error) {
+	if err == nil && hint.ClusterID != 0 && c.checkCluster != nil {
+		err = c.checkCluster(hint.ClusterID)
+	}
 	if c.setObstacle(err); err == nil {
 		c.locator.adoptCluster(hint)
 	} else {

@@ -32,8 +32,9 @@ type directoryCache struct {
 	requestedPositions []keyspace.Position
 
 	// The client's loop owns the remaining fields.
-	routes         map[keyspace.ShardID]keyspace.Route
-	version        uint64
+	routes map[keyspace.ShardID]keyspace.Route
+	// version is comparable only within term of the metadata group, because an accepted loss (R4) takes it back.
+	version, term  uint64
 	publishedCount uint64
 	isFetching     bool
 	nextFetchAt    time.Duration
@@ -116,8 +117,11 @@ func (c *Client) fetchDirectory() {
 	}
 	c.startCall("", request{Directory: &query}, callTimeout, func(r reply, err error) {
 		if err == nil {
-			cache.merge(r.Directory)
-			if r.Directory.HasMore {
+			isRestarted := c.observeDirectoryTerm(r)
+			if !isRestarted {
+				cache.merge(r.Directory)
+			}
+			if isRestarted || r.Directory.HasMore {
 				c.fetchDirectory()
 				return
 			}
@@ -126,6 +130,26 @@ func (c *Client) fetchDirectory() {
 		cache.nextFetchAt = c.config.Runtime.Now() + minRefreshInterval
 		c.scheduleFetch()
 	})
+}
+
+// observeDirectoryTerm resets the cache's version in each new term, and
+// reports whether r holds only the changes after the former version.
+func (c *Client) observeDirectoryTerm(r reply) (isRestarted bool) {
+	cache := &c.directory
+	isOlder := r.Directory.Version < cache.version
+	if isOlder && r.Hint.Term == cache.term {
+		c.ReportRollback(fmt.Errorf("the shard directory has version %d, but has had version %d in the same term %d", r.Directory.Version, cache.version, cache.term))
+	}
+	if r.Hint.Term <= cache.term {
+		return false
+	}
+	if isOlder {
+		c.config.Logger.Warn("the metadata group has lost changes of the shard directory, as after --accept-loss; fetching it again",
+			"version", r.Directory.Version, "former_version", cache.version)
+	}
+	isRestarted = cache.version != 0 && !c.config.IsDirectoryLazy
+	cache.version, cache.term = 0, r.Hint.Term
+	return isRestarted
 }
 
 func (d *directoryCache) merge(changes directoryReply) {

@@ -110,6 +110,11 @@ func (l *leader) tick() {
 	l.lastTickAt = now
 	l.oracle.Advance()
 	l.advanceVersions()
+	var members []keyspace.Address
+	for _, member := range l.group.Descriptor().Replicas {
+		members = append(members, member.Address)
+	}
+	l.server.client.locator.setMembers(members)
 	l.announceToSilentNodes()
 	l.contactSilentSeeds()
 	l.updateZoneMetric()

@@ -105,6 +105,14 @@ func (l *Locator) setVersionsLocked(versions Versions) {
 	l.versions.Store(&versions)
 }
 
+// setMembers takes the members from the leader itself, whose epoch is below the
+// highest known one if an accepted loss (R4) has undone changes of the group.
+func (l *Locator) setMembers(members []keyspace.Address) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hint.Members = members
+}
+
 // adoptCluster observes hint, and first takes its cluster unless the locator has one.
 func (l *Locator) adoptCluster(hint leaderHint) {
 	l.mutex.Lock()

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,9 @@ const maxVerifiedSeeds = 7
 // Membership is the cluster that a data directory belongs to. Its ClusterID is set once.
 type Membership struct {
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
+	// PendingClusterID is the cluster that may create replicas in a directory that has not joined.
+	// It changes only while the directory holds none.
+	PendingClusterID ClusterID `json:"pending_cluster_id,omitzero"`
 	// InitialGroup is the first descriptor of the metadata group, on its members.
 	InitialGroup *keyspace.Descriptor `json:"initial_metadata_group,omitzero"`
 	// IsInitialReplicaPending is set until the replica of InitialGroup is durable. A replica that
@@ -46,7 +50,7 @@ func (s *Server) saveMembership(membership Membership, done func()) {
 	versions := s.recordedVersions
 	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership, versions) }, func() {
 		if err != nil {
-			s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", membership.ClusterID, err))
+			s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", cmp.Or(membership.ClusterID, membership.PendingClusterID), err))
 			return
 		}
 		s.membership.Store(&membership)
@@ -83,6 +87,10 @@ func (s *Server) bootstrap(offered Membership, respond func(reply)) {
 	}
 	if selected := s.client.locator.getHint().ClusterID; s.getMembership().ClusterID == 0 && selected != 0 && selected != offered.ClusterID {
 		respond(newErrorReply(fmt.Errorf("%w: the node at %s is joining cluster %s; restart it if that cluster is gone", ErrUnavailable, s.config.Network.LocalAddress(), selected)))
+		return
+	}
+	if err := s.checkReplicaCluster(offered.ClusterID); err != nil {
+		respond(newErrorReply(err))
 		return
 	}
 	s.join(offered, func() { respond(reply{Probe: probeReply{Membership: s.getMembership()}}) })

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -82,6 +81,9 @@ func NewServer(config ServerConfig) *Server {
 	s.membership.Store(&config.Membership)
 	s.client.locator.isServer = true
 	s.client.locator.setCluster(config.Membership.ClusterID)
+	if pending := config.Membership.PendingClusterID; pending != 0 {
+		config.Network.SetClusterID(uint64(pending))
+	}
 	s.recordedVersions = config.Versions
 	s.client.locator.observe(leaderHint{ClusterID: config.Membership.ClusterID, Versions: config.Versions})
 	return s
@@ -114,7 +116,7 @@ func (s *Server) Start(host *replica.Host) {
 		s.postToLeader(func(l *leader) { l.handleDisconnect(peer) })
 	})
 	s.client.loop.Post(func() {
-		s.client.onAnnouncement = s.handleAnnouncement
+		s.client.onAnnouncement, s.client.checkCluster = s.handleAnnouncement, s.checkReplicaCluster
 		s.createInitialReplica()
 		s.verifyCluster(false)
 		s.agent.start()
@@ -138,7 +140,7 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	}
 	respond := func(answer reply) { s.sendReply(from, r, answer) }
 	if id := s.getMembership().ClusterID; id != 0 && r.ClusterID != 0 && r.ClusterID != id {
-		respond(newErrorReply(fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, s.config.Network.LocalAddress(), id, r.ClusterID)))
+		respond(newErrorReply(s.newWrongClusterError(id, r.ClusterID)))
 		return
 	}
 	if err := s.checkClaim(); err != nil && !r.isToSeed() {
@@ -152,7 +154,7 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	case r.Bootstrap != nil:
 		s.bootstrap(*r.Bootstrap, respond)
 	case r.Recovery != nil:
-		s.handleRecovery(*r.Recovery, respond)
+		s.handleRecoveryRequest(r, respond)
 	case r.Inspect:
 		respond(reply{Inspection: s.inspect()})
 	case r.Change != nil:

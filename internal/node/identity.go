@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,12 +100,13 @@ func loadIdentity(config *Config) (identity, error) {
 		return identity{}, err
 	}
 	if address := config.Network.LocalAddress(); loaded.Address != address {
-		if loaded.ClusterID == 0 {
+		clusterID := cmp.Or(loaded.ClusterID, loaded.PendingClusterID)
+		if clusterID == 0 {
 			// The directory may be a copy, as in a machine image, and no two nodes may share an ID.
 			return createIdentity(config)
 		}
 		return identity{}, fmt.Errorf("%w: %s belongs to the node at %s of cluster %s, but this process advertises %s",
-			errWrongAddress, identityFile, loaded.Address, loaded.ClusterID, address)
+			errWrongAddress, identityFile, loaded.Address, clusterID, address)
 	}
 	if loaded.FormatVersion == formatVersion {
 		return loaded, nil

@@ -41,8 +41,10 @@ func (r *Router) observeLeader(source *shard, from keyspace.Address, header kv.R
 		return
 	}
 	if header.Term < source.term {
+		r.observeOlderTerm(source, from, header.Term)
 		return
 	}
+	source.olderTermReplies.count = 0
 	hasChanged := from != source.leader || header.Term != source.term && source.term != 0
 	source.leader, source.term, source.heardAt = from, header.Term, r.now
 	source.window.ClearSuspicion()

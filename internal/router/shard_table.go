@@ -15,7 +15,8 @@ type shard struct {
 	// leader is where commands go. It is empty while the router searches.
 	leader keyspace.Address
 	// term is the highest in which a leader has answered.
-	term uint64
+	term             uint64
+	olderTermReplies olderTermReplies
 
 	queue     []kv.RequestID
 	isPending bool

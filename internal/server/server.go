@@ -64,11 +64,17 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	var opened atomic.Pointer[node.Node]
+	var network *transport.TCP // Set before opened.
 	readiness := process.Check{Name: "node", Run: func() error {
-		if running := opened.Load(); running != nil {
-			return running.CheckReady()
+		running := opened.Load()
+		if running == nil {
+			return errors.New("reading the Raft log")
 		}
-		return errors.New("reading the Raft log")
+		err := running.CheckReady()
+		if cause := network.CheckAdvertise(); err != nil && cause != nil {
+			return fmt.Errorf("%w; %w", cause, err)
+		}
+		return err
 	}}
 	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness)
 	httpServer := process.ServeMonitoringHTTP(config.HTTPListener, config.Credentials.Public, mux, config.MemoryBudget, config.Logger)
@@ -79,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	defer fail(nil)
 	memory := node.PlanMemory(int64(config.MemoryBudget))
 	runtime := loop.NewSystem().NewGroup(maxWriteDelay)
-	network := transport.NewTCP(transport.Config{
+	network = transport.NewTCP(transport.Config{
 		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
 		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, Dial: config.Dial, OnAddressInUse: fail,
 		BeforeWrite: runtime.WaitUntilIdle,

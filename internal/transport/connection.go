@@ -104,6 +104,9 @@ func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterI
 	if f.channel == channelIdleClose {
 		return errIdle
 	}
+	if f.channel == channelAddressUnverified {
+		return c.network.recordAdvertiseFailure(peer, string(f.message))
+	}
 	if f.channel != channelAddressInUse {
 		return nil
 	}

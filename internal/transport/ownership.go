@@ -14,6 +14,9 @@ import (
 // since a server behind NAT may be unable to dial itself, and a cloned machine may
 // resolve the original's name to itself. See journal/connection-identity.md.
 
+// advertiseFailureLifetime outlasts the time between two refusals, each of which may take dialTimeout.
+const advertiseFailureLifetime = 10 * time.Second
+
 // ErrAddressInUse reports that a process's advertised address leads to another process.
 var ErrAddressInUse = errors.New("another running server has the same address")
 
@@ -28,19 +31,54 @@ func (t *TCP) verifyDialer(c *connection, dialer endpoint) error {
 	case t.context.Err() != nil:
 		return t.context.Err()
 	case err != nil:
+		c.reportUnverifiedAddress(err.Error())
 		return fmt.Errorf("%w: it advertises %s, where it does not answer: %w", errProtocol, dialer.address, err)
 	case owner.address != dialer.address:
+		c.reportUnverifiedAddress(fmt.Sprintf("it leads to the server that advertises %s", owner.address))
 		return newWrongServerError(dialer.address, owner.address)
 	}
 	t.recordOwner(owner)
 	if owner == dialer {
 		return nil
 	}
-	// Closing with unread data would reset the connection, which may discard the frame.
-	if c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) == nil && c.writeFrames([]frame{{channel: channelAddressInUse}}) == nil {
+	c.sendLastFrame(frame{channel: channelAddressInUse})
+	return fmt.Errorf("%w: it advertises %s, but %w", errProtocol, dialer.address, ErrAddressInUse)
+}
+
+// sendLastFrame waits until the dialer closes the connection. Closing with
+// unread data would reset the connection, which may discard the frame.
+func (c *connection) sendLastFrame(last frame) {
+	if c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) == nil && c.writeFrames([]frame{last}) == nil {
 		_, _ = io.Copy(io.Discard, c.reader)
 	}
-	return fmt.Errorf("%w: it advertises %s, but %w", errProtocol, dialer.address, ErrAddressInUse)
+}
+
+// reportUnverifiedAddress skips an older dialer, which would keep the connection open.
+func (c *connection) reportUnverifiedAddress(reason string) {
+	if c.peerVersion >= keyspace.ClusterVersion3 {
+		c.sendLastFrame(frame{channel: channelAddressUnverified, message: []byte(reason)})
+	}
+}
+
+// advertiseFailure is a peer's report that it has not reached this process.
+type advertiseFailure struct {
+	err       error
+	expiresAt time.Time
+}
+
+func (t *TCP) recordAdvertiseFailure(peer keyspace.Address, reason string) error {
+	err := fmt.Errorf("%s cannot reach this server at --advertise %s: %s", peer, t.address, reason)
+	t.advertiseFailure.Store(&advertiseFailure{err, time.Now().Add(advertiseFailureLifetime)})
+	t.logWarning(peer, err)
+	return err
+}
+
+// CheckAdvertise fails if a peer has refused this process within advertiseFailureLifetime, because it could not dial it.
+func (t *TCP) CheckAdvertise() error {
+	if failure := t.advertiseFailure.Load(); failure != nil && time.Now().Before(failure.expiresAt) {
+		return failure.err
+	}
+	return nil
 }
 
 // probe returns the process that address leads to. It dials under a name of its

@@ -39,6 +39,8 @@ const (
 	channelIncarnation Channel = 0xfe
 	// channelAddressInUse tells a dialer that the address in its hello leads to another process.
 	channelAddressInUse Channel = 0xfd
+	// channelAddressUnverified tells a dialer of version 3 why the acceptor has not reached it at that address.
+	channelAddressUnverified Channel = 0xfc
 )
 
 // incarnation is a random number that identifies one process.

@@ -72,6 +72,7 @@ type TCP struct {
 	incarnation       incarnation
 	ownAddressChecked chan struct{}
 	firstLookupCount  atomic.Int64
+	advertiseFailure  atomic.Pointer[advertiseFailure]
 
 	mutex               sync.RWMutex
 	queues              map[route]*sendQueue

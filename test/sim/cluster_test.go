@@ -214,7 +214,10 @@ func (c *cluster) startGateway(g *gateway) {
 	c.logger.Info("start", "host", g.Address())
 	process := g.Start()
 	g.monitor = monitor.New(monitor.Config{Runtime: process, Network: process, Logger: process.Logger(), IsGateway: true})
-	g.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger(), Version: g.version})
+	g.metaClient = meta.NewClient(meta.ClientConfig{
+		Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger(), Version: g.version,
+		OnRollback: func(err error) { c.failf("%s exits: %v", g.Address(), err) },
+	})
 	g.monitor.Start(g.metaClient, monitor.Server{})
 	oracle := monitoredOracle{
 		Oracle:  tso.NewClient(tso.ClientConfig{Runtime: process, Network: g.monitor, Locator: g.metaClient.Locator()}),

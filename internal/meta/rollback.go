@@ -1,0 +1,54 @@
+package meta
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	rollbackCheckInterval = time.Second
+	// leaderSilenceTimeout outlasts a failover. Until then an older leader elsewhere
+	// may be one server on an old disk copy, beside a cluster that works.
+	leaderSilenceTimeout = 5 * time.Second
+)
+
+// rollbackCheck finds that the cluster has lost state which the process has seen, as when all
+// disks are restored from copies. The client's loop owns it, except for report.
+type rollbackCheck struct {
+	// leaderHeardAt is when the known leader last answered in the known term.
+	leaderHeardAt, nextCheckAt time.Duration
+	report                     sync.Once
+}
+
+// ReportRollback implements router.RollbackReporter.
+func (c *Client) ReportRollback(evidence error) {
+	c.rollbackCheck.report.Do(func() {
+		err := fmt.Errorf("the cluster has returned to an earlier state, as after a rollback of its disks, and confirmed orders may be lost: %w", evidence)
+		c.config.Logger.Error("this process cannot follow the cluster", "error", err)
+		if c.config.OnRollback != nil {
+			c.config.OnRollback(err)
+		}
+	})
+}
+
+// checkRollback asks a leader that the locator takes for deposed to confirm its leadership. A deposed
+// one cannot, since a majority had entered the known term before the request. It runs on the loop.
+func (c *Client) checkRollback(hint leaderHint) {
+	check, known, now := &c.rollbackCheck, c.locator.getHint(), c.config.Runtime.Now()
+	isKnownLeaderLive := hint.Leader != known.Leader && now-check.leaderHeardAt < leaderSilenceTimeout
+	if c.config.OnRollback == nil || !hint.isSupersededBy(known) || isKnownLeaderLive || now < check.nextCheckAt {
+		return
+	}
+	check.nextCheckAt = now + rollbackCheckInterval
+	c.startCall(hint.Leader, request{ClusterID: known.ClusterID, Status: true}, callTimeout, func(r reply, err error) {
+		if err == nil && r.Hint.isSupersededBy(known) {
+			c.ReportRollback(fmt.Errorf("%s leads the metadata group in term %d, but %s has led it in term %d", r.Hint.Leader, r.Hint.Term, known.Leader, known.Term))
+		}
+	})
+}
+
+// isSupersededBy reports whether h names a leadership that cannot be known's, or follow it.
+func (h leaderHint) isSupersededBy(known leaderHint) bool {
+	return h.ClusterID == known.ClusterID && h.Leader != "" && (h.Term < known.Term || h.Term == known.Term && h.Leader != known.Leader)
+}

@@ -1,0 +1,38 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/router"
+)
+
+type rollbackRecorder struct {
+	*harness
+	evidence error
+}
+
+func (r *rollbackRecorder) ReportRollback(evidence error) { r.evidence = evidence }
+
+func TestOnlyALastingLeaderOfAnOlderTermIsARollback(t *testing.T) {
+	h := &rollbackRecorder{harness: newHarness(t, newRoute(1, 0, 100, "a"))}
+	h.router = router.New(router.Config{Loop: h.process.NewLoop("router"), Network: h.process, Directory: h, Session: 1, RunTask: h.runTask})
+	h.sendRequest(0)
+	answerProbes := func(from keyspace.Address, term uint64, duration time.Duration) {
+		for deadline := h.Now() + duration; h.Now() < deadline; h.RunFor(10 * time.Millisecond) {
+			h.answerProbe(from, kv.ReplyHeader{Shard: 1, Term: term})
+		}
+	}
+	for range 3 {
+		answerProbes("b", 5, time.Millisecond)
+		answerProbes("a", 4, 3*time.Second)
+	}
+	answerProbes("c", 4, 10*time.Second)
+	require.NoError(t, h.evidence)
+	answerProbes("a", 4, 3*time.Second)
+	require.ErrorContains(t, h.evidence, "a leads shard 1 in term 4")
+}
