@@ -75,7 +75,7 @@ func (l *leader) acceptReport(from keyspace.Address, s *session, beat *heartbeat
 	s.report, s.reportVersion = *beat.Report, beat.ReportVersion
 	var changed []shardRecord
 	for _, hosted := range s.report.Replicas {
-		if led := hosted.Leadership; led != nil {
+		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
 			if record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); l.state.isNewer(record) {
 				changed = append(changed, record)
 			}

@@ -154,6 +154,18 @@ func (s *state) findShard(id keyspace.ShardID) *shardRecord {
 	return nil
 }
 
+// mayFollow reports whether a leader with the reported descriptor can belong to the directory's history. A replica
+// on another history's disk leads only if every other voter of its membership is on one too, so above all if it has none.
+func (s *state) mayFollow(reported keyspace.Descriptor) bool {
+	if known := s.findShard(reported.ID); known != nil && reported.Epoch < known.Epoch {
+		return false
+	}
+	// No group returns to one voter.
+	return len(reported.ListVoters()) > 1 || !slices.ContainsFunc(s.Shards, func(known shardRecord) bool {
+		return (known.ID == reported.ID || known.Range.Overlaps(reported.Range)) && len(known.ListVoters()) > 1
+	})
+}
+
 // isNewer reports whether mergeShard would change the directory.
 func (s *state) isNewer(reported shardRecord) bool {
 	known := s.findShard(reported.ID)
