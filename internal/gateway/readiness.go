@@ -23,7 +23,7 @@ func (g *Gateway) CheckReady() error {
 	if g.isClosing.Load() || g.draining.Err() != nil {
 		return errDraining
 	}
-	if err := cmp.Or(context.Cause(g.failure), g.metadata.CheckReady()); err != nil {
+	if err := cmp.Or(context.Cause(g.failure), g.config.Credentials.CheckExpiry(), g.metadata.CheckReady()); err != nil {
 		return err
 	}
 	if reachedAt := g.reachedAt.Load(); reachedAt == nil || time.Since(*reachedAt) > unreachableTimeout {

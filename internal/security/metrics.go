@@ -7,7 +7,7 @@ import (
 
 var certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "jorvik_certificate_expiry_timestamp_seconds",
-	Help: "Unix time at which the loaded node certificate expires, or 0 without TLS.",
+	Help: "Unix time at which the loaded node certificate, or a CA certificate of its chain, expires, or 0 without TLS.",
 })
 
 var tokenReloadErrors = promauto.NewCounter(prometheus.CounterOpts{

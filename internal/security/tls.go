@@ -14,7 +14,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 )
@@ -51,6 +53,16 @@ type Credentials struct {
 	Member *tls.Config
 	// Public serves gRPC and HTTP, and asks for no client certificate.
 	Public *tls.Config
+	// ExpiresAt is when the certificate, or one that its chain needs, expires. It is zero without TLS.
+	ExpiresAt time.Time
+}
+
+// CheckExpiry returns an error once no peer or caller can open a connection with these credentials.
+func (c Credentials) CheckExpiry() error {
+	if !c.ExpiresAt.IsZero() && time.Now().After(c.ExpiresAt) {
+		return fmt.Errorf("the certificate chain in --cert-dir expired at %s; renew it and restart the process", c.ExpiresAt.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Load reads the certificates. Without them it refuses listenAddresses that are
@@ -94,13 +106,15 @@ func loadCredentials(directory string) (Credentials, error) {
 	if err != nil {
 		return Credentials{}, err
 	}
-	if err := verifyOwnCertificate(certificate, roots); err != nil {
+	expiresAt, err := verifyOwnCertificate(certificate, roots)
+	if err != nil {
 		return Credentials{}, fmt.Errorf("%s is not a valid member certificate under %s: %w", NodeCertificateFile, CACertificateFile, err)
 	}
-	certificateExpiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
+	certificateExpiry.Set(float64(expiresAt.Unix()))
 	certificates := []tls.Certificate{certificate}
 	return Credentials{
-		Public: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
+		ExpiresAt: expiresAt,
+		Public:    &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
 		Member: &tls.Config{
 			MinVersion:             tls.VersionTLS13,
 			Certificates:           certificates,
@@ -109,31 +123,53 @@ func loadCredentials(directory string) (Credentials, error) {
 			ClientAuth:             tls.RequireAndVerifyClientCert,
 			ServerName:             memberName,
 			SessionTicketsDisabled: true,
-			// A server otherwise accepts any certificate that the CA has signed.
+			// An acceptor otherwise admits any certificate that the CA has signed, and a dialer a wildcard.
 			VerifyConnection: func(state tls.ConnectionState) error {
-				return state.PeerCertificates[0].VerifyHostname(memberName)
+				return checkMemberName(state.PeerCertificates[0])
 			},
 		},
 	}, nil
 }
 
+// checkMemberName differs from x509.Certificate.VerifyHostname in that no wildcard matches.
+func checkMemberName(certificate *x509.Certificate) error {
+	if !slices.ContainsFunc(certificate.DNSNames, func(name string) bool { return strings.EqualFold(name, memberName) }) {
+		return fmt.Errorf("the certificate has the DNS names %q, and a member needs exactly %s", certificate.DNSNames, memberName)
+	}
+	return nil
+}
+
 // verifyOwnCertificate finds at start-up what every peer would refuse later.
-func verifyOwnCertificate(certificate tls.Certificate, roots *x509.CertPool) error {
+func verifyOwnCertificate(certificate tls.Certificate, roots *x509.CertPool) (expiresAt time.Time, err error) {
 	intermediates := x509.NewCertPool()
 	for _, encoded := range certificate.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return err
+			return time.Time{}, err
 		}
 		intermediates.AddCert(intermediate)
 	}
+	var expiries []time.Time
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: memberName, Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
-			return err
+		chains, err := certificate.Leaf.Verify(options)
+		if err != nil {
+			return time.Time{}, err
+		}
+		expiries = append(expiries, computeExpiry(chains))
+	}
+	return slices.MinFunc(expiries, time.Time.Compare), checkMemberName(certificate.Leaf)
+}
+
+// computeExpiry returns when the last of chains has an expired certificate.
+func computeExpiry(chains [][]*x509.Certificate) (expiresAt time.Time) {
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(expiresAt) {
+			expiresAt = earliest.NotAfter
 		}
 	}
-	return nil
+	return expiresAt
 }
 
 // LoadClientTLS returns the configuration of an API client that trusts caFile.

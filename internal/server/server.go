@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}}
-	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness)
+	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness, process.Check{Name: "certificate", Run: config.Credentials.CheckExpiry})
 	httpServer := process.ServeMonitoringHTTP(config.HTTPListener, config.Credentials.Public, mux, config.MemoryBudget, config.Logger)
 	defer httpServer.Close()
 
