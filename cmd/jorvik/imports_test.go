@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"recovery"},
 	{"raftlog", "storage", "transport"},
 	{"kv", "flow", "health"},
-	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport"},
+	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport", "anonymous", "dialing"},
 }
 
 func findLayer(importPath string) int {

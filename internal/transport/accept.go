@@ -4,14 +4,16 @@ import (
 	"errors"
 	"net"
 
+	"github.com/jorvik-market/jorvik/internal/anonymous"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
 func (t *TCP) acceptConnections() {
+	handshakes := &anonymous.Pool{GetCapacity: func() int64 { return maxHandshakeMemory }}
 	for {
 		socket, err := t.config.Listener.Accept()
 		if err == nil {
-			t.goroutines.Go(func() { t.serveConnection(socket) })
+			t.goroutines.Go(func() { t.serveConnection(socket, handshakes) })
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {
@@ -25,9 +27,9 @@ func (t *TCP) acceptConnections() {
 	}
 }
 
-func (t *TCP) serveConnection(socket net.Conn) {
+func (t *TCP) serveConnection(socket net.Conn, handshakes *anonymous.Pool) {
 	c := t.newConnection(socket)
-	dialer, isBulk, err := c.greetDialer()
+	dialer, isBulk, err := c.greetDialerWithin(handshakes)
 	if err == nil && hasListener(dialer.address) {
 		err = t.verifyDialer(c, dialer)
 	}

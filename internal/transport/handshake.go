@@ -62,7 +62,7 @@ func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
 }
 
 func (c *connection) prepareStream(isDialer bool) error {
-	if socket, isTCP := c.stream.(*net.TCPConn); isTCP {
+	if socket, isTCP := c.socket.(*net.TCPConn); isTCP {
 		if err := errors.Join(socket.SetKeepAliveConfig(keepAlive), SetUserTimeout(socket, acknowledgmentTimeout)); err != nil {
 			return err
 		}
