@@ -8,9 +8,11 @@ import (
 	"syscall"
 
 	"github.com/jorvik-market/jorvik/internal/cli"
+	"github.com/jorvik-market/jorvik/internal/process"
 )
 
 func main() {
+	process.AbortOnCrash()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. The second one terminates the process.
 	context.AfterFunc(ctx, stop)

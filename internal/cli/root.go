@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/process"
 )
 
 var grpcErrorPrefix = regexp.MustCompile(`rpc error: code = (\w+) desc = `)
@@ -29,6 +30,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(ctx)
+	if output, isQueued := root.ErrOrStderr().(*process.LogOutput); isQueued {
+		stderr = output
+		defer output.Close()
+	}
 	if err == nil {
 		return exitSuccess
 	}

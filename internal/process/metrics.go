@@ -16,6 +16,10 @@ var (
 		Name: "jorvik_memory_budget_bytes",
 		Help: "The value of --memory.",
 	})
+	droppedLogLines = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_dropped_log_lines_total",
+		Help: "Log lines that were lost because standard error was blocked or failed.",
+	})
 	rarePaths = prometheus.NewDesc("jorvik_rare_path_total", "Executions of a rare code path, such as a recovery step.", []string{"path"}, nil)
 )
 

@@ -3,10 +3,13 @@
 package process
 
 import (
+	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/pflag"
 )
@@ -29,8 +32,10 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 }
 
 // Start configures the process-wide logger and garbage collector, and logs the version.
-func (o Options) Start(role string) *slog.Logger {
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.LogLevel}))
+func (o Options) Start(role string, logOutput io.Writer) *slog.Logger {
+	// The runtime otherwise ends a process at its first write to a standard error without a reader.
+	signal.Ignore(syscall.SIGPIPE)
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: o.LogLevel}))
 	slog.SetDefault(logger)
 	runtime.GOMAXPROCS(int(o.CoreCount))
 	if o.Memory > 0 {

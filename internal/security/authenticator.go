@@ -1,11 +1,13 @@
 package security
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 var (
@@ -39,6 +41,18 @@ func (o Options) LoadAuthenticator(tokenFile string, listenAddresses ...string) 
 
 // IsEnabled reports whether callers need a token.
 func (a *Authenticator) IsEnabled() bool { return a != nil && a.source != nil }
+
+// PollFile reloads the token file until ctx ends, so that a process without calls reports an invalid one too.
+func (a *Authenticator) PollFile(ctx context.Context) {
+	for a.IsEnabled() {
+		select {
+		case <-time.After(tokenReloadInterval):
+			a.source.getTokens()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // Authorize checks that an Authorization header carries a token with at least
 // the required role. For browsers, the token may be the password of the Basic scheme.

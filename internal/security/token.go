@@ -80,7 +80,7 @@ func (t tokenTable) addLine(fields []string) error {
 	}
 	role, err := ParseRole(fields[1])
 	if err != nil {
-		return errors.New("the second field is not read, order or admin")
+		return errors.New("the second field is not stock, read, order or admin")
 	}
 	hash, err := hex.DecodeString(fields[2])
 	if err != nil || len(hash) != sha256.Size {
