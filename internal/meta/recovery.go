@@ -53,6 +53,9 @@ func newDirectory(status Status) recovery.Directory {
 	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}}
 	for _, node := range status.Nodes {
 		directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
+		if node.IsDecommissioning {
+			directory.Decommissioning = append(directory.Decommissioning, node.ID)
+		}
 	}
 	for _, shard := range status.Shards {
 		directory.Shards = append(directory.Shards, shard.Descriptor)

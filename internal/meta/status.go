@@ -108,7 +108,7 @@ func (l *leader) getStatus() Status {
 				}
 			}
 		}
-		if node.IsLive || !node.IsDecommissioning || node.ReplicaCount > 0 {
+		if node.IsLive || !l.hasLeft(record) {
 			status.Nodes = append(status.Nodes, node)
 		}
 	}

@@ -135,3 +135,15 @@ func TestUnreportedShardNamesItsSilentServers(t *testing.T) {
 	_, err := NewPlan(dataShardID, survey, newOperator(replicaB, learnerC))
 	require.ErrorIs(t, err, ErrNoSurvivor)
 }
+
+// The operator has been told that the disk of a decommissioned server may be erased.
+func TestSpareIsNoDecommissionedServer(t *testing.T) {
+	departed, active := newErasedReport(replicaC), newErasedReport(replicaD)
+	active.HeldRanges = []HeldRange{{Range: keyspace.Range{Start: 20, End: 30}}}
+	for _, directory := range []*Directory{nil, {Decommissioning: []keyspace.NodeID{departed.NodeID}}} {
+		survey := &Survey{Directory: directory, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, newState(dataShardID, replicaA, replicaB)), departed, active}}
+		plan, err := NewPlan(dataShardID, survey, newOperator(replicaB))
+		require.NoError(t, err)
+		assert.Equal(t, []keyspace.Address{replicaA.Address, active.Address}, keyspace.ListAddresses(plan.Force.Membership.Replicas))
+	}
+}

@@ -118,6 +118,10 @@ func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (f
 	}
 	force = ForceRequest{Stop: Stop{g.known.ID, survivor.Report.Token}, Membership: g.buildMembership(survivor, source, logged, lostChildren, losesCommits)}
 	force.Membership.Range = keys
+	force.VerifiesStore = slices.ContainsFunc(g.known.Replicas, func(replica keyspace.Replica) bool {
+		_, report := g.findReport(replica)
+		return report != nil && force.Membership.HasRemoved(replica.ID)
+	})
 	if source.ID != survivor.ID {
 		force.Source, force.SourceToken = source.Replica, source.Report.Token
 		force.CommonIndex, _ = survivor.Report.Log.FindCommonIndex(source.Report.Log)
@@ -305,14 +309,21 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 // replaced, which then cannot report the obsolete membership to a later recovery.
 func (g *group) addSpare(next *Membership, survivor Member) error {
 	getPenalty := func(server ServerReport) (penalty int) {
-		if !slices.Contains(keyspace.ListAddresses(g.required), server.Address) {
+		// Without the directory, a server that has no replica may be a decommissioned one.
+		if g.survey.Directory == nil && len(server.HeldRanges) == 0 {
 			penalty++
 		}
-		if server.HasDiskFault && g.known.ID != keyspace.MetaShardID {
+		if !slices.Contains(keyspace.ListAddresses(g.required), server.Address) {
 			penalty += 2
 		}
-		if slices.Contains(g.authority.Named, server.NodeID) {
+		if server.HasDiskFault && g.known.ID != keyspace.MetaShardID {
 			penalty += 4
+		}
+		if g.survey.Directory != nil && slices.Contains(g.survey.Directory.Decommissioning, server.NodeID) {
+			penalty += 8
+		}
+		if slices.Contains(g.authority.Named, server.NodeID) {
+			penalty += 16
 		}
 		return penalty
 	}

@@ -63,6 +63,8 @@ type ForceRequest struct {
 	CommonIndex uint64           `json:",omitzero"`
 	// SourceToken ties the copy to the process whose log was surveyed.
 	SourceToken uint64 `json:",omitzero"`
+	// VerifiesStore makes the survivor read its whole store first, because Membership removes replicas that still have files.
+	VerifiesStore bool `json:",omitzero"`
 }
 
 // ForcedSplit is a forced membership that also creates Child from the survivor's rows.
@@ -150,6 +152,8 @@ func (s *ServerReport) listMembers() (members []keyspace.Replica) {
 type Directory struct {
 	Servers []Identity
 	Shards  []keyspace.Descriptor
+	// Decommissioning holds the servers whose disks an operator may erase once they have no replica.
+	Decommissioning []keyspace.NodeID
 }
 
 // Identity is the data directory that is registered at an address.

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -10,6 +12,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
+
+// verificationLifetime lets the next attempt use a read of the store that has outlasted its stop.
+const verificationLifetime = time.Minute
 
 // pendingForce is a plan that the survivor is carrying out (S27 step 4).
 type pendingForce struct {
@@ -49,11 +54,31 @@ func (r *replica) advanceForce() {
 	}
 	force.isWriting = true
 	r.operations.enqueue(func(finish func()) {
-		if r.stop == stop {
-			r.writeForcedEntry(force, finish)
-		} else {
-			finish()
+		writeIfStopped := func() {
+			if r.stop == stop {
+				r.writeForcedEntry(force, finish)
+			} else {
+				finish()
+			}
 		}
+		if r.stop == stop && force.VerifiesStore && r.config.Runtime.Now() >= r.verificationExpiry {
+			r.verifySurvivor(writeIfStopped)
+		} else {
+			writeIfStopped()
+		}
+	})
+}
+
+// verifySurvivor runs within an operation, and reads the whole store. A failure ends the stop. Otherwise
+// a store with unnoticed damage would replace the others, whose repair would then have no effect.
+func (r *replica) verifySurvivor(done func()) {
+	r.runInBackground(func() error { return verifyStore(r.store) }, func(err error) {
+		if err != nil {
+			r.handleStoreFailure(fmt.Errorf("verify the survivor's store: %w", err))
+		} else {
+			r.verificationExpiry = r.config.Runtime.Now() + verificationLifetime
+		}
+		done()
 	})
 }
 
@@ -106,6 +131,7 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 		write.Metadata = r.registration.encode()
 	}
 	pathMembershipForced.Record()
+	r.verificationExpiry = 0
 	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)
 	r.resume()
 	r.awaitLog(write, func(isDurable bool) {

@@ -97,8 +97,10 @@ type replica struct {
 
 	rejoin rejoinState
 	// stop is nil unless a recovery has stopped the replica.
-	stop     *recoveryStop
-	election election
+	stop *recoveryStop
+	// verificationExpiry is until when the last read of the whole store counts for a forced membership.
+	verificationExpiry time.Duration
+	election           election
 	// nextEvictionTime is the earliest time of another campaign against a degraded leader.
 	nextEvictionTime time.Duration
 	// leadership is nil unless this replica is the Raft leader.

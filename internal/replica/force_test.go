@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
+// Nothing has read the bad block of node 0, so a survey takes its store for intact.
+func TestSurvivorWithUnnoticedDamageRetiresNoStore(t *testing.T) {
+	c := newCluster(t, clusterOptions{voterCount: 2, tune: func(config *Config) {
+		config.Engine = storage.NewEngine(storage.Config{FS: config.FS, Logger: config.Logger, IsSynchronous: true, GenerateSalt: config.Runtime.Uint64})
+	}})
+	c.writeMany(100 * positionCount)
+	c.RunFor(15 * time.Second)
+	unaware, repaired := c.nodes[0], c.nodes[1]
+	files := unaware.Disk().ListFiles(unaware.host.getStoreDirectory(firstShard, 1))
+	segment := files[slices.IndexFunc(files, func(name string) bool { return !strings.HasSuffix(name, "MANIFEST") })]
+	unaware.Disk().Overwrite(segment, []byte("bad block"), 100)
+	repaired.failMachine(firstShard, storage.ErrCorrupt)
+	c.RunFor(15 * time.Second)
+	require.Empty(t, repaired.host.ListRetiredShards())
+	require.ErrorIs(t, repaired.host.CheckReadiness(), recovery.ErrNoSurvivor)
+
+	repaired.Kill()
+	repaired.start()
+	c.write(0)
+}
