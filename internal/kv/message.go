@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"encoding/binary"
+
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -43,22 +45,42 @@ type ReplyHeader struct {
 	Term uint64
 	// LeaderHint is the leader known to a sender that does not lead, if any.
 	LeaderHint keyspace.Address
+	// AppliedIndex is a leader's last applied entry, which covers every reply of the message. It is encoded
+	// in place of LeaderHint, which older releases leave empty and ignore if Term is not zero.
+	AppliedIndex uint64
+}
+
+// appliedIndexSize is fixed, so that SetAppliedIndex can overwrite the field.
+const appliedIndexSize = 8
+
+// SetAppliedIndex changes header, which is the whole encoding of a leader's ReplyHeader.
+func SetAppliedIndex(header []byte, index uint64) {
+	binary.LittleEndian.PutUint64(header[len(header)-appliedIndexSize:], index)
 }
 
 // Append appends the header's encoding.
 func (h ReplyHeader) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUint64(buffer, h.Session), h.Shard)
-	return wire.AppendBytes(wire.AppendUvarint(buffer, h.Term), string(h.LeaderHint))
+	if buffer = wire.AppendUvarint(buffer, h.Term); h.Term == 0 {
+		return wire.AppendBytes(buffer, string(h.LeaderHint))
+	}
+	var index [appliedIndexSize]byte
+	SetAppliedIndex(index[:], h.AppliedIndex)
+	return wire.AppendBytes(buffer, index[:])
 }
 
 // DecodeReplyHeader splits a reply message into its header and its replies.
 func DecodeReplyHeader(message []byte) (ReplyHeader, []byte, error) {
 	reader := wire.NewReader(message)
 	header := ReplyHeader{
-		Session:    SessionID(reader.Uint64()),
-		Shard:      keyspace.ShardID(reader.Uvarint()),
-		Term:       reader.Uvarint(),
-		LeaderHint: keyspace.Address(reader.Bytes()),
+		Session: SessionID(reader.Uint64()),
+		Shard:   keyspace.ShardID(reader.Uvarint()),
+		Term:    reader.Uvarint(),
+	}
+	if field := reader.Bytes(); header.Term == 0 {
+		header.LeaderHint = keyspace.Address(field)
+	} else if len(field) == appliedIndexSize {
+		header.AppliedIndex = binary.LittleEndian.Uint64(field)
 	}
 	return header, reader.Rest(), reader.Err()
 }

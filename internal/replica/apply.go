@@ -43,13 +43,13 @@ func (r *replica) applyEntry(entry *raftpb.Entry) bool {
 	if entry.GetType() != raftpb.EntryNormal {
 		return r.applyCommand(entry)
 	}
+	r.applied = getEntryID(entry)
 	// An empty entry starts a leader's term.
 	if len(entry.Data) > 0 {
 		r.machine.Apply(entry.Data)
 		r.proposalCount++
 		r.proposalBytes += uint64(len(entry.Data))
 	}
-	r.applied = getEntryID(entry)
 	return true
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // machineGroup implements Group for one state machine. After that machine has
@@ -50,6 +51,19 @@ func (g *machineGroup) Confirm(done func()) {
 	if l := g.getServingLeadership(); l != nil {
 		l.confirmations = append(l.confirmations, confirmation{done: done})
 		g.replica.scheduleFlush()
+	}
+}
+
+func (g *machineGroup) GetAppliedIndex() uint64 { return g.replica.applied.Index }
+
+func (g *machineGroup) ObserveCommit(term, index uint64) {
+	r, commit := g.replica, entryID{Index: index, Term: term}
+	if r.machineGroup != g || r.leaderID != 0 || r.phase != phaseLoaded && r.phase != phaseStopped {
+		return
+	}
+	// A later entry that does not continue the commit follows a loss that an operator has accepted.
+	if recovery.CompareEntries(commit, r.log.getLastEntry()) > 0 && recovery.CompareEntries(commit, r.membership.Entry) > 0 {
+		r.rejoin.ObserveCommit(commit, r.summarizeLog())
 	}
 }
 

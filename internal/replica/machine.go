@@ -53,6 +53,11 @@ type Group interface {
 	// that began after the call, and every earlier proposal has applied (S5).
 	// Calls complete in order. After StopLeading, done is never called.
 	Confirm(done func())
+	// GetAppliedIndex returns the index of the last applied entry, which during Apply is that proposal's.
+	GetAppliedIndex() uint64
+	// ObserveCommit takes in an entry that a client knows to be committed. A replica without
+	// a leader whose log ends before it does not lead or survive without it (R4).
+	ObserveCommit(term, index uint64)
 	// Fail closes the machine. If err is storage.ErrCorrupt, or a storage.ErrUnreadable that
 	// lasts, the replica is rebuilt from its peers. Otherwise it restarts from its checkpoint.
 	Fail(err error)

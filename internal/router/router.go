@@ -61,6 +61,8 @@ type Router struct {
 	// unroutedWindow stands for the shards that the directory lacks.
 	unroutedWindow flow.Window
 	contendedKeys  map[string]*contendedKey
+	// commits holds each shard's newest entry that has acknowledged a write. It is nil until there is one.
+	commits map[keyspace.ShardID]kv.CommitReport
 }
 
 // New returns a Router. Its owner passes it replies and disconnections.
@@ -158,7 +160,7 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		return
 	}
 	r.observeLeader(source, from, header)
-	isSampled := false
+	isSampled, hasWrite := false, false
 	var ids [prefetch.GroupSize]kv.RequestID
 	var group [prefetch.GroupSize]kv.Reply
 	for reader := wire.NewReader(replies); reader.Len() > 0; {
@@ -172,6 +174,10 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		r.requests.prefetch(ids[:count])
 		for i, id := range ids[:count] {
 			answered := r.requests.find(id)
+			if answered != nil && answered.window != nil && !hasWrite {
+				hasWrite = true
+				r.recordCommit(header)
+			}
 			if answered != nil && !group[i].HasWaited {
 				latency := r.now - answered.sentAt
 				if answered.window == &source.window {

@@ -115,6 +115,9 @@ func (h *harness) Confirm(done func()) {
 	}
 }
 
+func (h *harness) GetAppliedIndex() uint64   { return 0 }
+func (h *harness) ObserveCommit(_, _ uint64) {}
+
 func (h *harness) restoreQuorum() {
 	for _, round := range h.pendingRounds {
 		h.loop.Post(round)

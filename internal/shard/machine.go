@@ -6,6 +6,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
 	"github.com/jorvik-market/jorvik/internal/replica"
@@ -66,6 +67,9 @@ func (m *machine) Close() {
 
 func (m *machine) handleBatch(from client, commands []byte) {
 	if m.leader == nil {
+		if report, isFound := kv.DecodeCommitReport(commands); isFound {
+			m.group.ObserveCommit(report.Term, report.Index)
+		}
 		m.sendRedirect(from)
 		return
 	}

@@ -15,8 +15,9 @@ type outbox struct {
 }
 
 type replyMessage struct {
-	to   client
-	data []byte
+	to         client
+	data       []byte
+	headerSize int
 }
 
 func (o *outbox) getMessage(l *leader, to client) *replyMessage {
@@ -29,7 +30,8 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 		}
 	}
 	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
-	o.messages = append(o.messages, replyMessage{to, header.Append(make([]byte, 0, 32+o.sizeHint))})
+	data := header.Append(make([]byte, 0, 40+o.sizeHint))
+	o.messages = append(o.messages, replyMessage{to, data, len(data)})
 	return &o.messages[o.lastIndex]
 }
 
@@ -51,6 +53,7 @@ func (o *outbox) getMeanSize() int {
 
 func (o *outbox) send(l *leader) {
 	for _, message := range o.messages {
+		kv.SetAppliedIndex(message.data[:message.headerSize], l.machine.group.GetAppliedIndex())
 		l.machine.service.config.Network.Send(message.to.address, transport.ChannelShardReply, message.data)
 	}
 }

@@ -124,6 +124,9 @@ func (g *delayGroup) Confirm(done func()) {
 	})
 }
 
+func (g *delayGroup) GetAppliedIndex() uint64   { return 0 }
+func (g *delayGroup) ObserveCommit(_, _ uint64) {}
+
 // outcome is a txn.Handler that fences with the failed status.
 type outcome struct {
 	txn.Result

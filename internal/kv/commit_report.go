@@ -1,0 +1,29 @@
+package kv
+
+import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+// CommitReport names a log entry with which a shard has acknowledged a router's writes. It
+// tells replicas without a leader of a commit that all of their disks may lack (R4).
+type CommitReport struct{ Term, Index uint64 }
+
+// Append appends the report as the only command of a batch for the shard that holds position. It is an
+// OpGetStatistics that needs no reply, so a leader of any release answers it as it answers a probe.
+func (r CommitReport) Append(buffer []byte, position keyspace.Position) []byte {
+	command := Command{ID: NoReply, Op: OpGetStatistics}
+	command.Key, command.Value = position.Key(), wire.AppendUvarint(wire.AppendUvarint(nil, r.Term), r.Index)
+	return command.Append(buffer)
+}
+
+// DecodeCommitReport returns the report in a batch's commands, if they are one.
+func DecodeCommitReport(commands []byte) (report CommitReport, isFound bool) {
+	var command Command
+	if reader := wire.NewReader(commands); command.Decode(&reader) != nil || command.ID != NoReply || command.Op != OpGetStatistics {
+		return report, false
+	}
+	reader := wire.NewReader(command.Value)
+	report = CommitReport{Term: reader.Uvarint(), Index: reader.Uvarint()}
+	return report, reader.Err() == nil
+}

@@ -1,0 +1,56 @@
+package router
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/wire"
+)
+
+const (
+	// reportInterval is well below the 2 s after which a group without a leader is recovered.
+	reportInterval = 250 * time.Millisecond
+	// reportDelayPerShard lengthens it in a wide outage, which bounds the rate of messages.
+	reportDelayPerShard = time.Millisecond
+)
+
+// recordCommit takes in the header of a message that answers a write.
+func (r *Router) recordCommit(header kv.ReplyHeader) {
+	last := r.commits[header.Shard]
+	if header.AppliedIndex == 0 || header.Term < last.Term || header.Term == last.Term && header.AppliedIndex <= last.Index {
+		return
+	}
+	if r.commits == nil {
+		r.commits = map[keyspace.ShardID]kv.CommitReport{}
+		r.scheduleReports(reportInterval)
+	}
+	r.commits[header.Shard] = kv.CommitReport{Term: header.Term, Index: header.AppliedIndex}
+}
+
+func (r *Router) scheduleReports(delay time.Duration) {
+	r.config.Loop.After(delay, func() { r.config.RunTask(r.reportCommits) })
+}
+
+// reportCommits tells the replicas of each shard that has lost its leader of its last acknowledged write. An old
+// copy of a disk and a lagging replica cannot know that they lack it, and this process may be the only one that does.
+func (r *Router) reportCommits() {
+	delay := reportInterval
+	for _, target := range r.shards {
+		if target.leader != "" {
+			continue
+		}
+		report, exists := r.commits[target.route.ID]
+		if !exists {
+			continue
+		}
+		delay += reportDelayPerShard
+		for _, member := range target.route.Replicas {
+			start := r.beginBatch(target.route.ID)
+			r.message = report.Append(r.message, target.route.Range.Start)
+			wire.EndSection(r.message, start)
+			r.sendMessage(member.Address)
+		}
+	}
+	r.scheduleReports(delay)
+}
