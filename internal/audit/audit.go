@@ -95,9 +95,14 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	s := &scanner{Config: config, gateways: gateways, snapshotTS: snapshot.SnapshotTs}
 	totals := &sketch{seed: maphash.MakeSeed()}
-	counts, violations, err := s.scanTables(ctx, totals)
+	bounds := new(boundChecker)
+	defer bounds.closeFiles()
+	counts, violations, err := s.scanTables(ctx, totals, bounds)
 	if err != nil {
 		return nil, err
+	}
+	if err := bounds.reportViolations(&violations); err != nil {
+		return nil, fmt.Errorf("grouping purchases and refunds in TMPDIR: %w", err)
 	}
 	if err := s.nameMismatches(ctx, totals, counts, &violations); err != nil {
 		return nil, fmt.Errorf("the snapshot is inconsistent, but the scan for the affected keys failed: %w", err)
@@ -117,7 +122,7 @@ func (s *scanner) nameMismatches(ctx context.Context, totals *sketch, counts Row
 		selected := buckets[:min(len(buckets), max(1, int(maxRetainedKeys/keysPerBucket)))]
 		buckets = buckets[len(selected):]
 		sums := newExactSums(totals.seed, selected)
-		if _, _, err := s.scanTables(ctx, sums); err != nil {
+		if _, _, err := s.scanTables(ctx, sums, nil); err != nil {
 			return err
 		}
 		previousCount := len(violations.messages)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -36,12 +37,18 @@ func newStore(t *testing.T, orderCount int) *referencestore.Store {
 
 // auditEdited audits store with edit applied to every response of type Page.
 func auditEdited[Page proto.Message](t *testing.T, store *referencestore.Store, edit func(Page)) *Report {
-	address, _ := store.Serve(t, referencestore.EditResponses(func(response proto.Message) error {
+	address, _ := store.Serve(t, append(referencestore.EditResponses(func(response proto.Message) error {
 		if page, ok := response.(Page); ok {
 			edit(page)
 		}
 		return nil
-	})...)
+	}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		var request jorvikv1.BackupRequest // The store has no internal rows.
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		return stream.SendMsg(&jorvikv1.BackupResponse{SnapshotTs: request.SnapshotTs})
+	}))...)
 	report, err := Run(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Concurrency: 2})
 	require.NoError(t, err)
 	return report
@@ -64,7 +71,7 @@ func TestAuditFindsRefundsThatReturnedNothing(t *testing.T) {
 			order.RefundedAmount, order.ReturnedLines = 1, []*jorvikv1.ReturnedLine{{ItemId: "lamp", Quantity: 1}}
 		}
 	})
-	assert.Regexp(t, `^account "alice".* are 18\nitem "lamp".* have 2 units\norder "order-0" is not captured.*$`, strings.Join(report.Violations, "\n"))
+	assert.Regexp(t, `^account "alice".* are 18\nitem "lamp".* have 2 units\norder "order-0" is not captured.*\nrefunds .* 2 records are missing.*$`, strings.Join(report.Violations, "\n"))
 }
 
 func TestAuditPagesThroughConsistentStore(t *testing.T) {
@@ -123,4 +130,14 @@ func TestAuditNamesEachViolation(t *testing.T) {
 	}, auditEdited(t, store, func(page *jorvikv1.ListOrdersResponse) {
 		page.Orders = slices.DeleteFunc(page.Orders, func(order *jorvikv1.Order) bool { return order.OrderId == "order-0" })
 	}).Violations)
+}
+
+func TestAuditFindsAnExceededPurchaseLimit(t *testing.T) {
+	store := newStore(t, 4)
+	for limit, isExceeded := range map[int64]bool{5: true, 6: false} {
+		report := auditEdited(t, store, func(page *jorvikv1.ListOrdersResponse) {
+			visitRows(page.Orders, func(order *jorvikv1.Order) { order.Lines[0].PerShopperLimit = limit })
+		})
+		assert.Equal(t, isExceeded, strings.Contains(strings.Join(report.Violations, "\n"), "have 6 units, but their highest per_shopper_limit"), report.Violations)
+	}
 }

@@ -8,4 +8,6 @@
 //
 // Only if a bucket is non-zero is the snapshot scanned again, keeping the keys of those buckets, to
 // name the violations.
+//
+// Purchase limits and refund records are inequalities, whose rows are grouped in temporary files.
 package audit

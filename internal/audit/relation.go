@@ -13,10 +13,13 @@ import (
 type relation int
 
 const (
-	relationStock  relation = iota // By item: total_supplied − stock, and held or captured units that were not returned.
-	relationFunds                  // By shopper: total_funded − balance, and held or captured amounts, less refunds.
-	relationHold                   // By shopper, order, amount and state: orders, and holds.
-	relationCoupon                 // By code and order: orders, and coupons.
+	relationStock      relation = iota // By item: total_supplied − stock, and held or captured units that were not returned.
+	relationFunds                      // By shopper: total_funded − balance, and held or captured amounts, less refunds.
+	relationHold                       // By shopper, order, amount and state: orders, and holds.
+	relationCoupon                     // By code and order: orders, and coupons.
+	relationPurchase                   // By shopper, sale and item: the purchase counter, and held or captured units with a limit that were not returned.
+	relationCounter                    // By item or account: its counter, and its initial value.
+	relationAdjustment                 // By item or account: the stored sum of its adjustments, and their records.
 	relationCount
 )
 
@@ -38,6 +41,7 @@ type collector interface {
 // visitor turns the rows of one partition into terms, and checks the rules that concern one row.
 type visitor struct {
 	collector  collector
+	bounds     *boundChecker // Nil after the first scan.
 	key        []byte
 	counts     RowCounts
 	violations violationList
@@ -105,13 +109,32 @@ func (v *visitor) visitOrder(order *jorvikv1.Order) {
 		}
 		if !order.State.IsReleased() {
 			v.addTerm(relationStock, right, line.Quantity, line.ItemId)
+			v.visitPurchase(order, line)
 		}
 	}
+}
+
+func (v *visitor) visitPurchase(order *jorvikv1.Order, line *jorvikv1.OrderLine) {
+	if line.PerShopperLimit == 0 {
+		return
+	}
+	quantity := line.Quantity - jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+	v.addTerm(relationPurchase, right, quantity, order.ShopperId, order.SaleId, line.ItemId)
+	if v.bounds != nil {
+		v.bounds.purchases.addEntry(string(v.key), purchaseEntry{quantity, line.PerShopperLimit})
+	}
+}
+
+func describePurchase(fields []string) string {
+	return fmt.Sprintf("shopper %q, sale %q, item %q", fields[0], fields[1], fields[2])
 }
 
 func (v *visitor) visitRefunds(order *jorvikv1.Order) {
 	if order.RefundedAmount == 0 && len(order.ReturnedLines) == 0 {
 		return
+	}
+	if v.bounds != nil {
+		v.bounds.addRefundedOrder(order)
 	}
 	isWithinOrder := order.State == jorvikv1.OrderState_ORDER_STATE_CAPTURED && 0 <= order.RefundedAmount && order.RefundedAmount <= order.Amount
 	v.addTerm(relationFunds, right, -order.RefundedAmount, order.ShopperId)
@@ -139,6 +162,12 @@ func describeMismatch(r relation, key string, sums [2]int64) string {
 		return fmt.Sprintf("item %q: total_supplied minus stock is %d, but uncancelled orders have %d units", fields[0], sums[left], sums[right])
 	case relationFunds:
 		return fmt.Sprintf("account %q: total_funded minus balance is %d, but its held and captured amounts are %d", fields[0], sums[left], sums[right])
+	case relationPurchase:
+		return fmt.Sprintf("%s: the purchase counter is %d, but orders with a limit have %d units", describePurchase(fields), sums[left], sums[right])
+	case relationCounter:
+		return fmt.Sprintf("%s %q has %d counters and %d initial values, expected one of each", fields[0], fields[1], sums[left], sums[right])
+	case relationAdjustment:
+		return fmt.Sprintf("%s %q was adjusted by %d, but its adjustment records add up to %d", fields[0], fields[1], sums[left], sums[right])
 	case relationHold:
 		state, _ := strconv.Atoi(fields[3]) // Formatted by addHoldTerm.
 		contents := fmt.Sprintf("shopper %q, amount %s, %s", fields[0], fields[2], jorvikv1.OrderState(state))

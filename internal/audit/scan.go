@@ -58,6 +58,7 @@ var tables = []struct {
 		visitRows(page.GetItems(), v.visitItem)
 		return page, err
 	}},
+	{"counters and records", visitInternalRows},
 }
 
 func visitRows[Row any](rows []Row, visit func(Row)) {
@@ -74,14 +75,14 @@ type scanner struct {
 }
 
 // scanTables passes all terms to c, and returns the row counts and the violations of single rows.
-func (s *scanner) scanTables(ctx context.Context, c collector) (counts RowCounts, violations violationList, err error) {
+func (s *scanner) scanTables(ctx context.Context, c collector, bounds *boundChecker) (counts RowCounts, violations violationList, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(s.Concurrency)
 	var mutex sync.Mutex
 	for _, table := range tables {
 		for partition := range s.Concurrency {
 			group.Go(func() error {
-				v := &visitor{collector: c}
+				v := &visitor{collector: c, bounds: bounds}
 				if err := s.scanPartition(ctx, table.visitPage, partition, v); err != nil {
 					return fmt.Errorf("listing %s at snapshot_ts %d: %w", table.name, s.snapshotTS, err)
 				}

@@ -15,10 +15,13 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Check that every order in one snapshot is applied completely",
 		Long: `Scan one snapshot, in bounded memory, and check that:
-  - stock plus uncancelled units equals total_supplied;
-  - balance plus held and captured amounts equals total_funded;
+  - stock plus held and captured units, less returns, equals total_supplied;
+  - balance plus held and captured amounts, less refunds, equals total_funded;
   - nothing is negative;
-  - each order has its hold and its coupon, and the reverse.
+  - each order has its hold and its coupon, and the reverse;
+  - each item and account has its counter, and adjustments and refunds have their records;
+  - purchase counters agree with the orders, and no shopper exceeds a limit.
+It needs about 100 bytes in TMPDIR for each refund and each order line with a limit.
 It is safe during a sale, and needs the admin role. The exit status is 1 if there is a violation.`,
 		Args:    cobra.NoArgs,
 		Example: "  jorvik audit\n  jorvik audit --concurrency 2 --json",

@@ -25,6 +25,7 @@ func (c *cluster) runAudit() *audit.Report {
 	}))
 	jorvikv1.RegisterOrderServiceServer(server, readServer{cluster: c})
 	jorvikv1.RegisterCatalogServiceServer(server, readServer{cluster: c})
+	jorvikv1.RegisterAdminServiceServer(server, readServer{cluster: c})
 	go func() { _ = server.Serve(listener) }() // A failure fails the audit.
 	defer server.GracefulStop()
 	report, err := audit.Run(c.t.Context(), audit.Config{Connection: client.Config{Addresses: []string{listener.Addr().String()}}, Concurrency: 2})
@@ -36,6 +37,7 @@ func (c *cluster) runAudit() *audit.Report {
 type readServer struct {
 	jorvikv1.UnimplementedOrderServiceServer
 	jorvikv1.UnimplementedCatalogServiceServer
+	jorvikv1.UnimplementedAdminServiceServer
 	*cluster
 }
 
@@ -61,4 +63,8 @@ func (s readServer) ListAccounts(_ context.Context, request *jorvikv1.ListAccoun
 
 func (s readServer) ListCoupons(_ context.Context, request *jorvikv1.ListCouponsRequest) (*jorvikv1.ListCouponsResponse, error) {
 	return call(s.cluster, s.service.ListCoupons, request)
+}
+
+func (s readServer) Backup(_ context.Context, request *jorvikv1.BackupRequest) (*jorvikv1.BackupResponse, error) {
+	return call(s.cluster, s.service.Backup, request)
 }
