@@ -15,6 +15,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/cli"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/referencestore"
 )
 
@@ -71,5 +72,30 @@ func TestJSONOutputHasNullFields(t *testing.T) {
 	s.importCatalog()
 	for _, commandLine := range []string{"item get --item-id @lamp --json", "export items --json"} {
 		assert.Regexp(t, `"opens_at": *null`, s.run(0, commandLine).stdout, commandLine)
+	}
+}
+
+func TestResolveWithoutAnAnswerExitsAsUnknown(t *testing.T) {
+	shell{t: t, address: freeporttest.ReserveAddress(t)}.run(3, "order resolve --order-id 1 --timeout 100ms")
+	address, _ := referencestore.New().Serve(t, referencestore.EditResponses(func(response proto.Message) error {
+		if _, isResolution := response.(*jorvikv1.ResolveOrderResponse); isResolution {
+			return status.Error(codes.PermissionDenied, "injected")
+		}
+		return nil
+	})...)
+	shell{t: t, address: address}.run(3, "order resolve --order-id 1")
+}
+
+func TestRepeatedFlagDropsNoValue(t *testing.T) {
+	for _, commandLine := range []string{
+		"export orders --state held --state captured",
+		"order list --shopper-id alice --shopper-id bob",
+		"item adjust --request-id r --delta 1 --item-id rug --item-id vase",
+		"order cancel --order-id 1 --order-id 2",
+		"order refund --request-id r --order-id 1 --item rug --item vase --amount 1 --amount 2",
+	} {
+		result := shell{t: t, address: freeporttest.ReserveAddress(t)}.run(2, commandLine+" --timeout 1s --timeout 10ms")
+		fields := strings.Fields(commandLine)
+		assert.Contains(t, result.stderr, fields[len(fields)-2]+`" flag: the flag takes one value`)
 	}
 }

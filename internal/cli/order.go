@@ -19,7 +19,7 @@ func newOrderCommand() *cobra.Command {
 	return newGroupCommand("order", "Place, resolve, read, capture and cancel orders",
 		newOrderPlaceCommand(),
 		newOrderListCommand(),
-		newOrderIDCommand("resolve", "Return an order's final outcome; abort the order if it has none", resolveOrder),
+		newOrderResolveCommand(),
 		newOrderIDCommand("get", "Show an order, or its rejected or aborted outcome", getOrder),
 		newOrderIDCommand("capture", "Consume the payment hold of a committed order", captureOrder),
 		newOrderIDCommand("cancel", "Return an order's stock and funds; abort the order if it has no outcome", cancelOrder),
@@ -45,12 +45,26 @@ func newOrderIDCommand(name, summary string, run func(*cobra.Command, *client.Cl
 	return cmd
 }
 
-func resolveOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
-	outcome, state, err := store.ResolveOrderWithState(cmd.Context(), orderID)
-	if err != nil {
-		return err
+// newOrderResolveCommand returns a command that exits with exitFailure only for an ID that holds nothing.
+func newOrderResolveCommand() *cobra.Command {
+	var isAnswered bool
+	cmd := newOrderIDCommand("resolve", "Return an order's final outcome; abort the order if it has none",
+		func(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+			outcome, state, err := store.ResolveOrderWithState(cmd.Context(), orderID)
+			if isAnswered = err == nil || status.Code(err) == codes.InvalidArgument; err != nil {
+				return err
+			}
+			return writeOutcome(cmd, flags, orderID, outcome, state)
+		})
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if isAnswered || getExitStatus(err) != exitFailure {
+			return err
+		}
+		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
 	}
-	return writeOutcome(cmd, flags, orderID, outcome, state)
+	return cmd
 }
 
 func getOrder(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {

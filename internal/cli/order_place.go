@@ -59,7 +59,7 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 	flags.StringVar(&request.CouponCode, "coupon-code", "", "redeem the one-time coupon `CODE`")
 	flags.StringVar(&request.SaleId, "sale-id", "", "`ID` of the sale, which is the scope of --per-shopper-limit")
 	flags.StringArrayVar(&limits, "per-shopper-limit", nil, "the most units of an item that the shopper may buy in the sale, `ID=N`")
-	flags.DurationVar(&holdTimeout, "hold-timeout", 0, "expire the order if it is still held after `DURATION` (default: never)")
+	flags.DurationVar(&holdTimeout, "hold-timeout", 0, "expire the order if it is still held after `DURATION`; 0s means never")
 	requireFlags(cmd, "order-id", "shopper-id", "item", "amount")
 	return cmd
 }

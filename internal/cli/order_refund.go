@@ -11,11 +11,19 @@ import (
 
 func newOrderRefundCommand() *cobra.Command {
 	var request jorvikv1.RefundOrderRequest
+	var items []string
 	cmd := newClientCommand(&cobra.Command{
 		Use:     "refund --request-id ID --order-id ID",
 		Short:   "Return funds and units of a captured order, once per request ID",
 		Example: "  jorvik order refund --request-id return-1 --order-id order-1 --amount 1999 --item lamp=1",
 		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			lines, err := parseOrderLines(items, nil)
+			for _, line := range lines {
+				request.ReturnedLines = append(request.ReturnedLines, &jorvikv1.ReturnedLine{ItemId: line.ItemId, Quantity: line.Quantity})
+			}
+			return err
+		},
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
 		response, err := store.RefundOrder(cmd.Context(), &request)
 		if err != nil {
@@ -26,11 +34,7 @@ func newOrderRefundCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.RequestId, "request-id", "", "unique `ID` of the refund, which makes repeating it safe")
 	cmd.Flags().StringVar(&request.OrderId, "order-id", "", "the order's `ID`")
 	cmd.Flags().Int64Var(&request.Amount, "amount", 0, "return `N` minor currency units to the balance")
-	cmd.Flags().Func("item", "`ID[=QUANTITY]` that returns to stock; repeatable", func(text string) error {
-		line, err := parseOrderLine(text)
-		request.ReturnedLines = append(request.ReturnedLines, &jorvikv1.ReturnedLine{ItemId: line.ItemId, Quantity: line.Quantity})
-		return err
-	})
+	cmd.Flags().StringArrayVar(&items, "item", nil, "`ID[=QUANTITY]` that returns to stock; repeatable")
 	requireFlags(cmd, "request-id", "order-id")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,7 +23,7 @@ func TestOrderLifecycle(t *testing.T) {
 	assert.Regexp(t, `outcome +committed`, committed)
 	assert.Equal(t, committed, s.run(0, place).stdout)
 	assert.Equal(t, committed, s.run(0, "order resolve --order-id @1").stdout)
-	assert.Contains(t, s.run(1, place+" --amount 301").stderr, "AlreadyExists")
+	assert.Contains(t, s.run(1, strings.Replace(place, "300", "301", 1)).stderr, "AlreadyExists")
 	assert.Equal(t, "999998", s.getField("item get --item-id @lamp", "stock"))
 	assert.Equal(t, "999700", s.getField("account get --shopper-id @alice", "balance"))
 	assert.Equal(t, s.expand("@1"), s.getField("coupon get --coupon-code @WELCOME", "redeemed_by_order_id"))

@@ -87,6 +87,7 @@ func newRootCommand() *cobra.Command {
 	)
 	assignExitStatuses(root)
 	useDecimalFlags(root)
+	refuseRepeatedFlags(root)
 	return root
 }
 
