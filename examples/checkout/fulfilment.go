@@ -7,6 +7,9 @@ import (
 	"os"
 	"strconv"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 )
@@ -19,6 +22,10 @@ func fulfilOrders(ctx context.Context, store *client.Client, cursorPath string, 
 		return err
 	}
 	for response, err := range store.WatchOrders(ctx, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}) {
+		if status.Code(err) == codes.OutOfRange {
+			// The cluster was restored, which makes the cursor invalid. The next call starts with all orders.
+			return errors.Join(err, writeCursor(cursorPath, 0))
+		}
 		if err != nil {
 			return err
 		}
@@ -38,10 +45,10 @@ func fulfilOrders(ctx context.Context, store *client.Client, cursorPath string, 
 	return nil
 }
 
-// readCursor returns 0, which selects all orders, on the first start.
+// readCursor returns 0, which selects all orders, on the first start and if a power loss has emptied the file.
 func readCursor(path string) (uint64, error) {
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
 		return 0, nil
 	} else if err != nil {
 		return 0, err

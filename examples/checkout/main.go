@@ -10,6 +10,7 @@ import (
 	"context"
 	"flag"
 	"log"
+	"math"
 	"net/http"
 	"os"
 	"strings"
@@ -25,6 +26,9 @@ func main() {
 	paymentTimeout := flag.Duration("payment-timeout", 15*time.Minute, "how long an unpaid order keeps its stock; a repeated checkout needs the same value")
 	cursorPath := flag.String("cursor-file", "fulfilment.cursor", "where fulfilment keeps its position")
 	flag.Parse()
+	if maxTimeout := math.MaxUint32 * time.Millisecond; *paymentTimeout < 0 || *paymentTimeout > maxTimeout {
+		log.Fatalf("--payment-timeout is %v, expected 0 to %v", *paymentTimeout, maxTimeout)
+	}
 	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath))
 }
 

@@ -41,6 +41,16 @@ class OutcomeUnknownError(Exception):
     """The request may have taken effect. Repeat it with the same IDs, or call resolve_order."""
 
 
+class RedirectRefusingHandler(urllib.request.HTTPRedirectHandler):
+    """urllib would follow a redirect with a GET, whose reply is not the answer to the POST."""
+
+    def redirect_request(self, *_):
+        return None
+
+
+OPENER = urllib.request.build_opener(RedirectRefusingHandler)
+
+
 class Client:
     """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings."""
 
@@ -116,7 +126,7 @@ def send_with_timeout(request, timeout_seconds):
 def send_request(request, timeout_seconds):
     """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""
     try:
-        response = urllib.request.urlopen(request, timeout=timeout_seconds)
+        response = OPENER.open(request, timeout=timeout_seconds)
     except urllib.error.HTTPError as error:
         response = error
     with response:

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,18 +32,24 @@ print(result, time.monotonic() - start)
 
 // callMethod returns "answered" or the type of the exception, with one gateway for each handler.
 func callMethod(t *testing.T, method string, timeout time.Duration, handlers ...http.HandlerFunc) (result string, elapsedSeconds float64) {
-	cmd := exec.CommandContext(t.Context(), prerequisite.FindProgram(t, "python3"), "-B", "-c", callScript, method, fmt.Sprint(timeout.Seconds()))
+	args := []string{method, fmt.Sprint(timeout.Seconds())}
 	for _, handler := range handlers {
 		server := httptest.NewServer(handler)
 		defer server.Close()
-		cmd.Args = append(cmd.Args, server.URL)
+		args = append(args, server.URL)
 	}
+	output := runScript(t, callScript, args...)
+	_, err := fmt.Sscan(output, &result, &elapsedSeconds)
+	require.NoError(t, err, output)
+	return result, elapsedSeconds
+}
+
+func runScript(t *testing.T, script string, args ...string) string {
+	cmd := exec.CommandContext(t.Context(), prerequisite.FindProgram(t, "python3"), append([]string{"-B", "-c", script}, args...)...)
 	cmd.Env = append(os.Environ(), "no_proxy=*")
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	_, err = fmt.Sscan(string(output), &result, &elapsedSeconds)
-	require.NoError(t, err, "%s", output)
-	return result, elapsedSeconds
+	return string(output)
 }
 
 type reply struct {
@@ -61,6 +68,7 @@ func newHandler(replies ...reply) http.HandlerFunc {
 		if next.httpStatus == 0 {
 			panic(http.ErrAbortHandler)
 		}
+		w.Header().Set("Location", "/v1/orders")
 		w.WriteHeader(next.httpStatus)
 		fmt.Fprint(w, next.body)
 	}
@@ -80,6 +88,7 @@ func TestRequestErrorMeansThatNoSendCanTakeEffect(t *testing.T) {
 		{"resolve_order", []reply{lost, newFailure(401, 16)}, "OutcomeUnknownError"},
 		{"resolve_order", []reply{newFailure(503, 14), newFailure(400, 3)}, "OutcomeUnknownError"},
 		{"resolve_order", []reply{newFailure(499, 1), newFailure(500, 13), {408, "<html>"}, {200, "{"}, success}, "answered"},
+		{"resolve_order", []reply{{301, ""}, newFailure(400, 3)}, "OutcomeUnknownError"},
 		{"capture_order", []reply{newFailure(404, 5)}, "RequestError"},
 		{"capture_order", []reply{lost, newFailure(404, 5)}, "OutcomeUnknownError"},
 		{"capture_order", []reply{lost, newFailure(400, 9)}, "RequestError"},
@@ -106,4 +115,14 @@ func TestTimeoutBoundsTheWholeCall(t *testing.T) {
 	}
 	result, _ := callMethod(t, "resolve_order", 10*time.Second, sendNothing, newHandler(success))
 	require.Equal(t, "answered", result)
+}
+
+func TestBackoffDoesNotOverflow(t *testing.T) {
+	server := httptest.NewServer(newHandler(append(slices.Repeat([]reply{newFailure(503, 14)}, 1100), success)...))
+	defer server.Close()
+	const script = `
+import sys, time, jorvik_client
+time.sleep = lambda seconds: None
+jorvik_client.Client(sys.argv[1:], timeout_seconds=600).resolve_order("order")`
+	runScript(t, script, server.URL)
 }
