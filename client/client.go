@@ -12,6 +12,7 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
 
 var (
@@ -56,6 +57,7 @@ type Config struct {
 type Client struct {
 	config   Config
 	gateways []*gateway
+	pin      *clusterpin.Pin
 	retries  *retryQueue
 
 	orderService   jorvikv1.OrderServiceClient
@@ -94,7 +96,7 @@ func New(config Config) (*Client, error) {
 	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)
 	config.MaxPendingOrders = cmp.Or(config.MaxPendingOrders, 1<<18)
 
-	c := &Client{config: config}
+	c := &Client{config: config, pin: clusterpin.New(config.FailoverTimeout)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.retries = newRetryQueue(c)
 	c.orderService = jorvikv1.NewOrderServiceClient(retryingConnection{c})

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/credentials/local"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/dialing"
 )
 
 const (
@@ -50,7 +50,7 @@ func newGateway(client *Client, address string) (*gateway, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, err
 	}
-	connection, err := dialing.NewGRPCClient(address, client.config.GetDialOptions()...)
+	connection, err := client.pin.Dial(address, client.config.GetDialOptions()...)
 	if err != nil {
 		return nil, err
 	}
@@ -120,10 +120,11 @@ func (g *gateway) monitorHealth() {
 func (g *gateway) checkHealth(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(g.client.lifetime, timeout)
 	defer cancel()
-	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	var header metadata.MD
+	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
 	switch status.Code(err) {
 	case codes.OK:
-		g.isAvailable.Store(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING)
+		g.isAvailable.Store(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING && !g.client.pin.IsForeign(header))
 	case codes.Unavailable:
 		// A dead gateway's requests have already failed, and a draining one completes them.
 		g.isAvailable.Store(false)

@@ -30,7 +30,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State, ChangedAfterTs: filter.ChangedAfterTS,
 		})
-		return page.GetOrders(), page, err
+		return page.GetOrders(), page, c.convertCursorError(err)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
 
 // orderStream is one PlaceOrders call and the orders in flight on it.
@@ -207,6 +208,8 @@ func (s *orderStream) releaseOrders(removedCount int) {
 // close retries every order in flight after the stream ended with cause.
 func (s *orderStream) close(cause error, responseCount int) {
 	s.cancel()
+	_, isClusterRefusal := clusterpin.ParseRefusal(cause)
+	cause = s.gateway.convertClusterRefusal(cause)
 	code := status.Code(cause)
 	if errors.Is(cause, io.EOF) || code == codes.Canceled {
 		code = codes.Unavailable
@@ -215,8 +218,8 @@ func (s *orderStream) close(cause error, responseCount int) {
 	if code == codes.Unavailable {
 		s.gateway.isAvailable.Store(false)
 	}
-	// Authorization precedes the first order. Any other error leaves the orders' state unknown.
-	isRefused := responseCount == 0 && (code == codes.Unauthenticated || code == codes.PermissionDenied)
+	// The checks of the token and the cluster precede the first order. Any other error leaves the orders' state unknown.
+	isRefused := responseCount == 0 && (isClusterRefusal || code == codes.Unauthenticated || code == codes.PermissionDenied)
 
 	s.mutex.Lock()
 	batches := s.batches

@@ -19,7 +19,7 @@ import (
 // order may come again, but never in an earlier state.
 //
 // It continues on another gateway after a failure. It ends with an error once no gateway has responded for
-// Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor.
+// Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor or replaced the cluster.
 func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest) iter.Seq2[*jorvikv1.WatchOrdersResponse, error] {
 	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
 		resumed := proto.CloneOf(request)
@@ -34,7 +34,7 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 			resumed.AfterTs = response.ResolvedTs
 			return yield(response, nil)
 		}); err != nil {
-			yield(nil, err)
+			yield(nil, c.convertCursorError(err))
 		}
 	}
 }
@@ -107,5 +107,5 @@ func receiveResponses[Response any](ctx context.Context, g *gateway, open watchO
 	if errors.Is(err, io.EOF) {
 		return status.Errorf(codes.Unavailable, "the gateway at %s ended the stream", g.address)
 	}
-	return err
+	return g.convertClusterRefusal(err)
 }

@@ -22,7 +22,8 @@ import (
 // An interceptor would run only after a unary request has been read and decoded.
 type accountingServer struct {
 	*grpc.Server
-	windowSize int64
+	windowSize   int64
+	checkCluster func(context.Context) error
 }
 
 func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
@@ -37,6 +38,9 @@ func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementat
 				return err
 			}
 			defer call.close()
+			if err := s.checkCluster(stream.Context()); err != nil {
+				return err
+			}
 			return handler(server, call)
 		}
 		converted.Streams = append(converted.Streams, method)

@@ -38,7 +38,7 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 		_ = json.NewEncoder(w).Encode(g.traffic.getReport())
 	})))
 
-	api := g.requireRole(security.RoleStock, g.newTranscoder())
+	api := g.requireRole(security.RoleStock, g.checkHTTPCluster(g.newTranscoder()))
 	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.draining.Err() != nil || g.isOldConnection(r) {
 			w.Header().Set("Connection", "close")

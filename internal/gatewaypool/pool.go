@@ -17,13 +17,14 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/dialing"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
 
 const (
 	// CallTimeout exceeds the 20 s within which a live gateway answers every order.
-	CallTimeout  = 25 * time.Second
-	retryTimeout = 2 * time.Minute
+	CallTimeout   = 25 * time.Second
+	retryTimeout  = 2 * time.Minute
+	surveyTimeout = time.Second
 )
 
 // Gateway is one connection.
@@ -34,7 +35,7 @@ type Gateway struct {
 	connection *grpc.ClientConn
 }
 
-// Pool is a set of connections that are used in rotation.
+// Pool is a set of connections that are used in rotation. Their calls stay with one cluster.
 type Pool struct {
 	all  []*Gateway
 	next atomic.Uint32
@@ -48,10 +49,10 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	if err := config.CheckTokenTransport(); err != nil {
 		return nil, err
 	}
-	pool := &Pool{}
+	pool, pin := &Pool{}, clusterpin.New(surveyTimeout)
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
-			connection, err := dialing.NewGRPCClient(address, config.GetDialOptions()...)
+			connection, err := pin.Dial(address, config.GetDialOptions()...)
 			if err != nil {
 				pool.Close()
 				return nil, fmt.Errorf("gateway %s: %w", address, err)

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
+)
+
+// ErrClusterMismatch matches the error of a call if Config.Addresses has gateways of two clusters, or if only
+// gateways of another cluster than the client's remain. A Client stays with the first cluster that it
+// reaches. To move to another, such as a restored copy, create a new Client.
+var ErrClusterMismatch = clusterpin.ErrMismatch
+
+// convertClusterRefusal returns err, unless g has refused a call because it serves another cluster. The
+// result is then retried while another gateway is available.
+func (g *gateway) convertClusterRefusal(err error) error {
+	if actualID, isRefusal := clusterpin.ParseRefusal(err); !isRefusal || actualID == clusterpin.UnknownID {
+		return err
+	} else if expectedID := g.client.pin.GetID(); expectedID == clusterpin.UnknownID || expectedID == actualID {
+		return status.Errorf(codes.ResourceExhausted, "the gateway at %s had not reported its cluster when the stream began", g.address)
+	}
+	g.isAvailable.Store(false)
+	message := fmt.Sprintf("%s: %s", g.address, status.Convert(err).Message())
+	if g.client.selectGateway(g).isAvailable.Load() {
+		return clusterpin.NewMismatchError(codes.ResourceExhausted, message)
+	}
+	return clusterpin.NewMismatchError(codes.InvalidArgument, message)
+}
+
+// convertCursorError gives codes.OutOfRange to the error of a listing or a watch whose cluster has been replaced.
+func (c *Client) convertCursorError(err error) error {
+	if errors.Is(err, ErrClusterMismatch) && c.pin.GetID() != clusterpin.UnknownID {
+		return clusterpin.NewMismatchError(codes.OutOfRange, status.Convert(err).Message())
+	}
+	return err
+}
