@@ -90,7 +90,7 @@ func (s *orderSender) sendQueuedOrders() {
 		}
 		var orders []*pendingOrder
 		orders, hasMore = s.removeBatch()
-		stream.send(orders)
+		stream.send(stream.removeUnsupportedOrders(orders))
 	}
 }
 

@@ -21,11 +21,12 @@ import (
 
 // orderStream is one PlaceOrders call and the orders in flight on it.
 type orderStream struct {
-	client  *Client
-	gateway *gateway
-	stream  grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
-	cancel  context.CancelFunc
-	message encodedMessage // The sender's buffer.
+	client              *Client
+	gateway             *gateway
+	stream              grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
+	cancel              context.CancelFunc
+	message             encodedMessage // The sender's buffer.
+	supportsHoldTimeout bool           // The sender has checked it.
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
 

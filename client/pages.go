@@ -3,10 +3,14 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 )
 
 // The first page is small, for callers that need only a few rows.
 const firstPageSize, pageSize = 500, 5000
+
+// snapshotRenewalInterval is far below the ten minutes for which a read holds its snapshot.
+const snapshotRenewalInterval = time.Minute
 
 // pageRequest has the fields that all paged requests share.
 type pageRequest struct {
@@ -42,6 +46,9 @@ func iteratePages[Row any](ctx context.Context, snapshotTS uint64, partitionCoun
 		// The first page selects the snapshot, and spares a small table the partitions.
 		rows, header, err := fetchPage(ctx, pageRequest{snapshotTS: snapshotTS, size: firstPageSize})
 		current := page[Row]{rows: rows, isLast: header.GetNextPageToken() == "", err: err}
+		if !current.isLast {
+			go renewSnapshot(ctx, fetchPage, header.GetSnapshotTs())
+		}
 		remainingCount := 1
 		switch {
 		case current.isLast:
@@ -60,6 +67,13 @@ func iteratePages[Row any](ctx context.Context, snapshotTS uint64, partitionCoun
 				}
 			}
 		}
+	}
+}
+
+// renewSnapshot holds snapshotTS until ctx ends. Only a read does so, and a slow caller causes none for a long time.
+func renewSnapshot[Row any](ctx context.Context, fetchPage pageFetcher[Row], snapshotTS uint64) {
+	for sleep(ctx, snapshotRenewalInterval) {
+		_, _, _ = fetchPage(ctx, pageRequest{snapshotTS: snapshotTS, size: 1}) // The next page reports a lasting error.
 	}
 }
 

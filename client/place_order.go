@@ -47,12 +47,13 @@ func (c *Client) PlaceOrderAsync(request *jorvikv1.PlaceOrderRequest, done func(
 // pendingOrder is an order without a result. Its owner (see the package comment) accesses the plain
 // fields; a cancelled PlaceOrder call accesses only the atomic ones.
 type pendingOrder struct {
-	encoded      []byte // A PlaceOrderRequest.
-	done         func(Result)
-	deadline     time.Time
-	lastGateway  *gateway
-	lastError    error
-	failureCount int32
+	encoded        []byte // A PlaceOrderRequest.
+	done           func(Result)
+	deadline       time.Time
+	lastGateway    *gateway
+	lastError      error
+	failureCount   int32
+	hasHoldTimeout bool
 
 	sendCount atomic.Int32
 	// ambiguousSendCount counts the sends that were not refused, and so may take effect.
@@ -95,7 +96,7 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 		c.failOrder(order, err)
 		return
 	}
-	order.encoded = encoded
+	order.encoded, order.hasHoldTimeout = encoded, request.GetHoldTimeoutMs() != 0
 	order.deadline = time.Now().Add(c.config.Timeout)
 	c.dispatchOrder(order)
 }
@@ -121,7 +122,9 @@ func (c *Client) handleResult(order *pendingOrder, result *jorvikv1.PlaceOrderRe
 		c.failOrder(order, status.Errorf(codes.Internal, "the gateway returned outcome status %v", result.GetOutcome().GetStatus()))
 		return
 	}
-	c.finishOrder(order, Result{Status: outcomeStatus, Outcome: result.GetOutcome(), State: result.GetState(), SendCount: int(order.sendCount.Load())})
+	answer := Result{Status: outcomeStatus, Outcome: result.GetOutcome(), State: result.GetState(), SendCount: int(order.sendCount.Load())}
+	answer.IsHoldTimeoutIgnored = order.hasHoldTimeout && outcomeStatus == StatusCommitted && answer.State == unspecifiedState
+	c.finishOrder(order, answer)
 }
 
 // retryOrder schedules the next send of an order that failed with cause, or fails the order.

@@ -56,6 +56,9 @@ type Result struct {
 	Err error
 	// SendCount is the number of times that the order was sent to a gateway.
 	SendCount int
+	// IsHoldTimeoutIgnored means that the order has committed without its HoldTimeoutMs, and so never expires.
+	// That takes a load balancer that sends the calls of one connection to gateways of release 71cff9e and later ones.
+	IsHoldTimeoutIgnored bool
 }
 
 // GetOutcomeStatus converts the status of an outcome. It returns StatusUnknown for nil.

@@ -1,6 +1,7 @@
 // Package backup reads and writes backup files. It treats rows as opaque.
 //
-// Format version 1, with integers in big-endian order:
+// The version is the cluster version that the rows need. Versions 1 and 2 have this layout, with
+// integers in big-endian order:
 //
 //	"JORVIKBK"  uint32 version  uint64 snapshot timestamp
 //	for each row: uint32 length (at least 1), the row
@@ -17,14 +18,15 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 )
 
 const (
-	magic         = "JORVIKBK"
-	formatVersion = 1
-	headerBytes   = len(magic) + 4 + 8
-	maxRowBytes   = 1 << 20
-	bufferBytes   = 1 << 20
+	magic                  = "JORVIKBK"
+	minVersion, maxVersion = 1, 2
+	headerBytes            = len(magic) + 4 + 8
+	maxRowBytes            = 1 << 20
+	bufferBytes            = 1 << 20
 )
 
 // ErrCorrupt matches the error for a file that is truncated or damaged.
@@ -36,12 +38,12 @@ type Summary struct {
 	RowCount   int64  `json:"row_count"`
 }
 
-// Write writes a backup of rows. After an error, destination holds no valid backup.
+// Write writes a backup of rows, as version 1. After an error, destination holds no valid backup.
 func Write(destination io.Writer, snapshotTS uint64, rows iter.Seq2[[]byte, error]) (Summary, error) {
 	summary := Summary{SnapshotTS: snapshotTS}
 	digest := sha256.New()
 	writer := bufio.NewWriterSize(io.MultiWriter(destination, digest), bufferBytes)
-	buffer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(magic), formatVersion), snapshotTS)
+	buffer := encodeHeader(minVersion, snapshotTS)
 	for row, err := range rows {
 		if err != nil {
 			return Summary{}, err
@@ -64,6 +66,36 @@ func Write(destination io.Writer, snapshotTS uint64, rows iter.Seq2[[]byte, erro
 	}
 	_, err := destination.Write(digest.Sum(nil))
 	return summary, err
+}
+
+func encodeHeader(version uint32, snapshotTS uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(magic), version), snapshotTS)
+}
+
+// SetVersion changes the version of the file that Write has written for snapshotTS, because only the last row
+// settles it. It verifies the digest that it replaces. After an error, file holds no valid backup.
+func SetVersion(file *os.File, snapshotTS uint64, version uint32) error {
+	if version == minVersion {
+		return nil
+	}
+	digestOffset, err := file.Seek(-sha256.Size, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	oldDigest, newDigest, header := sha256.New(), sha256.New(), encodeHeader(version, snapshotTS)
+	oldDigest.Write(encodeHeader(minVersion, snapshotTS))
+	newDigest.Write(header)
+	if _, err := io.Copy(io.MultiWriter(oldDigest, newDigest), io.NewSectionReader(file, int64(headerBytes), digestOffset-int64(headerBytes))); err != nil {
+		return err
+	}
+	if err := checkTrailer(file, oldDigest.Sum(nil)); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(header, 0); err != nil {
+		return err
+	}
+	_, err = file.WriteAt(newDigest.Sum(nil), digestOffset)
+	return err
 }
 
 // Read calls visit for each row, which visit may retain. The digest is checked only at the end, so a
@@ -90,14 +122,19 @@ func Read(source io.Reader, visit func(snapshotTS uint64, row []byte) error) (Su
 		}
 		summary.RowCount++
 	}
-	trailer, err := io.ReadAll(io.LimitReader(buffered, sha256.Size+1))
-	if err != nil {
+	if err := checkTrailer(buffered, digest.Sum(nil)); err != nil {
 		return Summary{}, err
 	}
-	if !bytes.Equal(trailer, digest.Sum(nil)) {
-		return Summary{}, fmt.Errorf("%w: its SHA-256 digest does not match", ErrCorrupt)
-	}
 	return summary, nil
+}
+
+// checkTrailer fails unless all that remains in reader is digest.
+func checkTrailer(reader io.Reader, digest []byte) error {
+	trailer, err := io.ReadAll(io.LimitReader(reader, sha256.Size+1))
+	if err == nil && !bytes.Equal(trailer, digest) {
+		return fmt.Errorf("%w: its SHA-256 digest does not match", ErrCorrupt)
+	}
+	return err
 }
 
 func readHeader(reader io.Reader) (snapshotTS uint64, err error) {
@@ -109,8 +146,8 @@ func readHeader(reader io.Reader) (snapshotTS uint64, err error) {
 	if !bytes.HasPrefix(header, []byte(magic)) {
 		return 0, errors.New("the file is not a Jorvik backup")
 	}
-	if version := binary.BigEndian.Uint32(header[len(magic):]); err == nil && version != formatVersion {
-		return 0, fmt.Errorf("the backup has format version %d, and this binary reads version %d", version, formatVersion)
+	if version := binary.BigEndian.Uint32(header[len(magic):]); err == nil && (version < minVersion || version > maxVersion) {
+		return 0, fmt.Errorf("the backup has format version %d, and this binary reads versions %d to %d", version, minVersion, maxVersion)
 	}
 	return binary.BigEndian.Uint64(header[len(magic)+4:]), err
 }

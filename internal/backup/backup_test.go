@@ -60,9 +60,9 @@ func TestReadDetectsEveryTruncationAndBitFlip(t *testing.T) {
 
 func TestReadNamesUnsupportedVersion(t *testing.T) {
 	file := encodeBackup(t, 42, nil)
-	file[len(magic)+3] = 2
+	file[len(magic)+3] = 3
 	_, _, err := decodeBackup(file)
-	assert.ErrorContains(t, err, "format version 2")
+	assert.ErrorContains(t, err, "format version 3")
 }
 
 func TestWriteReturnsSourceError(t *testing.T) {

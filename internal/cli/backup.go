@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/schollz/progressbar/v3"
@@ -10,6 +13,8 @@ import (
 
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/backup"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -20,7 +25,12 @@ func newBackupCommand() *cobra.Command {
 		Long: `Write one snapshot of the cluster to FILE, including the outcomes of rejected and aborted
 orders. It is safe during a sale. FILE appears only when the backup is complete.`,
 		Example: `  jorvik backup sale.backup`,
-		Args:    cobra.ExactArgs(1),
+		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) error {
+			if args[0] == "-" {
+				return newUsageError(`FILE is "-", but a backup cannot go to standard output; name a file, or use ./- for a file of that name`)
+			}
+			return nil
+		}),
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
 		path := cmd.Flags().Arg(0)
 		if _, err := os.Lstat(path); err == nil && !canOverwrite {
@@ -31,12 +41,17 @@ orders. It is safe during a sale. FILE appears only when the backup is complete.
 			return err
 		}
 		var summary backup.Summary
-		err = writeFileAtomically(path, func(file io.Writer) (err error) {
-			bar := newProgressBar(cmd, "backing up", -1, progressbar.OptionShowBytes(true))
-			defer bar.Finish()
-			summary, err = backup.Write(io.MultiWriter(file, bar), snapshotTS, store.Backup(cmd.Context(), snapshotTS))
+		rename := renameWithoutReplacing
+		if canOverwrite {
+			rename = os.Rename
+		}
+		err = publishFile(path, func(file *os.File) (err error) {
+			summary, err = writeBackup(cmd, store, file, snapshotTS)
 			return err
-		})
+		}, rename)
+		if errors.Is(err, fs.ErrExist) {
+			err = fmt.Errorf("%s appeared during the backup; pass --overwrite to replace it", path)
+		}
 		if err != nil {
 			return fmt.Errorf("no backup was written: %w", err)
 		}
@@ -44,6 +59,25 @@ orders. It is safe during a sale. FILE appears only when the backup is complete.
 	})
 	cmd.Flags().BoolVar(&canOverwrite, "overwrite", false, "replace FILE if it exists")
 	return cmd
+}
+
+// writeBackup writes the snapshot to file, marked with the version that its rows need.
+func writeBackup(cmd *cobra.Command, store *client.Client, file *os.File, snapshotTS uint64) (backup.Summary, error) {
+	bar := newProgressBar(cmd, "backing up", -1, progressbar.OptionShowBytes(true))
+	defer bar.Finish()
+	version := keyspace.ClusterVersion1
+	summary, err := backup.Write(io.MultiWriter(file, bar), snapshotTS, func(yield func([]byte, error) bool) {
+		for row, err := range store.Backup(cmd.Context(), snapshotTS) {
+			rowVersion, rowError := order.GetBackupRowVersion(keyspace.Timestamp(snapshotTS), row)
+			if version = max(version, rowVersion); !yield(row, cmp.Or(err, rowError)) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return summary, err
+	}
+	return summary, backup.SetVersion(file, snapshotTS, uint32(version))
 }
 
 func writeBackupSummary(cmd *cobra.Command, flags *clientFlags, action string, summary backup.Summary) error {

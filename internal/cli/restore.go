@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/backup"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -39,7 +41,7 @@ until the command has succeeded. An interrupted restore is resumed by repeating 
 			return err
 		}
 		defer file.Close()
-		summary, err := verifyBackup(cmd, file)
+		summary, version, err := verifyBackup(cmd, file)
 		if err != nil {
 			return fmt.Errorf("%s: nothing was restored: %w", args[0], err)
 		}
@@ -54,11 +56,19 @@ until the command has succeeded. An interrupted restore is resumed by repeating 
 			return err
 		}
 		defer store.Close()
+		target, err := getRestoreTarget(cmd.Context(), store)
+		if err != nil {
+			return fmt.Errorf("nothing was restored: %w", err)
+		}
+		if target.gatewayVersion < version {
+			return fmt.Errorf("nothing was restored: the backup's rows have format version %d, but the cluster reads version %d; upgrade its servers and gateways",
+				version, target.gatewayVersion)
+		}
 		// A call without rows checks that the cluster is empty.
 		if err := store.Restore(cmd.Context(), summary.SnapshotTS, nil); err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
-		if err := restoreRows(cmd, store, file, summary); err != nil {
+		if err := restoreRows(cmd, store, file, summary, target); err != nil {
 			return fmt.Errorf("the restore is incomplete; repeat the command to resume it: %w", err)
 		}
 		return writeBackupSummary(cmd, flags, "restored", summary)
@@ -66,20 +76,35 @@ until the command has succeeded. An interrupted restore is resumed by repeating 
 	return cmd
 }
 
-// verifyBackup applies the gateway's own validation, so that a restore does not fail halfway.
-func verifyBackup(cmd *cobra.Command, file *os.File) (backup.Summary, error) {
-	reader, bar := newProgressReader(cmd, "verifying", file)
-	defer bar.Finish()
-	summary, err := backup.Read(reader, func(snapshotTS uint64, row []byte) error {
-		return cmp.Or(cmd.Context().Err(), order.ValidateBackupRow(keyspace.Timestamp(snapshotTS), row))
-	})
-	if err != nil {
-		return summary, err
-	}
-	return summary, order.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
+// restoreTarget is the cluster that receives a backup.
+type restoreTarget struct {
+	clusterID      string
+	gatewayVersion keyspace.ClusterVersion
 }
 
-func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summary backup.Summary) error {
+func getRestoreTarget(ctx context.Context, store *client.Client) (restoreTarget, error) {
+	status, err := store.GetStatus(ctx, &jorvikv1.GetStatusRequest{})
+	return restoreTarget{status.GetClusterId(), max(keyspace.ClusterVersion(status.GetGatewayVersion()), keyspace.ClusterVersion1)}, err
+}
+
+// verifyBackup applies the gateway's own validation, so that a restore does not fail halfway. It also
+// returns the version that the rows need.
+func verifyBackup(cmd *cobra.Command, file *os.File) (backup.Summary, keyspace.ClusterVersion, error) {
+	reader, bar := newProgressReader(cmd, "verifying", file)
+	defer bar.Finish()
+	version := keyspace.ClusterVersion1
+	summary, err := backup.Read(reader, func(snapshotTS uint64, row []byte) error {
+		rowVersion, err := order.GetBackupRowVersion(keyspace.Timestamp(snapshotTS), row)
+		version = max(version, rowVersion)
+		return cmp.Or(cmd.Context().Err(), err, order.ValidateBackupRow(keyspace.Timestamp(snapshotTS), row))
+	})
+	if err != nil {
+		return summary, version, err
+	}
+	return summary, version, order.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
+}
+
+func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summary backup.Summary, target restoreTarget) error {
 	bar := newProgressBar(cmd, "restoring", summary.RowCount, progressbar.OptionShowIts())
 	defer bar.Finish()
 	group, ctx := errgroup.WithContext(cmd.Context())
@@ -94,7 +119,8 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 			return store.Restore(ctx, summary.SnapshotTS, rows)
 		})
 	}
-	_, readError := backup.Read(file, func(_ uint64, row []byte) error {
+	sent, readError := backup.Read(file, func(snapshotTS uint64, row []byte) error {
+		order.AdaptBackupRow(keyspace.Timestamp(snapshotTS), row, target.gatewayVersion)
 		batch = append(batch, row)
 		if batchBytes += len(row); len(batch) == bulkBatchSize || batchBytes >= maxRestoreBatchBytes {
 			sendBatch()
@@ -106,6 +132,17 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 	}
 	if err := cmp.Or(group.Wait(), readError); err != nil {
 		return err
+	}
+	if sent != summary {
+		return fmt.Errorf("the file has changed: it now has %d rows of snapshot %d, expected %d of %d", sent.RowCount, sent.SnapshotTS, summary.RowCount, summary.SnapshotTS)
+	}
+	// A gateway below version 3 does not refuse the calls that are meant for another cluster.
+	current, err := getRestoreTarget(cmd.Context(), store)
+	if err != nil {
+		return err
+	}
+	if current.clusterID != target.clusterID {
+		return fmt.Errorf("cluster %s has replaced cluster %s", current.clusterID, target.clusterID)
 	}
 	return store.FinishRestore(cmd.Context(), summary.SnapshotTS)
 }

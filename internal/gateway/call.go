@@ -46,11 +46,10 @@ func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role sec
 		return nil, err
 	}
 	response, err := guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
-	// Only the response shows the snapshot of a page token.
-	if err := cmp.Or(g.phase.checkSnapshot(request), g.phase.checkSnapshot(response)); err != nil {
+	if err := g.phase.checkRead(ctx, request, response, err); err != nil {
 		return nil, err
 	}
-	return response, err
+	return response, nil
 }
 
 // invokeWrite serves a unary call that may change data.
@@ -73,7 +72,8 @@ func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asy
 	if err := g.phase.admitWrite(ctx); err != nil {
 		return nil, err
 	}
-	return runMethod(ctx, g, method, request)
+	response, err := runMethod(ctx, g, method, request)
+	return response, convertFreshReadError(err)
 }
 
 // runMethod admits an authorized call, and waits for its result.

@@ -10,14 +10,10 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/clusterpin"
-	"github.com/jorvik-market/jorvik/internal/meta"
 )
 
 // getClusterID returns clusterpin.UnknownID until the gateway has adopted a cluster, and that cluster's ID from then on.
-func (g *Gateway) getClusterID() string {
-	_, id := g.metadata.Locator().GetLeader()
-	return meta.ClusterID(id).String()
-}
+func (g *Gateway) getClusterID() string { return g.metadata.GetClusterID().String() }
 
 // checkClusterID refuses a call that names another cluster.
 func (g *Gateway) checkClusterID(expectedIDs []string) error {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -73,9 +74,58 @@ func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.
 		return order.PhaseEmpty, errPhaseUnknown
 	}
 	if state.Phase == order.PhaseOpen {
-		p.openState.Store(&state)
+		p.openState.CompareAndSwap(nil, &state)
 	}
 	return state.Phase, nil
+}
+
+// completeState completes the state of an open cluster. Only calls with a timestamp wait for that, because it
+// needs one certain shard.
+func (p *phaseGuard) completeState(ctx context.Context) error {
+	state := p.openState.Load()
+	if state == nil || !state.IsIncomplete {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
+	completed, err := awaitResult(ctx, func(done func(order.ClusterState, error)) { p.orders.CompleteClusterState(*state, done) })
+	if err != nil {
+		return errPhaseUnknown
+	}
+	p.openState.Store(&completed)
+	return nil
+}
+
+// hasTimestamp reports whether a read request has a snapshot, a page token or a cursor.
+func hasTimestamp(request any) bool {
+	snapshot, hasSnapshot := request.(interface{ GetSnapshotTs() uint64 })
+	page, hasPageToken := request.(interface{ GetPageToken() string })
+	changes, hasCursor := request.(interface{ GetChangedAfterTs() uint64 })
+	return hasSnapshot && snapshot.GetSnapshotTs() != 0 || hasPageToken && page.GetPageToken() != "" || hasCursor && changes.GetChangedAfterTs() != 0
+}
+
+// checkRead returns the error of a read that has ended with response and readError.
+func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readError error) error {
+	if hasTimestamp(request) {
+		if err := p.completeState(ctx); err != nil {
+			return err
+		}
+	}
+	// Only the response shows the snapshot of a page token.
+	err := cmp.Or(p.checkSnapshot(request), p.checkSnapshot(response), readError)
+	if hasTimestamp(request) {
+		return err
+	}
+	return convertFreshReadError(err)
+}
+
+// convertFreshReadError returns the error of a call that chose its own snapshot. OUT_OF_RANGE would
+// blame the request, but only a pause of the gateway can have caused it.
+func convertFreshReadError(err error) error {
+	if status.Code(err) == codes.OutOfRange {
+		return status.Error(codes.Unavailable, "the fresh snapshot expired during the call; a repeat takes another")
+	}
+	return err
 }
 
 // checkSnapshot refuses a request or a response whose snapshot_ts precedes the cluster's history.
@@ -94,6 +144,9 @@ func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
 		return err
 	case phase == order.PhaseRestoring:
 		return errReadDuringRestore
+	}
+	if err := p.completeState(ctx); err != nil {
+		return err
 	}
 	return p.openState.Load().CheckCursor(keyspace.Timestamp(cursor))
 }

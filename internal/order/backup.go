@@ -22,7 +22,9 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 		keyRange:      newTableRange("backup", Tables[0].ID, Tables[len(Tables)-1].ID),
 		includeFences: true,
 		decodeElement: func(snapshotTS keyspace.Timestamp, rows []kv.Row) ([]byte, int, bool, error) {
-			return a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0])), 1, !isMarkerKey(rows[0].Key), nil
+			encoded := a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0]))
+			AdaptBackupRow(snapshotTS, encoded, s.Metadata.GetGatewayVersion())
+			return encoded, 1, !isMarkerKey(rows[0].Key), nil
 		},
 	}
 	respondWithPage(s, request, rows, done, func(p page[[]byte]) *jorvikv1.BackupResponse {
@@ -49,16 +51,16 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 		}
 		done(&jorvikv1.RestoreResponse{}, nil)
 	}
+	if slices.ContainsFunc(rows, func(row kv.Row) bool { return getRowVersion(row) > keyspace.ClusterVersion1 }) {
+		if err := s.requireGatewayVersion2("a backup with hold timeouts, refunds or availability"); err != nil {
+			respond(err)
+			return
+		}
+	}
 	s.claimCluster(snapshotTS, func(err error) {
 		if err != nil {
 			respond(err)
 			return
-		}
-		if slices.ContainsFunc(rows, isFlaggedOrder) {
-			if err := s.requireGatewayVersion2("a backup with hold timeouts or refunds"); err != nil {
-				respond(err)
-				return
-			}
 		}
 		if len(rows) == 0 && !request.Finish {
 			s.checkRestoring(respond)
@@ -75,10 +77,6 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			}
 		})
 	})
-}
-
-func isFlaggedOrder(row kv.Row) bool {
-	return keyspace.Table(row.Key[0]) == TableOrder && row.Kind == kv.RowValue && row.Value[0]&^stateMask != 0
 }
 
 // checkRestoring keeps a repeated restore from reporting success on a cluster

@@ -13,12 +13,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-const (
-	backupFormatVersion = 1
-	// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
-	// without bound, which cannot be undone.
-	maxBackupClockSkew = 365 * 24 * time.Hour
-)
+// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
+// without bound, which cannot be undone.
+const maxBackupClockSkew = 365 * 24 * time.Hour
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -39,10 +36,10 @@ func ValidateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
 	return err
 }
 
-// appendBackupRow appends the format version, the row and a checksum.
+// appendBackupRow appends the version that the row needs, the row and a checksum.
 func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
 	start := len(buffer)
-	buffer = wire.AppendBytes(append(buffer, backupFormatVersion, byte(row.Kind)), row.Key)
+	buffer = wire.AppendBytes(append(buffer, byte(getRowVersion(row)), byte(row.Kind)), row.Key)
 	switch row.Kind {
 	case kv.RowCounter:
 		buffer = append(wire.AppendVarint(buffer, row.Counter), row.Value...)
@@ -59,6 +56,11 @@ func computeRowChecksum(snapshotTS keyspace.Timestamp, data []byte) uint32 {
 	return crc32.Update(uint32(snapshotTS)^uint32(snapshotTS>>32), checksumTable, data)
 }
 
+func hasValidChecksum(snapshotTS keyspace.Timestamp, encoded []byte) bool {
+	size := len(encoded) - crc32.Size
+	return size > 0 && binary.LittleEndian.Uint32(encoded[size:]) == computeRowChecksum(snapshotTS, encoded[:size])
+}
+
 func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, error) {
 	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
 		return nil, err
@@ -73,15 +75,14 @@ func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv
 	return rows, nil
 }
 
-func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
-	size := len(encoded) - crc32.Size
-	if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != computeRowChecksum(snapshotTS, encoded[:size]) {
+func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+	if !hasValidChecksum(snapshotTS, encoded) {
 		return kv.Row{}, fmt.Errorf("the row is corrupt, or is not from the backup of snapshot_ts %d", snapshotTS)
 	}
-	if encoded[0] != backupFormatVersion {
-		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads version %d", encoded[0], backupFormatVersion)
+	if version := keyspace.ClusterVersion(encoded[0]); version < keyspace.ClusterVersion1 || version > maxRowVersion {
+		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads versions 1 to %d", version, maxRowVersion)
 	}
-	reader := wire.NewReader(encoded[1:size])
+	reader := wire.NewReader(encoded[1 : len(encoded)-crc32.Size])
 	row := kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
 	switch row.Kind {
 	case kv.RowCounter:
@@ -93,9 +94,18 @@ func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, err
 	default:
 		reader.Fail()
 	}
-	switch {
-	case reader.Err() != nil || reader.Len() > 0:
+	if reader.Err() != nil || reader.Len() > 0 {
 		return kv.Row{}, errors.New("the row is malformed")
+	}
+	return row, nil
+}
+
+// decodeBackupRow is parseBackupRow, and also validates the row's contents.
+func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+	row, err := parseBackupRow(snapshotTS, encoded)
+	switch {
+	case err != nil:
+		return kv.Row{}, err
 	case !kv.IsValidKey(row.Key):
 		return kv.Row{}, fmt.Errorf("the row's key has %d bytes; expected %d to %d", len(row.Key), keyspace.PrefixSize, kv.MaxKeySize)
 	case len(row.Value) > kv.MaxRowValueSize:

@@ -177,9 +177,9 @@ func FuzzStoredValues(f *testing.F) {
 func TestPageTokenWithOversizedKeyIsInvalid(t *testing.T) {
 	keys := newTableRange("items", TableStock, TableStock)
 	key := appendKey(nil, TableStock, strings.Repeat("x", kv.MaxKeySize-keyspace.PrefixSize))
-	_, _, err := keys.decodePageToken(keys.encodePageToken(7, key))
+	_, _, err := keys.decodePageToken(keys.encodePageToken(7, key), 0)
 	require.NoError(t, err)
-	_, _, err = keys.decodePageToken(keys.encodePageToken(7, append(key, 'x')))
+	_, _, err = keys.decodePageToken(keys.encodePageToken(7, append(key, 'x')), 0)
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 
@@ -192,7 +192,7 @@ func FuzzPageToken(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		for _, token := range []string{text, keys.encodePageToken(7, []byte(text))} {
-			snapshotTS, key, err := keys.decodePageToken(token)
+			snapshotTS, key, err := keys.decodePageToken(token, 0)
 			if err != nil {
 				require.Equal(t, codes.InvalidArgument, status.Code(err))
 				continue

@@ -84,7 +84,7 @@ func refuseFutureCursor(cursor keyspace.Timestamp, done func(*jorvikv1.ListOrder
 func (s *Service) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope string, done func(*jorvikv1.ListOrdersResponse, error)) {
 	var a arena
 	holdRange := keyRange{
-		scope: scope,
+		scope: scope, clusterID: s.getTokenClusterID(),
 		start: a.buildTaggedKey(TableShopper, request.ShopperId, tagHold),
 		end:   a.buildTaggedKey(TableShopper, request.ShopperId, tagHold+1),
 	}
@@ -115,17 +115,16 @@ func joinOrders(request *jorvikv1.ListOrdersRequest, holdRange keyRange, holds p
 	byteCount := 0
 	for index, row := range records.Rows {
 		orderID := holds.elements[index].OrderId
-		if byteCount >= maxPageBytes {
-			response.NextPageToken = holdRange.encodePageToken(records.SnapshotTS, new(arena).buildHoldKey(request.ShopperId, orderID))
-			break
-		}
 		order, err := decodeOrder(orderID, row.Value, row.CommitTS)
 		if err != nil {
 			return nil, err
 		}
 		if uint64(row.CommitTS) > request.ChangedAfterTs && MatchesFilters(order, request) {
+			if byteCount += measureElement(order, row); byteCount > maxPageBytes {
+				response.NextPageToken = holdRange.encodePageToken(records.SnapshotTS, new(arena).buildHoldKey(request.ShopperId, orderID))
+				break
+			}
 			response.Orders = append(response.Orders, order)
-			byteCount += estimateResponseSize(row)
 		}
 	}
 	return response, nil

@@ -9,20 +9,23 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/txn"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 const (
 	defaultPageSize = 100
-	// maxPageBytes bounds the stored size of a page's elements, so that the
-	// response stays below the 4 MiB that gRPC clients accept by default.
-	maxPageBytes = 3 << 20
+	// maxPageBytes bounds the encoded size of a page's elements, so that the response with its
+	// page token has at most 3 MiB. gRPC clients accept 4 MiB by default.
+	maxPageBytes = 3<<20 - 4<<10
 	// A page ends early after this much work.
 	maxScannedRowCount = 200_000
 	maxScanDuration    = 3 * time.Second
@@ -57,6 +60,8 @@ type keyRange struct {
 	// scope names the call and its filters. A page token is valid only in its scope.
 	scope      string
 	start, end []byte
+	// clusterID, unless 0, is part of the page tokens.
+	clusterID meta.ClusterID
 }
 
 func newTableRange(scope string, first, last keyspace.Table) keyRange {
@@ -67,21 +72,40 @@ func newTableRange(scope string, first, last keyspace.Table) keyRange {
 // detects damage and use with another call. It is no secret: a token grants
 // nothing that the call itself does not.
 func (r keyRange) encodePageToken(snapshotTS keyspace.Timestamp, key []byte) string {
-	token := append(wire.AppendUint64(nil, snapshotTS), key...)
+	var token []byte
+	if r.clusterID != 0 { // No snapshot is 0, so that value announces the ID.
+		token = wire.AppendUint64(wire.AppendUint64(nil, uint64(0)), r.clusterID)
+	}
+	token = append(wire.AppendUint64(token, snapshotTS), key...)
 	checksum := xxhash.Sum64(append(wire.AppendBytes(nil, r.scope), token...))
 	return base64.RawURLEncoding.EncodeToString(append(wire.AppendUint64(nil, checksum), token...))
 }
 
-func (r keyRange) decodePageToken(token string) (snapshotTS keyspace.Timestamp, key []byte, err error) {
+// decodePageToken refuses a token that names another cluster than clusterID.
+func (r keyRange) decodePageToken(token string, clusterID meta.ClusterID) (snapshotTS keyspace.Timestamp, key []byte, err error) {
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	reader := wire.NewReader(data)
 	reader.Uint64() // The checksum, which encoding again verifies.
-	snapshotTS, key = keyspace.Timestamp(reader.Uint64()), reader.Rest()
+	if r.clusterID, snapshotTS = 0, keyspace.Timestamp(reader.Uint64()); snapshotTS == 0 {
+		r.clusterID, snapshotTS = meta.ClusterID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
+	}
+	key = reader.Rest()
 	if err != nil || snapshotTS == 0 || !kv.IsValidKey(key) || r.encodePageToken(snapshotTS, key) != token ||
 		bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) >= 0 {
 		return 0, nil, newInvalidError("page_token is malformed, or was issued for another call or other filters")
 	}
+	if r.clusterID != 0 && r.clusterID != clusterID {
+		return 0, nil, status.Errorf(codes.OutOfRange, "page_token is from cluster %v, but the gateway serves cluster %v", r.clusterID, clusterID)
+	}
 	return snapshotTS, key, nil
+}
+
+// getTokenClusterID returns 0 while a gateway may remain that cannot read a page token with a cluster ID.
+func (s *Service) getTokenClusterID() meta.ClusterID {
+	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
+		return 0
+	}
+	return s.Metadata.GetClusterID()
 }
 
 // page is the result of a paged call.
@@ -112,6 +136,7 @@ type pager[T any] struct {
 }
 
 func listPage[T any](s *Service, request pageRequest, l listing[T], done func(page[T], error)) {
+	l.clusterID = s.getTokenClusterID()
 	p := &pager[T]{
 		listing: l, service: s, done: done, cursor: l.start,
 		pageSize:   min(cmp.Or(int(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize),
@@ -159,7 +184,7 @@ func (p *pager[T]) applyRequest(request pageRequest) (err error) {
 		p.scope += fmt.Sprintf(" partition %d/%d", request.GetPartitionIndex(), request.GetPartitionCount())
 	}
 	if token := request.GetPageToken(); token != "" {
-		p.snapshotTS, p.cursor, err = p.decodePageToken(token)
+		p.snapshotTS, p.cursor, err = p.decodePageToken(token, p.service.Metadata.GetClusterID())
 	}
 	return err
 }
@@ -209,18 +234,28 @@ func (p *pager[T]) consumeRows(rows []kv.Row) (isFull bool, err error) {
 			return false, err
 		}
 		if isListed {
-			if len(p.elements) == p.pageSize || p.byteCount >= maxPageBytes {
+			size := measureElement(element, p.pendingRows[0])
+			if len(p.elements) == p.pageSize || p.byteCount+size > maxPageBytes {
 				return true, nil
 			}
 			p.elements = append(p.elements, element)
-			p.byteCount += estimateResponseSize(p.pendingRows[0])
+			p.byteCount += size
 		}
 		p.pendingRows = p.pendingRows[rowCount:]
 	}
 	return false, nil
 }
 
-// estimateResponseSize bounds the encoded size of a row's element. Protobuf's
+// measureElement bounds the size of element, which starts at row, in a response.
+func measureElement[T any](element T, row kv.Row) int {
+	const maxTagAndLengthSize = 4
+	if message, isMessage := any(element).(interface{ SizeVT() int }); isMessage {
+		return max(estimateResponseSize(row), maxTagAndLengthSize+message.SizeVT())
+	}
+	return estimateResponseSize(row)
+}
+
+// estimateResponseSize approximates the encoded size of a row's element. Protobuf's
 // tags can double the size of an order's shortest lines.
 func estimateResponseSize(row kv.Row) int { return 32 + len(row.Key) + 2*len(row.Value) }
 

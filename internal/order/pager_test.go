@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/txn"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
@@ -41,6 +42,11 @@ func (f *scanFixture) newService() *Service {
 
 func (f *scanFixture) Now() time.Duration  { return f.now }
 func (f *scanFixture) WallTime() time.Time { return fixtureTS.Time().Add(f.now + f.clockOffset) }
+
+func (f *scanFixture) GetGatewayVersion() keyspace.ClusterVersion {
+	return keyspace.LatestClusterVersion
+}
+func (f *scanFixture) GetClusterID() meta.ClusterID { return 1 }
 
 func (f *scanFixture) HoldSnapshot(keyspace.Timestamp, func(error)) {
 	f.heldAt = append(f.heldAt, f.now)

@@ -35,6 +35,9 @@ type ClusterState struct {
 	MinSnapshotTS keyspace.Timestamp
 	// BackupTS is the snapshot of the restored backup, if any. The cluster has that one earlier state.
 	BackupTS keyspace.Timestamp
+	// IsIncomplete marks the state of a version 1 fence, which does not show a restore. It needs
+	// CompleteClusterState before it can judge a snapshot or a cursor.
+	IsIncomplete bool
 }
 
 // CheckSnapshot returns an OUT_OF_RANGE error if the cluster never had the state at snapshotTS.
@@ -64,7 +67,25 @@ func encodeOpenState(state ClusterState) []byte {
 // decodeOpenState also reads the fences of format version 1, which end before BackupTS.
 func decodeOpenState(fence []byte) ClusterState {
 	reader := wire.NewReader(fence)
-	return ClusterState{Phase: PhaseOpen, MinSnapshotTS: keyspace.Timestamp(reader.Uint64()), BackupTS: keyspace.Timestamp(reader.Uint64())}
+	state := ClusterState{Phase: PhaseOpen, MinSnapshotTS: keyspace.Timestamp(reader.Uint64())}
+	state.IsIncomplete = reader.Len() == 0
+	state.BackupTS = keyspace.Timestamp(reader.Uint64())
+	return state
+}
+
+// CompleteClusterState adds what the restore marker shows to an incomplete state. Version 1 did not record
+// the end of a restore, so the history starts with the marker's commit, which is the restore's start.
+func (s *Service) CompleteClusterState(state ClusterState, done func(ClusterState, error)) {
+	s.Coordinator.Inspect(restoreMarkerKey, func(result txn.Result) {
+		switch result.Status {
+		case kv.StatusExists:
+			done(ClusterState{Phase: PhaseOpen, MinSnapshotTS: result.CommitTS, BackupTS: state.MinSnapshotTS}, nil)
+		case kv.StatusFenced, kv.StatusNotFound:
+			done(ClusterState{Phase: PhaseOpen, MinSnapshotTS: state.MinSnapshotTS}, nil)
+		default:
+			done(state, convertFailure(result))
+		}
+	})
 }
 
 // emptySnapshotLifetime keeps the snapshots of PhaseEmpty valid for as long as any other.

@@ -52,7 +52,10 @@ func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pl
 	for index, request := range requests {
 		err := validatePlacement(request)
 		if err == nil && request.HoldTimeoutMs != 0 {
-			err = s.requireGatewayVersion2("hold_timeout_ms")
+			if err = s.requireGatewayVersion2("hold_timeout_ms"); status.Code(err) == codes.FailedPrecondition {
+				s.refuseUndecidedPlacement(request, index, err, handler)
+				continue
+			}
 		}
 		if err != nil {
 			handler.FinishPlacement(index, Outcome{}, err)

@@ -31,6 +31,17 @@ func (s *Service) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done 
 			done(nil, ConvertError(result.Err))
 			return
 		}
+		if request.SnapshotTs != 0 && len(result.Rows) == 0 {
+			// No shard has compared the snapshot with the safe point, so the hold does.
+			s.Metadata.HoldSnapshot(result.SnapshotTS, func(err error) {
+				if err != nil {
+					done(nil, ConvertError(err))
+					return
+				}
+				done(decodeReadResult(request, result))
+			})
+			return
+		}
 		if request.SnapshotTs != 0 {
 			s.holdSnapshot(result.SnapshotTS)
 		}

@@ -44,7 +44,7 @@ type refund struct {
 
 // RefundOrder implements OrderService.RefundOrder.
 func (s *Service) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
-	if err := cmp.Or(validateRefund(request), s.requireGatewayVersion2("RefundOrder")); err != nil {
+	if err := cmp.Or(validateRefund(request), s.deferUntilGatewayVersion2("RefundOrder")); err != nil {
 		done(nil, err)
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
@@ -32,6 +33,7 @@ type Metadata interface {
 	AdvanceTimestamps(above keyspace.Timestamp, done func(error))
 	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
 	IsForRestore() bool
+	GetClusterID() meta.ClusterID
 	GetGatewayVersion() keyspace.ClusterVersion
 	GetRoutes() (routes []keyspace.Route, version uint64)
 }
@@ -94,10 +96,16 @@ func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
 		s.heldTS, s.heldAt = snapshotTS, now
 	}
 	s.holdMutex.Unlock()
-	if !isCovered {
-		// A later read repeats a hold that failed.
-		s.Metadata.HoldSnapshot(snapshotTS, func(error) {})
+	if isCovered {
+		return
 	}
+	s.Metadata.HoldSnapshot(snapshotTS, func(err error) {
+		s.holdMutex.Lock()
+		defer s.holdMutex.Unlock()
+		if err != nil && s.heldTS == snapshotTS {
+			s.heldTS = 0 // A hold that failed covers nothing, so the next read sends its own.
+		}
+	})
 }
 
 // requireGatewayVersion2 refuses a feature that a server or a gateway of version 1 would misread.
@@ -121,7 +129,7 @@ func ConvertError(err error) error {
 	switch {
 	case errors.Is(err, txn.ErrOverloaded):
 		return ErrOverloaded
-	case errors.Is(err, txn.ErrSnapshotOutOfRange):
+	case errors.Is(err, txn.ErrSnapshotOutOfRange), errors.Is(err, meta.ErrSnapshotExpired):
 		return status.Error(codes.OutOfRange, "snapshot_ts: "+err.Error())
 	case errors.Is(err, kv.ErrInvalidCommand): // Validation has missed it, and a retry would not help.
 		return status.Error(codes.Internal, err.Error())

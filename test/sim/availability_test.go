@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -37,17 +33,5 @@ func (w *workload) setAvailability() {
 
 func (w *workload) startAvailabilityChange(request *jorvikv1.SetAvailabilityRequest) {
 	request.RequestId = formatID("adjustment", len(w.adjustments))
-	startAdjustment(w, refuseBeforeUpgrade((*order.Service).SetAvailability), request)
-}
-
-// refuseBeforeUpgrade makes the answer of a gateway that has not heard of the upgrade retryable.
-func refuseBeforeUpgrade[Request, Response proto.Message](call method[Request, Response]) method[Request, Response] {
-	return func(service *order.Service, request Request, done func(Response, error)) {
-		call(service, request, func(response Response, err error) {
-			if status.Code(err) == codes.FailedPrecondition && strings.Contains(err.Error(), "to be upgraded") {
-				err = order.ErrOverloaded
-			}
-			done(response, err)
-		})
-	}
+	startAdjustment(w, (*order.Service).SetAvailability, request)
 }

@@ -36,12 +36,12 @@ func (w *workload) startRefund(placement *jorvikv1.PlaceOrderRequest) {
 			request.Amount /= 2
 		}
 	}
-	startAdjustment(w, refuseBeforeUpgrade(func(service *order.Service, request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
+	startAdjustment(w, func(service *order.Service, request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
 		service.RefundOrder(request, func(response *jorvikv1.RefundOrderResponse, err error) {
 			if err == nil {
 				pathRefundCommitted.Record()
 			}
 			done(response, err)
 		})
-	}), request)
+	}, request)
 }

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// removeUnsupportedOrders retries or fails the orders with a hold timeout, unless the stream's gateway is known to
+// apply one. Release 71cff9e would commit them without it.
+func (s *orderStream) removeUnsupportedOrders(orders []*pendingOrder) []*pendingOrder {
+	if s.supportsHoldTimeout || !slices.ContainsFunc(orders, func(order *pendingOrder) bool { return order.hasHoldTimeout }) {
+		return orders
+	}
+	err := s.gateway.checkHoldTimeoutSupport()
+	if s.supportsHoldTimeout = err == nil; s.supportsHoldTimeout {
+		return orders
+	}
+	return slices.DeleteFunc(orders, func(order *pendingOrder) bool {
+		if !order.hasHoldTimeout {
+			return false
+		}
+		s.gateway.requestCount.Add(-1)
+		s.client.retryOrder(order, err)
+		return true
+	})
+}
+
+// checkHoldTimeoutSupport sends an invalid request to RefundOrder, which is of the same release and role.
+func (g *gateway) checkHoldTimeoutSupport() error {
+	ctx, cancel := context.WithTimeout(g.getSession(), g.client.config.Timeout)
+	defer cancel()
+	_, err := jorvikv1.NewOrderServiceClient(g.connection).RefundOrder(ctx, &jorvikv1.RefundOrderRequest{})
+	switch err = g.convertClusterRefusal(err); {
+	case status.Code(err) == codes.Unimplemented:
+		return newOldGatewayError("hold_timeout_ms")
+	case status.Code(err) == codes.InvalidArgument && !errors.Is(err, ErrClusterMismatch):
+		return nil
+	default:
+		return err
+	}
+}
+
+func newOldGatewayError(field string) error {
+	return status.Errorf(codes.FailedPrecondition, "a gateway predates %s, which needs every server and gateway to be upgraded; nothing was changed", field)
+}
