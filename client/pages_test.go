@@ -22,7 +22,7 @@ func TestIteratorHoldsItsSnapshotForASlowCaller(t *testing.T) {
 			defer mutex.Unlock()
 			return time.Since(readAt)
 		}
-		for range iteratePages(t.Context(), 0, 1, func(_ context.Context, request pageRequest) ([]int, pageHeader, error) {
+		for _, err := range iteratePages(t.Context(), 0, 1, func(_ context.Context, request pageRequest) ([]int, pageHeader, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if request.snapshotTS == snapshotTS {
@@ -30,6 +30,7 @@ func TestIteratorHoldsItsSnapshotForASlowCaller(t *testing.T) {
 			}
 			return []int{1}, &jorvikv1.ListItemsResponse{SnapshotTs: snapshotTS, NextPageToken: "next"}, nil
 		}) {
+			require.NoError(t, err)
 			time.Sleep(time.Hour)
 			require.Less(t, getIdleDuration(), 5*time.Minute)
 			break

@@ -20,3 +20,25 @@ func TestOnlyARequestWithATimestampIsOutOfRange(t *testing.T) {
 		require.Equal(t, expected, status.Code(new(phaseGuard).checkRead(t.Context(), request, nil, expired)), request)
 	}
 }
+
+func TestRestoredClusterRefusesLaterTimestampsOfItsSource(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(10, 100)
+	for _, orderID := range []string{"in the copy", "in the copy's copy"} {
+		backup := source.readBackup(&jorvikv1.BackupRequest{})
+		f := startGateway(t, startCluster(t, 1), func(*Config) {})
+		callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})
+		commitTS := f.placeOrder(newOrder(orderID)).CommitTs
+		waitUntil(t, func() bool { return source.getFreshTS() > commitTS })
+		sourceTS := source.getFreshTS()
+		waitUntil(t, func() bool { return f.getFreshTS() > sourceTS })
+
+		f.requireCursorCode(codes.OutOfRange, sourceTS)
+		requireCode(f, codes.OutOfRange, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: sourceTS})
+		for _, ownTS := range []uint64{backup.SnapshotTs, commitTS - 1, commitTS, f.getFreshTS()} {
+			f.requireCursorCode(codes.OK, ownTS)
+			callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: ownTS})
+		}
+		source = f
+	}
+}

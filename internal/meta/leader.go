@@ -51,7 +51,7 @@ func startLeader(m *machine) *leader {
 	}
 	l.oracle = tso.NewOracle(tso.OracleConfig{
 		Runtime: config.Runtime, Network: config.Network, Group: m.group,
-		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound,
+		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
 		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
 		GetClusterVersion: func() keyspace.ClusterVersion { return m.state.Versions.Cluster },
@@ -147,6 +147,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
 	case r.Hold != nil:
 		respondConfirmed(l.collector.hold(*r.Hold))
+	case r.TimestampBand != 0:
+		respondConfirmed(l.setTimestampBand(r.TimestampBand))
 	case r.AdvanceAbove != nil:
 		respondConfirmed(l.advanceTimestamps(*r.AdvanceAbove))
 	case r.DeadNodes != nil:

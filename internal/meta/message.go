@@ -46,14 +46,15 @@ type request struct {
 	Change    *replica.Change   `json:",omitzero"`
 
 	// Only the leader answers these.
-	Initialize   *initialization      `json:",omitzero"`
-	Heartbeat    *heartbeat           `json:",omitzero"`
-	Directory    *directoryRequest    `json:",omitzero"`
-	Status       bool                 `json:",omitzero"`
-	Hold         *keyspace.Timestamp  `json:",omitzero"`
-	AdvanceAbove *keyspace.Timestamp  `json:",omitzero"`
-	Decommission *decommissionRequest `json:",omitzero"`
-	DeadNodes    []recovery.Identity  `json:",omitzero"`
+	Initialize    *initialization      `json:",omitzero"`
+	Heartbeat     *heartbeat           `json:",omitzero"`
+	Directory     *directoryRequest    `json:",omitzero"`
+	Status        bool                 `json:",omitzero"`
+	Hold          *keyspace.Timestamp  `json:",omitzero"`
+	AdvanceAbove  *keyspace.Timestamp  `json:",omitzero"`
+	TimestampBand keyspace.Band        `json:",omitzero"`
+	Decommission  *decommissionRequest `json:",omitzero"`
+	DeadNodes     []recovery.Identity  `json:",omitzero"`
 }
 
 // isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.

@@ -32,6 +32,7 @@ type state struct {
 	DirectoryVersion uint64
 	NextShardID      keyspace.ShardID
 	TimestampBound   keyspace.Timestamp
+	TimestampBand    keyspace.Band `json:",omitzero"`
 	SafePoint        keyspace.Timestamp
 	Versions         Versions `json:",omitzero"`
 }
@@ -68,6 +69,7 @@ type command struct {
 	Shards         []shardRecord        `json:",omitzero"`
 	NextShardID    keyspace.ShardID     `json:",omitzero"`
 	TimestampBound keyspace.Timestamp   `json:",omitzero"`
+	TimestampBand  keyspace.Band        `json:",omitzero"`
 	SafePoint      keyspace.Timestamp   `json:",omitzero"`
 	Versions       Versions             `json:",omitzero"`
 }
@@ -99,6 +101,7 @@ func (s *state) apply(c command) {
 	}
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
+	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
 	s.SafePoint = max(s.SafePoint, c.SafePoint)
 	s.Versions = s.Versions.merge(c.Versions)
 }

@@ -35,6 +35,8 @@ type ClusterState struct {
 	MinSnapshotTS keyspace.Timestamp
 	// BackupTS is the snapshot of the restored backup, if any. The cluster has that one earlier state.
 	BackupTS keyspace.Timestamp
+	// Band holds every snapshot_ts and commit_ts from MinSnapshotTS on.
+	Band keyspace.Band
 	// IsIncomplete marks the state of a version 1 fence, which does not show a restore. It needs
 	// CompleteClusterState before it can judge a snapshot or a cursor.
 	IsIncomplete bool
@@ -43,10 +45,14 @@ type ClusterState struct {
 // CheckSnapshot returns an OUT_OF_RANGE error if the cluster never had the state at snapshotTS.
 // It accepts 0, which selects a fresh snapshot.
 func (c ClusterState) CheckSnapshot(snapshotTS keyspace.Timestamp) error {
-	if snapshotTS == 0 || snapshotTS == c.BackupTS || snapshotTS >= c.MinSnapshotTS {
-		return nil
+	switch {
+	case snapshotTS == 0 || snapshotTS == c.BackupTS:
+	case snapshotTS < c.MinSnapshotTS:
+		return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshotTS, c.MinSnapshotTS)
+	case !c.Band.Contains(snapshotTS):
+		return status.Errorf(codes.OutOfRange, "snapshot_ts %d was not issued by this cluster, which is a restored copy", snapshotTS)
 	}
-	return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshotTS, c.MinSnapshotTS)
+	return nil
 }
 
 // CheckCursor returns an OUT_OF_RANGE error if a restore has invalidated cursor: its orders may
@@ -55,21 +61,22 @@ func (c ClusterState) CheckCursor(cursor keyspace.Timestamp) error {
 	if c.BackupTS == 0 || c.CheckSnapshot(cursor) == nil {
 		return nil
 	}
-	return status.Errorf(codes.OutOfRange, "the cursor %d precedes the restore of the backup of snapshot_ts %d, which ended at %d; "+
+	return status.Errorf(codes.OutOfRange, "this cluster has not issued the cursor %d since the restore of the backup of snapshot_ts %d, which ended at %d; "+
 		"discard what was read, and start again from 0", cursor, c.BackupTS, c.MinSnapshotTS)
 }
 
 // encodeOpenState returns the fence of a marker.
 func encodeOpenState(state ClusterState) []byte {
-	return wire.AppendUint64(wire.AppendUint64(nil, state.MinSnapshotTS), state.BackupTS)
+	return append(wire.AppendUint64(wire.AppendUint64(nil, state.MinSnapshotTS), state.BackupTS), byte(state.Band))
 }
 
-// decodeOpenState also reads the fences of format version 1, which end before BackupTS.
+// decodeOpenState also reads the fences of format version 1, which end before BackupTS, and of
+// version 2, which end before Band.
 func decodeOpenState(fence []byte) ClusterState {
 	reader := wire.NewReader(fence)
 	state := ClusterState{Phase: PhaseOpen, MinSnapshotTS: keyspace.Timestamp(reader.Uint64())}
 	state.IsIncomplete = reader.Len() == 0
-	state.BackupTS = keyspace.Timestamp(reader.Uint64())
+	state.BackupTS, state.Band = keyspace.Timestamp(reader.Uint64()), keyspace.Band(reader.Byte())
 	return state
 }
 
@@ -175,11 +182,28 @@ func (s *Service) OpenCluster(done func(ClusterState, error)) {
 	})
 }
 
-// finishRestore advances PhaseRestoring to PhaseOpen. Repeated calls take different timestamps,
-// so the first marker decides the start of the history, and the others copy it.
+// finishRestore moves the oracle to a band that the backup's source does not use, if every server supports
+// that, and then opens the cluster.
 func (s *Service) finishRestore(backupTS keyspace.Timestamp, done func(error)) {
+	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
+		s.openRestoredCluster(backupTS, 0, done)
+		return
+	}
+	band := keyspace.SelectBand(backupTS, uint64(s.Metadata.GetClusterID()))
+	s.Metadata.SetTimestampBand(band, func(err error) {
+		if err != nil {
+			done(ConvertError(err))
+			return
+		}
+		s.openRestoredCluster(backupTS, band, done)
+	})
+}
+
+// openRestoredCluster advances PhaseRestoring to PhaseOpen. Repeated calls take different timestamps,
+// so the first marker decides the start of the history, and the others copy it.
+func (s *Service) openRestoredCluster(backupTS keyspace.Timestamp, band keyspace.Band, done func(error)) {
 	s.fenceMarker(openMarkerKeys[0], func(freshTS keyspace.Timestamp) ClusterState {
-		return ClusterState{MinSnapshotTS: freshTS, BackupTS: backupTS}
+		return ClusterState{MinSnapshotTS: freshTS, BackupTS: backupTS, Band: band}
 	}, func(result txn.Result) {
 		if result.Status != kv.StatusFenced {
 			done(convertFailure(result))

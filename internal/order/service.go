@@ -31,6 +31,7 @@ type Coordinator interface {
 type Metadata interface {
 	HoldSnapshot(snapshotTS keyspace.Timestamp, done func(error))
 	AdvanceTimestamps(above keyspace.Timestamp, done func(error))
+	SetTimestampBand(band keyspace.Band, done func(error))
 	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
 	IsForRestore() bool
 	GetClusterID() meta.ClusterID

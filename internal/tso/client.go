@@ -142,7 +142,8 @@ func (c *Client) openNextRequest(now time.Duration) (next openRequest, isOpened 
 	next.id, next.sentAt = c.lastID, now
 	callCount := 0
 	for _, waiting := range c.waiting {
-		if next.count+uint64(waiting.count) > MaxCount || len(next.batches) == maxBatchQueries {
+		// Each call must start within the oracle's band.
+		if next.count > 0 && next.count+uint64(waiting.count) > keyspace.MaxBandCount || len(next.batches) == maxBatchQueries {
 			break
 		}
 		if waiting.count == 0 {

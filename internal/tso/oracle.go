@@ -51,6 +51,8 @@ type OracleConfig struct {
 	ClusterID uint64
 	// PreviousBound is the highest bound that any earlier term committed.
 	PreviousBound keyspace.Timestamp
+	// Band holds the first keyspace.MaxBandCount timestamps of every request.
+	Band keyspace.Band
 	// ProposeBound appends a new bound to Group's log.
 	ProposeBound func(keyspace.Timestamp)
 	// Records receives the entries that the oracle passes to Group.Propose, as they commit.
@@ -85,7 +87,8 @@ type Oracle struct {
 
 type queuedRequest struct {
 	request
-	from keyspace.Address
+	from  keyspace.Address
+	first keyspace.Timestamp // Set by its round.
 }
 
 // NewOracle starts a leadership's oracle. It answers once a majority of the voters' clocks are known.
@@ -123,6 +126,9 @@ func (o *Oracle) AdvanceAbove(floor keyspace.Timestamp) {
 	o.next = max(o.next, floor+1)
 	o.Advance()
 }
+
+// SetBand changes OracleConfig.Band.
+func (o *Oracle) SetBand(band keyspace.Band) { o.config.Band = band }
 
 // HandleRequest receives a message of transport.ChannelOracleRequest. It is safe
 // for concurrent use.
@@ -174,12 +180,14 @@ func (o *Oracle) startRound() {
 		// A follower of version 1 cannot apply a record. The client resends.
 		round = slices.DeleteFunc(round, func(queued queuedRequest) bool { return len(queued.batches) > 0 })
 	}
-	first := o.allocate(totalCount)
+	for index := range round {
+		round[index].first = o.allocate(round[index].count)
+	}
 	newIDs, batchTimestamps := o.assignBatchTimestamps(round)
 	o.openRoundCount, o.lastRoundAt = o.openRoundCount+1, o.config.Runtime.Now()
 	// Confirm also waits for every earlier proposal, so the bound and the records have committed.
 	o.config.Group.Confirm(func() {
-		o.sendReplies(round, first, batchTimestamps)
+		o.sendReplies(round, batchTimestamps)
 		for _, id := range newIDs {
 			delete(o.batches.proposed, id)
 		}
@@ -193,11 +201,11 @@ func (o *Oracle) startRound() {
 	})
 }
 
-func (o *Oracle) sendReplies(round []queuedRequest, first keyspace.Timestamp, batchTimestamps []keyspace.Timestamp) {
+func (o *Oracle) sendReplies(round []queuedRequest, batchTimestamps []keyspace.Timestamp) {
 	for _, queued := range round {
-		answer := reply{id: queued.id, first: first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
+		answer := reply{id: queued.id, first: queued.first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
 		o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(answer))
-		first, batchTimestamps = first+keyspace.Timestamp(queued.count), batchTimestamps[len(queued.batches):]
+		batchTimestamps = batchTimestamps[len(queued.batches):]
 	}
 }
 
@@ -205,7 +213,7 @@ func (o *Oracle) sendReplies(round []queuedRequest, first keyspace.Timestamp, ba
 // of the previous bound's lead is used.
 func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
 	clock := o.clock.read(o.config.Runtime.Now())
-	first := max(o.next, clock)
+	first := o.config.Band.Align(max(o.next, clock), count)
 	o.next = first + keyspace.Timestamp(count)
 	if o.proposedBound < max(clock+clockWindow/2, o.next+countWindow/2) {
 		o.proposedBound = max(clock+clockWindow, o.next+countWindow)
