@@ -11,12 +11,13 @@ the servers, logs the evidence and exits with 1. Any of these is evidence:
 
 - A metadata leader of a superseded term confirms its leadership with a quorum. A deposed leader cannot. Another server
   than the known leader is asked only once that has been silent for 5 s, so one stray server cannot stop the gateways of a working cluster.
+- The metadata leader's history lacks a term in which it has served the gateway. The first election after a start [skips terms](bug-diverged-copy-overrules-intact-replicas.md), so its term is often higher.
 - The directory's version falls within one term.
 - The leader that the directory names answers for 5 s in a superseded term of its shard, and no other leader answers.
 
 The simulation fails a seed in which a gateway reports a rollback.
 
-**What remains.** A rollback goes unnoticed if every term has caught up before the gateway asks. The gateway then works.
+**What remains.** A rollback goes unnoticed if the copies are from the metadata group's last term, and no shard's term has fallen. The gateway then works.
 A restarted gateway has no memory, and serves the earlier state.
 
 **Cost.** None in normal operation.

@@ -167,6 +167,10 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	}
 	s.recordVersions()
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
+	if a.acknowledgedVersion > a.reportVersion {
+		// The process has been resumed from a machine image (S29).
+		a.reportVersion = a.acknowledgedVersion + 1
+	}
 	if a.acknowledgedVersion != beat.ReportVersion {
 		a.nextHeartbeatAt = now
 		return

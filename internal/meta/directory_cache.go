@@ -115,8 +115,10 @@ func (c *Client) fetchDirectory() {
 	if c.config.IsDirectoryLazy {
 		query = directoryRequest{IsPartial: true, Positions: cache.takePositions()}
 	}
+	query.ServedTerm = c.rollbackCheck.servedTerm
 	c.startCall("", request{Directory: &query}, callTimeout, func(r reply, err error) {
 		if err == nil {
+			c.checkServedTerm(r)
 			isRestarted := c.observeDirectoryTerm(r)
 			if !isRestarted {
 				cache.merge(r.Directory)

@@ -138,7 +138,12 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:
 		l.observeGateway(from, r.Version)
-		if changes := l.state.getDirectoryChanges(r.Directory.AfterVersion); len(changes.Routes) == 0 {
+		changes := l.state.getDirectoryChanges(r.Directory.AfterVersion)
+		if group, hasHistory := l.group.(replica.HistorySource); hasHistory {
+			history := group.GetHistory()
+			changes.Term, changes.HasLostTerm = history.GetLast().Term, history.HasLostTerm(r.Directory.ServedTerm)
+		}
+		if len(changes.Routes) == 0 {
 			respond(reply{Directory: changes})
 		} else {
 			l.respondInBackground(respond, reply{Directory: changes})

@@ -181,6 +181,8 @@ type heartbeatReply struct {
 type directoryRequest struct {
 	// AfterVersion is the directory version up to which the client has every change.
 	AfterVersion uint64
+	// ServedTerm is the highest directoryReply.Term that the client has received.
+	ServedTerm uint64 `json:",omitzero"`
 	// IsPartial asks only for the routes that hold Positions.
 	IsPartial bool                `json:",omitzero"`
 	Positions []keyspace.Position `json:",omitzero"`
@@ -190,6 +192,9 @@ type directoryReply struct {
 	Routes  []keyspace.Route `json:",omitzero"`
 	Version uint64
 	HasMore bool `json:",omitzero"`
+	// Term is one in which the leader has committed. HasLostTerm reports that its history lacks the request's ServedTerm.
+	Term        uint64 `json:",omitzero"`
+	HasLostTerm bool   `json:",omitzero"`
 	// IsForRestore is in every reply, so that a client has it before it can reach a shard.
 	IsForRestore bool `json:",omitzero"`
 }

@@ -18,7 +18,9 @@ const (
 type rollbackCheck struct {
 	// leaderHeardAt is when the known leader last answered in the known term.
 	leaderHeardAt, nextCheckAt time.Duration
-	report                     sync.Once
+	// servedTerm is directoryRequest.ServedTerm.
+	servedTerm uint64
+	report     sync.Once
 }
 
 // ReportRollback implements router.RollbackReporter.
@@ -46,6 +48,15 @@ func (c *Client) checkRollback(hint leaderHint) {
 			c.ReportRollback(fmt.Errorf("%s leads the metadata group in term %d, but %s has led it in term %d", r.Hint.Leader, r.Hint.Term, known.Leader, known.Term))
 		}
 	})
+}
+
+// checkServedTerm finds a rollback after which the first election has skipped past the known term (S28).
+func (c *Client) checkServedTerm(r reply) {
+	check := &c.rollbackCheck
+	if r.Directory.HasLostTerm {
+		c.ReportRollback(fmt.Errorf("%s leads the metadata group in term %d, but lacks the commits of term %d", r.Hint.Leader, r.Directory.Term, check.servedTerm))
+	}
+	check.servedTerm = max(check.servedTerm, r.Directory.Term)
 }
 
 // isSupersededBy reports whether h names a leadership that cannot be known's, or follow it.

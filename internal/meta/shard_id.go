@@ -1,15 +1,18 @@
 package meta
 
-import "github.com/jorvik-market/jorvik/internal/keyspace"
+import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
 
 // allocateShardID returns an ID that no shard has had, given the leader's term.
 //
 // A recovery that lost commits of the metadata group may have set NextShardID back. The
 // servers' reports show most of the forgotten IDs, but not those of silent servers or of
-// splits that are still in a log. Such a recovery raises the term by about a million (S27),
-// so an ID that is at least the term skips those too.
+// splits that are still in a log. Such a recovery raises the term by recovery.UnseenTermCount (S27),
+// so an ID that is at least the term's multiple of that skips those too.
 func (l *leader) allocateShardID(term uint64) keyspace.ShardID {
-	id := max(l.executor.nextShardID, keyspace.ShardID(term))
+	id := max(l.executor.nextShardID, keyspace.ShardID(term-term%recovery.UnseenTermCount))
 	for i := range l.state.Shards {
 		id = max(id, l.state.Shards[i].ID+1)
 	}

@@ -17,7 +17,8 @@ func TestShardIDIsNotReusedAfterLostCommits(t *testing.T) {
 		"nothing was lost":                    {term: 3, inDirectory: 13, hostedByServer: 13, expected: 14},
 		"a leader has reported a later shard": {term: 3, inDirectory: 20, hostedByServer: 13, expected: 21},
 		"a follower holds a later shard":      {term: 3, inDirectory: 13, hostedByServer: 30, expected: 31},
-		"no server has reported the shards":   {term: 1<<20 + 4, inDirectory: 13, hostedByServer: 13, expected: 1<<20 + 4},
+		"no server has reported the shards":   {term: 1<<28 + 4, inDirectory: 13, hostedByServer: 13, expected: 1 << 28},
+		"a restart has skipped terms":         {term: 1 << 20, inDirectory: 13, hostedByServer: 13, expected: 14},
 	} {
 		l := &leader{
 			executor: executor{nextShardID: 14},

@@ -10,9 +10,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// unseenTermCount is added to the forced term if voters that the survey lacks may
+// UnseenTermCount is added to the forced term if voters that the survey lacks may
 // have held elections. Routes and the directory ignore a leader with an older term.
-const unseenTermCount = 1 << 20
+const UnseenTermCount = MaxTermSkip << 8
 
 // The errors of NewPlan. Each may be wrapped.
 var (
@@ -70,7 +70,7 @@ func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (P
 }
 
 func (g *group) plan() (Plan, error) {
-	if err := g.checkSurvey(); err != nil {
+	if err := cmp.Or(g.checkSurvey(), g.checkHistories()); err != nil {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
@@ -292,7 +292,7 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	}
 	next.Entry.Index++
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
-		next.Entry.Term += unseenTermCount
+		next.Entry.Term += UnseenTermCount
 	}
 	for _, m := range g.members {
 		// A removal in the log may have committed, and its replica may yet hear of that.

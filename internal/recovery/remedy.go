@@ -9,6 +9,8 @@ func GetRemedy(err error) string {
 	switch {
 	case isSilence && silence.Cause != nil:
 		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address"
+	case errors.Is(err, ErrDiverged):
+		return "no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a new one"
 	case errors.Is(err, ErrNeedsDirectory):
 		return "bring back the metadata group first"
 	case errors.Is(err, ErrNeedsOperator):

@@ -101,6 +101,8 @@ type ReplicaReport struct {
 	Condition Condition
 	State
 	MissingCommit EntryID `json:",omitzero"`
+	// History has committed Membership.
+	History History `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.

@@ -12,17 +12,17 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 		h.send(e.getSender(), newMessage(kindMembershipRequest, e.reverse(), 0))
 	case kindSplitChild:
 		// The holder of the range may be any ancestor, whose floor says nothing about this split.
-		handleBody(e, readMembership, func(child membership) {
+		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
 			for _, r := range h.listReplicas() {
 				if r.id == e.to && r.getPublishedState().heldRange.Overlaps(child.Range) {
-					r.loop.Post(func() { r.createChildWithoutStore(child, recovery.Rejoin{}) })
+					r.loop.Post(func() { r.createChildWithoutStore(child, attached, recovery.Rejoin{}) })
 				}
 			}
 		})
 	case kindMembership:
-		handleBody(e, readMembership, func(m membership) {
+		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) {
 			// A predecessor with a lower ID must remove itself first.
-			if !h.postToReplica(m.ID, func(r *replica) { r.observeMembership(m) }) && h.createReplica(m) == recovery.AbsenceLost {
+			if !h.postToReplica(m.ID, func(r *replica) { r.receiveMembership(e.getSender(), m, attached) }) && h.createReplica(m) == recovery.AbsenceLost {
 				h.send(e.getSender(), appendMembership(newMessage(kindGone, e.reverse(), 0), m))
 			}
 		})

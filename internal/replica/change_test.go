@@ -66,11 +66,19 @@ func TestReplicaRemovedWhileAbsentDeletesItself(t *testing.T) {
 		"down":        {func(_ *cluster, n *testNode) { n.Kill() }, func(_ *cluster, n *testNode) { n.start() }},
 		"partitioned": {func(c *cluster, n *testNode) { c.partition(n) }, func(c *cluster, _ *testNode) { c.Heal() }},
 		"no peer left": {func(c *cluster, n *testNode) { c.partition(n) }, func(c *cluster, n *testNode) {
-			n.host.ObserveDescriptor(c.nodes[0].getStatus(firstShard).Descriptor)
+			c.moveReplica(c.nodes[0], c.nodes[3])
+			c.moveReplica(c.nodes[1], c.nodes[4])
+			c.nodes[0].Kill()
+			c.nodes[1].Kill()
+			c.Heal()
+			c.RunFor(5 * time.Second)
+			require.Len(c.t, n.host.listReplicas(), 1)
+			descriptor := c.waitForLeader(0).group.Descriptor()
+			c.repeat(time.Second, func() { n.host.ObserveDescriptor(descriptor) })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, clusterOptions{})
+			c := newCluster(t, clusterOptions{nodeCount: 5})
 			n := c.nodes[2]
 			test.leave(c, n)
 			c.changeMember(Remove, n)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -12,6 +13,8 @@ import (
 type checkpointState struct {
 	index      uint64
 	descriptor keyspace.Descriptor
+	// history ends at index.
+	history recovery.History
 	// frozenBytes is the part of the write buffer that is being written, if the
 	// machine no longer counts it.
 	frozenBytes int
@@ -62,7 +65,7 @@ func (r *replica) writeCheckpoint(done func()) {
 	}
 	startTime, formerBytes := r.config.Runtime.Now(), r.machine.BufferedBytes()
 	checkpoint := r.machine.BeginCheckpoint(r.applied.Index)
-	record := stateRecord{applied: r.applied, membership: r.appliedMembership, machineState: checkpoint.State}
+	record, history := r.newStateRecord(r.applied, r.appliedMembership, checkpoint.State), r.getHistoryThrough(r.applied.Index)
 	r.checkpoint.frozenBytes = max(0, formerBytes-r.machine.BufferedBytes())
 	var view storage.View
 	var size int64
@@ -78,7 +81,7 @@ func (r *replica) writeCheckpoint(done func()) {
 			return
 		}
 		r.machine.FinishCheckpoint(view)
-		r.checkpoint.index, r.checkpoint.descriptor, r.checkpoint.frozenBytes = record.applied.Index, record.membership.Descriptor, 0
+		r.checkpoint = checkpointState{index: record.applied.Index, descriptor: record.membership.Descriptor, history: history}
 		r.storeSize = size
 		r.measureBuffer()
 		checkpointSeconds.Observe((r.config.Runtime.Now() - startTime).Seconds())

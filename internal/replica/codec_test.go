@@ -64,13 +64,15 @@ func FuzzDecoders(f *testing.F) {
 		Replicas: []keyspace.Replica{{ID: 4, NodeID: 77, Address: "node:1", IsLearner: true}}}
 	m := membership{Descriptor: descriptor, Entry: entryID{Index: 10, Term: 2}, NamedProcess: 99}
 	f.Add(encodeRaftMessage(route{}, newAppendMessage())[sessionHeaderSize+4:])
-	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}}))
+	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}, continuity{7, 8, 9, 10}}))
 	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
 	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
 	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
-	f.Add(stateRecord{m.Entry, m, []byte("state")}.encode())
-	f.Add(registration{true, true, 7, m, []recovery.HeldRange{{Range: m.Range, Replica: 3}}}.encode())
+	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
+		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
+		f.Add(registration{true, true, 7, m, []recovery.HeldRange{{Range: m.Range, Replica: 3}}, history}.encode())
+	}
 	f.Add(command{commandSplit, m, descriptor}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decode(data, readEnvelope)

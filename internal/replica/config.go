@@ -33,6 +33,8 @@ type Config struct {
 	OpenMachine MachineFactory
 	// WatchPeers, if not nil, is told the servers whose health matters now; see Host.SetHealthView.
 	WatchPeers func([]keyspace.Address)
+	// GetClusterVersion returns a version that every server supports. Default keyspace.LatestClusterVersion.
+	GetClusterVersion func() keyspace.ClusterVersion
 
 	// WriteBufferBytes is the budget for all machines' BufferedBytes. Default 1 GiB.
 	WriteBufferBytes int
@@ -69,6 +71,9 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.GetClusterVersion == nil {
+		c.GetClusterVersion = func() keyspace.ClusterVersion { return keyspace.LatestClusterVersion }
+	}
 	c.WriteBufferBytes = cmp.Or(c.WriteBufferBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)

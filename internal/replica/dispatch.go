@@ -73,26 +73,36 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e, request) })
 	case e.to <= removed.id:
-		h.replyGone(e.getSender(), e.kind, e.route, removed.membership)
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history})
 	case r != nil && e.to < r.id:
-		h.replyGone(e.getSender(), e.kind, e.route, r.getPublishedState().membership)
+		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
 	default:
 		h.replyForAbsentReplica(e)
 	}
 }
 
 // replyGone answers a request, but never a reply, to a replica that is removed or lost.
-func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership) {
+func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership, e evidence) {
 	if kind == kindRaft || kind == kindRejoinRequest || kind == kindChunk {
-		h.send(sender, appendMembership(newMessage(kindGone, request.reverse(), 0), m))
+		h.send(sender, h.appendEvidence(appendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
+	}
+}
+
+// replyGone answers for this replica, or for one that it has succeeded on this node.
+func (r *replica) replyGone(sender keyspace.Replica, kind messageKind, request route) {
+	if r.phase < phaseRemoved {
+		r.host.replyGone(sender, kind, request, r.membership, r.getEvidence())
 	}
 }
 
 func (r *replica) receiveMessage(e envelope) {
 	sender := e.getSender()
 	if r.phase.isUnusable() && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest {
-		r.host.replyGone(sender, e.kind, e.route, r.membership)
+		r.replyGone(sender, e.kind, e.route)
 		return
+	}
+	if r.node == nil && e.kind != kindRaft && e.kind != kindRejoinRequest {
+		r.heardPeers[e.address] = true
 	}
 	switch e.kind {
 	case kindRaft:
@@ -105,25 +115,29 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindRejoinRequest:
 		handleBody(e, readRejoinRequest, func(request rejoinRequest) { r.receiveRejoinRequest(sender, request) })
 	case kindRejoinResponse:
-		handleBody(e, readRejoinResponse, func(response recovery.RejoinResponse) { r.receiveRejoinResponse(sender, response) })
+		handleBodyWithEvidence(e, readRejoinResponse, func(response recovery.RejoinResponse, attached evidence) {
+			r.receiveRejoinResponse(sender, response, attached)
+		})
 	case kindRejoinResponseV1:
-		handleBody(e, readRejoinResponseV1, func(response recovery.RejoinResponse) { r.receiveRejoinResponse(sender, response) })
+		handleBodyWithEvidence(e, readRejoinResponseV1, func(response recovery.RejoinResponse, attached evidence) {
+			r.receiveRejoinResponse(sender, response, attached)
+		})
 	case kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { r.receiveLogRequest(sender, request) })
 	case kindLogChunk:
 		handleBody(e, readLogChunk, r.receiveLogChunk)
 	case kindSplitChild:
-		handleBody(e, readMembership, func(child membership) {
+		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
 			if child.ID != r.shard {
-				r.createChildWithoutStore(child, r.startChildRejoin(child.Entry))
+				r.createChildWithoutStore(child, attached, r.startChildRejoin(child.Entry))
 			}
 		})
 	case kindMembershipRequest:
 		r.sendMembership(sender)
 	case kindGone:
-		handleBody(e, readMembership, func(m membership) { r.receiveGone(sender.ID, m) })
+		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveGone(sender, m, attached) })
 	case kindMembership:
-		handleBody(e, readMembership, r.observeMembership)
+		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveMembership(sender, m, attached) })
 	case kindChunk:
 		handleBody(e, readChunk, func(chunk snapshotChunk) { r.receiveChunk(sender, chunk) })
 	case kindChunkAck:

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // lastResortAttempt is the attempt from which a node that should not lead
@@ -104,7 +106,21 @@ func (r *replica) isReplaying() bool {
 
 // canCampaign applies S15 rule 2 to the vote requests that this replica would send.
 func (r *replica) canCampaign() bool {
-	return r.appliedMembership.HasVoter(r.id) && r.rejoin.MayCampaign()
+	return r.appliedMembership.HasVoter(r.id) && r.mayLead()
+}
+
+// mayLead is false while the log lacks a commit that a peer has reported (R4).
+func (r *replica) mayLead() bool { return r.rejoin.MayCampaign() && r.checkDivergences() == nil }
+
+// receivePreVoteResponse skips a random number of terms if message starts the first election after S15 (S28).
+func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
+	wasPreCandidate := r.node.BasicStatus().RaftState == raft.StatePreCandidate
+	r.node.step(message)
+	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
+		r.callWithDiskReads(func() {
+			r.node.campaignAfterTerm(status.GetTerm() + 1 + r.config.Runtime.Uint64()%recovery.MaxTermSkip)
+		})
+	}
 }
 
 // campaign calls start, which makes Raft send vote requests.
@@ -156,6 +172,8 @@ func (r *replica) forgetLeader() {
 
 // handleNewProcess is called when the process at address has been replaced.
 func (r *replica) handleNewProcess(address keyspace.Address) {
+	delete(r.heardPeers, address)
+	delete(r.consistentPeers, address)
 	for _, member := range r.membership.Replicas {
 		if member.Address != address {
 			continue

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -29,6 +30,7 @@ func (r *replica) handleStoreFailure(err error) {
 	if r.isTerminated() {
 		return
 	}
+	r.hasFailed = true
 	delay := r.config.FailureTimeout
 	if errors.Is(err, storage.ErrUnreadable) || errors.Is(err, raftlog.ErrUnreadable) {
 		now := r.config.Runtime.Now()
@@ -71,12 +73,16 @@ func (r *replica) markLost(err error) {
 	r.releaseResources()
 }
 
-// checkStateRecord refuses the store of another replica. A store of format version 1 has no other proof of its owner.
+// checkStateRecord refuses the store of another replica, or of another history than the log's. A store of format
+// version 1 has no other proof of its owner than its membership, so one that has removed this replica is refused too.
 func (r *replica) checkStateRecord(record stateRecord) error {
 	m := record.membership
 	member, _ := m.FindMember(r.id)
-	if record.applied.Index > 0 && (m.ID != r.shard || member.NodeID != r.config.NodeID && !m.HasRemoved(r.id)) {
+	if record.applied.Index > 0 && (m.ID != r.shard || member.NodeID != r.config.NodeID) {
 		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
+	}
+	if record.getHistory().Compare(r.getHistory()) == recovery.RelationDiverged {
+		return fmt.Errorf("%w: the commits in %s contradict those of the Raft log", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id))
 	}
 	return nil
 }

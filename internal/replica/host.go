@@ -37,6 +37,10 @@ type Host struct {
 	hasDiskFault    atomic.Bool
 	hasApplyBacklog atomic.Bool
 	isLogBacklogged atomic.Bool
+	// hasResumed reports that the process may come from a machine image. unstoppedCount
+	// counts the replicas that have yet to leave Raft for that reason (S29).
+	hasResumed     atomic.Bool
+	unstoppedCount atomic.Int64
 	// isLogStalled stops the messages whose responses would pile up behind a write.
 	isLogStalled    atomic.Bool
 	isDraining      atomic.Bool
@@ -51,6 +55,7 @@ type Host struct {
 	sortedReplicas []*replica
 	tombstones     map[keyspace.ShardID]tombstone
 	peers          map[keyspace.Address]*peer
+	processRecords map[keyspace.Address]*processRecord
 	// retired holds the corrupt replicas that have been removed, and whose files remain.
 	retired      []raftlog.GroupID
 	retainedLogs []retainedLog
@@ -68,9 +73,10 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, incarnation: incarnation(config.Runtime.Uint64() | 1), log: log,
-		replicas:   map[keyspace.ShardID]*replica{},
-		tombstones: map[keyspace.ShardID]tombstone{},
-		peers:      map[keyspace.Address]*peer{},
+		replicas:       map[keyspace.ShardID]*replica{},
+		tombstones:     map[keyspace.ShardID]tombstone{},
+		peers:          map[keyspace.Address]*peer{},
+		processRecords: map[keyspace.Address]*processRecord{},
 	}
 	h.healthView.Store(&health.View{})
 	stored, err := h.recoverRegistry()
@@ -119,13 +125,13 @@ func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error))
 	}
 }
 
-// ObserveDescriptor passes on a descriptor from the directory. A local replica
-// that it has removed deletes itself, even if none of its former peers remain.
+// ObserveDescriptor passes on a descriptor from the directory. A local replica that it has removed asks
+// its members, whose history decides (S28). It then deletes itself even if none of its former peers remain.
 func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
 	h.destroyReplacedStores(descriptor)
 	h.postToReplica(descriptor.ID, func(r *replica) {
 		if descriptor.HasRemoved(r.id) {
-			r.observeMembership(membership{Descriptor: descriptor})
+			r.requestMembership(descriptor.Replicas...)
 		}
 	})
 }

@@ -90,9 +90,12 @@ func (r *replica) stopServing() {
 // advanceLeadership runs in every flush of a leader, after processReady.
 func (r *replica) advanceLeadership() {
 	l := r.leadership
-	if !r.rejoin.MayCampaign() {
+	if !r.mayLead() {
 		r.stopServing()
 		r.stepDown("a peer has reported a commit that the log lacks")
+		if len(r.appliedMembership.ListVoters()) == 1 {
+			r.restartRaft() // Nothing else deposes a sole voter.
+		}
 		return
 	}
 	if l.hasDroppedProposal {

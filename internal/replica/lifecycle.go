@@ -59,6 +59,10 @@ func (r *replica) awaitLog(write raftlog.Write, next func(isDurable bool)) {
 
 // register makes a new replica durable before its store exists.
 func (r *replica) register(rejoin recovery.Rejoin) {
+	if r.host.hasResumed.Load() {
+		// The machine may have had this replica after its image was saved (S29).
+		rejoin = recovery.Rejoin{}
+	}
 	r.isNew, r.rejoin.Rejoin = true, rejoin
 	r.operations.enqueue(func(finish func()) {
 		r.awaitLog(raftlog.Write{Metadata: r.registration.encode()}, func(bool) { finish() })
@@ -202,7 +206,7 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 // openMachine continues from a checkpoint, and takes over its view.
 func (r *replica) openMachine(loaded loadedStore) error {
 	r.applied, r.appliedMembership, r.storeSize = loaded.record.applied, loaded.record.membership, loaded.size
-	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor}
+	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.record.getHistory()}
 	if !r.isInitialized() {
 		loaded.view.Release()
 		return nil
@@ -250,8 +254,8 @@ func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
 	r.tombstone = registration{
-		isRemoved: true, isCorrupt: r.phase == phaseLost || r.registration.isCorrupt,
-		membership: r.membership, initialRanges: r.listRangesBeforeSplits(),
+		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
+		initialRanges: r.listRangesBeforeSplits(), history: r.getEvidence().history.TrimTerms(maxTombstoneTerms),
 	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()

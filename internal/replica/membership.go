@@ -4,20 +4,126 @@ import (
 	"maps"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // sendMembership lets member's node create it, or delete it if it was removed.
 func (r *replica) sendMembership(member keyspace.Replica) {
-	r.host.send(member, appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership))
+	r.host.send(member, r.host.appendEvidence(appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership), r.getEvidence()))
+}
+
+func (r *replica) requestMembership(members ...keyspace.Replica) {
+	for _, member := range members {
+		if member.NodeID != r.config.NodeID {
+			r.host.send(member, r.newMessage(kindMembershipRequest, member.ID, 0))
+		}
+	}
 }
 
 // receiveGone handles the reply of a replica that is lost or was removed.
-func (r *replica) receiveGone(from keyspace.ReplicaID, m membership) {
-	r.goneReplicas[from] = true
-	r.observeMembership(m)
+func (r *replica) receiveGone(sender keyspace.Replica, m membership, e evidence) {
+	r.goneReplicas[sender.ID] = true
+	r.receiveMembership(sender, m, e)
 }
 
-// observeMembership switches to m if it is newer (S15).
+// receiveMembership is observeMembership for a peer's message. It reports whether m belongs to this
+// replica's history; otherwise nothing in that message counts (S28).
+func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evidence) (isAccepted bool) {
+	if r.processReady(); r.phase >= phaseRemoved || m.ID != r.shard {
+		return false
+	}
+	isCurrent := e.isConfirmed || m.NamedProcess == r.host.incarnation || !r.host.usesVersion3()
+	isRemoval := m.Epoch >= r.membership.Epoch && m.HasRemoved(r.id)
+	switch relation := r.compareHistory(m, e); {
+	case relation == recovery.RelationConsistent:
+	case isRemoval && isCurrent && r.isCorrupt():
+		// An operator has accepted the loss of this log's commits. The removal keeps its files.
+	case relation == recovery.RelationDiverged && !e.isRelayed || e.isConfirmed && m.Epoch > r.membership.Epoch:
+		r.recordDivergence(sender, m, e)
+		return false
+	default:
+		return false
+	}
+	if d := r.findDivergence(sender.Address); d != nil && e.history.GetLast().Index > 0 {
+		r.forgetDivergence(d)
+	}
+	if !isCurrent && (r.deferToLeader(sender, m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+		return false
+	}
+	if heard := r.getEvidence(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
+		if !isCurrent {
+			return false
+		}
+		if !isRemoval {
+			r.dropReportedMembership()
+		}
+	}
+	r.consistentPeers[sender.Address] = true
+	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
+		r.reportedHistory = e.history
+	}
+	if isRemoval && !isCurrent && !r.isCorrupt() && !r.log.hasEntry(m.Entry) {
+		r.exclude(m)
+	} else {
+		r.observeMembership(m)
+	}
+	return true
+}
+
+// deferToLeader reports whether a peer without a leader claims commits that this replica's leader has not
+// sent. Either that leader sends them or fails soon, or they come from a copy of an idle group's disks.
+// The leader then commits an entry, which the copy's history lacks.
+func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e evidence) bool {
+	leader, hasLeader := r.findContact(r.leaderID)
+	if !hasLeader || leader.Address == sender.Address || r.summarizeLog().Contains(e.getHistoryOf(m).GetLast()) {
+		return false
+	}
+	pathReportDeferred.Record()
+	switch l := r.leadership; {
+	case l == nil:
+		r.requestMembership(leader)
+	case l.lastIndex == r.commitIndex:
+		r.machineGroup.Propose(nil)
+	}
+	return true
+}
+
+// dropReportedMembership returns to the membership on the disk, as a restart would. What a peer has
+// reported since belongs to another history than the one that has a leader.
+func (r *replica) dropReportedMembership() {
+	r.logger.Warn("dropping a reported membership that the shard's leader contradicts", "epoch", r.membership.Epoch)
+	if r.membership = r.registration.membership; r.isInitialized() {
+		r.membership = r.appliedMembership
+	}
+	r.reportedHistory, r.rejoin.MissingCommit = recovery.History{}, entryID{}
+	if r.phase == phaseExcluded {
+		r.resume()
+	}
+	r.restartRejoin()
+}
+
+// exclude stops a replica that m has removed, but keeps its files until a member with a leader confirms
+// that. The one disk that reports m may be a copy that has run elsewhere.
+func (r *replica) exclude(m membership) {
+	if r.phase != phaseExcluded {
+		pathReplicaExcluded.Record()
+		r.logger.Warn("a peer without a leader reports that the replica was removed; keeping its files until a leader confirms that", "epoch", m.Epoch)
+		r.stopRaft(phaseExcluded)
+		r.releaseResources()
+		r.loop.Post(r.requestConfirmation)
+	}
+	r.switchMembership(m)
+	r.publishState()
+}
+
+func (r *replica) requestConfirmation() {
+	if r.phase == phaseExcluded {
+		r.requestMembership(r.membership.Replicas...)
+		r.loop.After(r.config.HeartbeatInterval, r.requestConfirmation)
+	}
+}
+
+// observeMembership switches to m if it is newer (S15). m must belong to this replica's history.
 func (r *replica) observeMembership(m membership) {
 	if r.phase >= phaseRemoved || m.Epoch < r.membership.Epoch || m.ID != r.shard {
 		return

@@ -107,6 +107,7 @@ type heartbeat struct {
 	requestsReply bool
 	condition     nodeCondition
 	claims        []leaderClaim
+	continuity    continuity
 }
 
 // leaderClaim stands in for the Raft heartbeat of one group.
@@ -120,9 +121,10 @@ type leaderClaim struct {
 func appendHeartbeat(buffer []byte, h heartbeat) []byte {
 	buffer = appendBool(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), h.requestsReply)
 	buffer = appendBool(appendBool(appendBool(buffer, h.condition.hasDiskFault), h.condition.isDraining), h.condition.hasApplyBacklog)
-	return appendList(buffer, h.claims, func(buffer []byte, c leaderClaim) []byte {
+	buffer = appendList(buffer, h.claims, func(buffer []byte, c leaderClaim) []byte {
 		return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
 	})
+	return appendContinuity(buffer, h.continuity)
 }
 
 func readHeartbeat(reader *wire.Reader) heartbeat {
@@ -132,6 +134,7 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 		claims: readList(reader, func(reader *wire.Reader) leaderClaim {
 			return leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 		}),
+		continuity: readContinuity(reader),
 	}
 }
 

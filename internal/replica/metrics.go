@@ -48,8 +48,13 @@ var (
 	pathSplitChildAsks       = coverage.NewPath("rejoin_split_child_asks")
 	pathChildWithoutStore    = coverage.NewPath("rejoin_split_child_without_store")
 	pathUnverifiedCommit     = coverage.NewPath("rejoin_unverified_commit")
+	pathImageResumed         = coverage.NewPath("rejoin_image_resumed")
 	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
 	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")
+
+	pathDivergence      = coverage.NewPath("replica_history_diverged")
+	pathReportDeferred  = coverage.NewPath("replica_report_deferred")
+	pathReplicaExcluded = coverage.NewPath("replica_excluded")
 
 	pathVoterDemoted        = coverage.NewPath("recovery_voter_demoted")
 	pathLeavingVoterMuted   = coverage.NewPath("recovery_leaving_voter_muted")

@@ -18,8 +18,10 @@ const peerExpiryTicks = 300
 //
 // Incarnations are random, since an old disk cannot count restarts. A process
 // therefore proves that it is the newest by echoing token, which is replaced
-// whenever the session moves: its predecessor died before that token existed.
+// whenever the session moves: its predecessor died before that token existed. One that
+// returns from a machine image is refused until it rejoins (S29).
 type peer struct {
+	record *processRecord
 	// node and incarnation are zero until the first proof.
 	node        keyspace.NodeID
 	incarnation incarnation
@@ -75,7 +77,7 @@ func (h *Host) getPeerStatus(member keyspace.Replica) peerStatus {
 func (h *Host) getPeerLocked(address keyspace.Address) *peer {
 	p := h.peers[address]
 	if p == nil {
-		p = &peer{token: h.drawToken(), wasSilent: true, creationTick: h.tickCount.Load()}
+		p = &peer{record: h.getProcessRecordLocked(address), token: h.drawToken(), wasSilent: true, creationTick: h.tickCount.Load()}
 		p.lastHeardTick.Store(math.MinInt32)
 		h.peers[address] = p
 	}
@@ -87,11 +89,12 @@ func (h *Host) drawToken() uint64 { return h.config.Runtime.Uint64() | 1 }
 
 // send sends a message built by newMessage to the current process of member's
 // node, or of any node at its address if NodeID is zero. Without a session it
-// drops the message and starts one.
+// drops the message and starts one. It does the same after a broken connection, until
+// a heartbeat has shown whether this process has been set back (S29).
 func (h *Host) send(member keyspace.Replica, message []byte) {
 	header := sessionHeader{fromNode: h.config.NodeID, fromIncarnation: h.incarnation}
 	h.mutex.RLock()
-	if p := h.peers[member.Address]; p != nil && (p.node == member.NodeID || member.NodeID == 0) {
+	if p := h.peers[member.Address]; p != nil && (p.node == member.NodeID || member.NodeID == 0) && !p.isSuspected && h.unstoppedCount.Load() == 0 {
 		header.toIncarnation = p.incarnation
 	}
 	h.mutex.RUnlock()
@@ -118,8 +121,13 @@ func (h *Host) contactPeer(address keyspace.Address) {
 
 func (h *Host) encodeHeartbeatLocked(p *peer, beat heartbeat) []byte {
 	beat.token, beat.echo, beat.condition = p.token, p.peerToken, h.getCondition()
+	return h.addressHeartbeatLocked(p, p.record.current, beat)
+}
+
+func (h *Host) addressHeartbeatLocked(p *peer, recipient heardProcess, beat heartbeat) []byte {
+	beat.continuity = h.newContinuity(p.record, recipient)
 	message := appendHeartbeat(newMessage(kindHeartbeat, route{}, 16*len(beat.claims)), beat)
-	sessionHeader{h.config.NodeID, h.incarnation, p.incarnation}.writeTo(message)
+	sessionHeader{h.config.NodeID, h.incarnation, recipient.incarnation}.writeTo(message)
 	return message
 }
 
@@ -155,9 +163,17 @@ func (h *Host) acceptHeartbeat(e envelope, beat heartbeat) (reply []byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	p := h.getPeerLocked(e.address)
+	if refused, isRefused := p.record.findRefusal(e.fromIncarnation, beat.continuity); isRefused {
+		// The reply has no token, and gets none in return. Only a process of cluster version 3 can act on it.
+		if h.checkContinuityLocked(p.record, e, beat.continuity, false); beat.token == 0 || beat.continuity.round == 0 || !h.usesVersion3() {
+			return nil
+		}
+		return h.addressHeartbeatLocked(p, refused, heartbeat{condition: h.getCondition()})
+	}
 	needsReply := beat.requestsReply || beat.token != p.peerToken || e.fromIncarnation != p.incarnation
 	p.peerToken = beat.token
 	isProof := beat.echo == p.token
+	h.checkContinuityLocked(p.record, e, beat.continuity, isProof)
 	if isProof && e.fromIncarnation != p.incarnation {
 		p.node, p.incarnation, p.token = e.fromNode, e.fromIncarnation, h.drawToken()
 		h.notifyReplicasLocked(func(r *replica) { r.handleNewProcess(e.address) })

@@ -51,6 +51,11 @@ func (n *raftNode) campaign() { n.stepTimer(raftpb.MsgHup) }
 // the next message from its leader.
 func (n *raftNode) campaignWithoutPreVote() { n.stepTimer(raftpb.MsgTimeoutNow) }
 
+// campaignAfterTerm makes a candidate abandon its election, and start the one that follows a higher term.
+func (n *raftNode) campaignAfterTerm(term uint64) {
+	n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+}
+
 // sendHeartbeats makes a leader send a heartbeat to each member.
 func (n *raftNode) sendHeartbeats() { n.stepTimer(raftpb.MsgBeat) }
 

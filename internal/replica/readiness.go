@@ -21,6 +21,9 @@ func (h *Host) CheckReadiness() error {
 	}
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
+		if state.divergence != nil {
+			return fmt.Errorf("shard %d waits: %w; %s", r.shard, state.divergence, recovery.GetRemedy(state.divergence))
+		}
 		if obstacle := r.getObstacle(state); obstacle != nil && len(r.listSilentVoters(state)) == 0 {
 			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, obstacle, recovery.GetRemedy(obstacle))
 		}
@@ -38,6 +41,9 @@ func (r *replica) checkReadiness(state publishedState) error {
 	switch awaited := r.listAwaitedVoters(state); {
 	case state.phase >= phaseRemoved:
 		return nil
+	case state.phase == phaseExcluded:
+		return fmt.Errorf("shard %d keeps its files until a leader at %v confirms its removal; if a server runs on a wrong directory, stop it and restart this one",
+			r.shard, keyspace.ListAddresses(state.membership.Replicas))
 	case state.phase.isUnusable():
 		return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
 	case len(awaited) > 0:
@@ -60,6 +66,9 @@ func (r *replica) isStalled(state publishedState) bool {
 }
 
 func (r *replica) getObstacle(state publishedState) error {
+	if state.divergence != nil {
+		return state.divergence
+	}
 	if obstacle := r.obstacle.Load(); obstacle != nil && !state.hasLeader {
 		return *obstacle
 	}

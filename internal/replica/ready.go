@@ -61,7 +61,9 @@ func (r *replica) stopRaft(next phase) {
 func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Message) {
 	switch {
 	case r.phase.isUnusable():
-		r.host.replyGone(sender, kindRaft, route{r.shard, sender.ID, r.id}, r.membership)
+		r.replyGone(sender, kindRaft, route{r.shard, sender.ID, r.id})
+		return
+	case r.findDivergence(sender.Address) != nil:
 		return
 	case r.membership.HasRemoved(sender.ID):
 		r.sendMembership(sender)
@@ -72,6 +74,10 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 			r.sendRejoinRequests([]keyspace.Replica{sender})
 		}
 		return
+	case message.GetType() == raftpb.MsgApp && message.GetTerm() >= r.term && r.contradictsCommit(message):
+		// Raft would acknowledge its own commits to a leader that has other entries there.
+		r.requestMembership(sender)
+		return
 	case sender.ID >= r.membership.NextReplicaID:
 		r.contacts[sender.ID] = sender
 	}
@@ -81,11 +87,13 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.receiveFromLeader(message)
+		r.receiveFromLeader(sender, message)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if message.GetType() == raftpb.MsgVote || !r.host.isLogStalled.Load() {
 			r.receiveVoteRequest(message)
 		}
+	case raftpb.MsgPreVoteResp:
+		r.receivePreVoteResponse(message)
 	case raftpb.MsgTimeoutNow:
 		if r.canCampaign() && r.host.getCondition().canLead() && !r.isReplaying() {
 			r.campaign(func() { r.node.step(message) })
@@ -95,7 +103,7 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	}
 }
 
-func (r *replica) receiveFromLeader(message *raftpb.Message) {
+func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Message) {
 	if message.GetTerm() < r.term {
 		r.node.step(message) // Raft only tells the sender of the newer term.
 		return
@@ -107,6 +115,9 @@ func (r *replica) receiveFromLeader(message *raftpb.Message) {
 	if commit := (entryID{Index: message.GetCommit(), Term: message.GetTerm()}); message.GetType() == raftpb.MsgHeartbeat && commit.Index > r.commitIndex && !r.log.hasEntry(commit) {
 		pathUnverifiedCommit.Record()
 		message.Commit = nil
+		if !r.consistentPeers[sender.Address] {
+			r.requestMembership(sender)
+		}
 	}
 	isFull := r.host.isLogBacklogged.Load() || r.isApplyPaused && r.log.Size() > r.config.Log.SizeBudget/4
 	if isFull && len(message.Entries) > 0 || message.GetType() == raftpb.MsgApp && r.host.isLogStalled.Load() {
@@ -176,8 +187,10 @@ func (r *replica) processReady() {
 		case raftpb.MsgStorageApply:
 			r.applyQueue = append(r.applyQueue, message.Entries...)
 		case raftpb.MsgVote:
-			// Sent before the term is durable, it could win the same term twice.
-			voteRequests = append(voteRequests, message)
+			// Sent before the term is durable, it could win the same term twice. A skipped term needs no votes.
+			if message.GetTerm() == r.term {
+				voteRequests = append(voteRequests, message)
+			}
 		default:
 			r.sendRaftMessage(message)
 		}
@@ -236,10 +249,15 @@ func (r *replica) appendToLog(write raftlog.Write, responses []*raftpb.Message) 
 
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	for _, message := range responses {
-		if message.GetTo() == uint64(r.id) {
-			r.node.step(message)
-		} else {
+		switch {
+		case message.GetTo() != uint64(r.id):
 			r.sendRaftMessage(message)
+		case r.node == nil:
+			return
+		case message.GetType() == raftpb.MsgPreVoteResp:
+			r.receivePreVoteResponse(message)
+		default:
+			r.node.step(message)
 		}
 	}
 }
@@ -275,7 +293,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	switch {
 	case r.leaderID != 0:
 		r.stopElectionTimer()
-		r.election = election{}
+		r.election, r.needsUniqueTerm = election{}, false
 	case isNewTerm && (formerLeader != r.id || status.GetVote() != raft.None):
 		r.awaitElectionResult()
 	case formerLeader != 0:

@@ -34,16 +34,49 @@ type stateRecord struct {
 	applied      entryID
 	membership   membership
 	machineState []byte
+	// history ends at applied. It is zero in a record of formatVersion.
+	history recovery.History
+}
+
+// historyVersion starts a state record or a registration that has a history. The record of the earlier version follows that.
+const historyVersion = 3
+
+func appendHistoryPrefix(buffer []byte, history recovery.History) []byte {
+	if history.GetLast().Index == 0 {
+		return buffer
+	}
+	return appendHistory(append(buffer, historyVersion), history)
+}
+
+// readHistoryPrefix also returns the version of the record that follows.
+func readHistoryPrefix(reader *wire.Reader) (history recovery.History, version byte) {
+	if version = reader.Byte(); version != historyVersion {
+		return history, version
+	}
+	if history = readHistory(reader); history.GetLast().Index == 0 {
+		reader.Fail()
+	}
+	return history, reader.Byte()
+}
+
+func (s stateRecord) getHistory() recovery.History {
+	if s.history.GetLast() != s.applied {
+		return recovery.History{Log: recovery.Log{Start: s.applied}}
+	}
+	return s.history
 }
 
 func (s stateRecord) encode() []byte {
-	buffer := append(make([]byte, 0, 256+len(s.machineState)), formatVersion)
+	buffer := append(appendHistoryPrefix(make([]byte, 0, 256+len(s.machineState)), s.history), formatVersion)
 	return append(appendMembership(appendEntryID(buffer, s.applied), s.membership), s.machineState...)
 }
 
 func readStateRecord(reader *wire.Reader) stateRecord {
-	readFormatVersion(reader)
-	return stateRecord{readEntryID(reader), readMembership(reader), reader.Rest()}
+	history, version := readHistoryPrefix(reader)
+	if version != formatVersion {
+		reader.Fail()
+	}
+	return stateRecord{readEntryID(reader), readMembership(reader), reader.Rest(), history}
 }
 
 // registration is a replica's metadata in the Raft log. It is durable before
@@ -59,20 +92,22 @@ type registration struct {
 	// initialRanges, in a tombstone, has the first range of each of the shard's replicas on
 	// this disk that was removed after a split. Such a replica may have skipped that split.
 	initialRanges []recovery.HeldRange
+	// history, in a tombstone, has committed membership.
+	history recovery.History
 }
 
 // registrationVersion adds isCorrupt, parent and initialRanges to formatVersion. No peer reads a registration.
 const registrationVersion = 2
 
 func (r registration) encode() []byte {
-	buffer := appendBool(appendBool([]byte{registrationVersion}, r.isRemoved), r.isCorrupt)
+	buffer := appendBool(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), r.isCorrupt)
 	buffer = appendList(wire.AppendUvarint(buffer, r.parent), r.initialRanges, appendHeldRange)
 	return appendMembership(buffer, r.membership)
 }
 
 func readRegistration(reader *wire.Reader) registration {
-	version := reader.Byte()
-	record := registration{isRemoved: reader.Byte() != 0}
+	history, version := readHistoryPrefix(reader)
+	record := registration{isRemoved: reader.Byte() != 0, history: history}
 	if version == registrationVersion {
 		record.isCorrupt, record.parent = reader.Byte() != 0, keyspace.ShardID(reader.Uvarint())
 		record.initialRanges = readList(reader, readHeldRange)

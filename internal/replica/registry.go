@@ -61,7 +61,24 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 		h.putTombstoneLocked(id.Shard, tombstone{id.Replica, record})
 	}
 	h.loadRetiredStores()
+	for i := range stored {
+		stored[i].registration.parent = cmp.Or(stored[i].registration.parent, findParent(stored[i], stored))
+	}
 	return stored, nil
+}
+
+// findParent returns the shard whose split created child, which release 71cff9e did not record, or zero.
+// Every other replica is one of the cluster's first, or was created by a named process.
+func findParent(child storedReplica, stored []storedReplica) keyspace.ShardID {
+	var parent keyspace.Descriptor
+	first := child.registration.membership
+	for _, other := range stored {
+		m := other.registration.membership
+		if first.NamedProcess == 0 && other.id == child.id && m.Range.Overlaps(first.Range) && parent.Epoch < m.Epoch && m.Epoch < first.Epoch {
+			parent = m.Descriptor
+		}
+	}
+	return parent.ID
 }
 
 func (h *Host) putTombstoneLocked(shard keyspace.ShardID, newer tombstone) {

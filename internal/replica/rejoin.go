@@ -22,6 +22,14 @@ func (r *replica) needsRejoinResponses() bool {
 	return r.phase == phaseLoaded && r.rejoin.Stage != recovery.StageRejoined
 }
 
+// restartRejoin leaves Raft, and runs S15 as a new process would.
+func (r *replica) restartRejoin() {
+	if r.phase == phaseLoaded || r.phase == phaseStopped {
+		r.resume()
+	}
+	r.rejoin.Restart(recovery.Excuse{})
+}
+
 // repeatRejoinRequests also asks the voters that have responded: one may have lost
 // an unsynced entry since, or have demoted the voter that is awaited.
 func (r *replica) repeatRejoinRequests() {
@@ -64,16 +72,23 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRe
 		}
 	}
 	if request.acceptsCommit {
-		r.host.send(sender, appendRejoinResponse(r.newMessage(kindRejoinResponse, sender.ID, 0), response))
+		r.host.send(sender, r.host.appendEvidence(appendRejoinResponse(r.newMessage(kindRejoinResponse, sender.ID, 0), response), r.getEvidence()))
 	} else {
 		r.host.send(sender, appendRejoinResponseV1(r.newMessage(kindRejoinResponseV1, sender.ID, 0), response))
 	}
 }
 
-func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse) {
-	r.observeMembership(response.Membership)
+func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e evidence) {
+	if !r.receiveMembership(sender, response.Membership, e) {
+		return
+	}
 	state, isValid := r.readLoadedState()
 	if !isValid {
+		return
+	}
+	if e.isConfirmed && response.Term < state.Commit.Term {
+		// Either the peer's leader is about to fail, or this disk's commits are not the group's (S28).
+		r.sendMembership(sender)
 		return
 	}
 	formerTerm := r.rejoin.Term
@@ -98,6 +113,10 @@ func (r *replica) evaluateRejoin() {
 	}
 	former := r.rejoin.Rejoin
 	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
+	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
+	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
+		return
+	}
 	r.rejoin.Evaluate(r.id, state)
 	r.rejoin.replayIndex = state.Commit.Index
 	switch {
@@ -116,6 +135,9 @@ func (r *replica) enterRaft(term uint64) {
 		state = &raftpb.HardState{Term: &term, Vote: new(uint64(r.id)), Commit: state.Commit}
 	}
 	r.log.Append(raftlog.Write{HardState: state}, nil)
+	// A group that has had no leader has no history that a copy could share. The old copy
+	// of a sole voter leads without asking anyone, and must not outrank the group's present leader.
+	r.needsUniqueTerm = r.log.getLastIndex() > 1 && len(r.membership.ListVoters()) > 1
 	if r.rejoin.Stage == recovery.StageBelowFloor {
 		pathRejoinBelowFloor.Record()
 	}

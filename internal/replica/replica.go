@@ -12,11 +12,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
-// phase is a replica's position in its life cycle. The last three are final,
-// except that a lost replica can still be removed or closed.
+// phase is a replica's position in its life cycle. The last four are final,
+// except that a lost or excluded replica can still be removed or closed.
 type phase uint8
 
 const (
@@ -31,6 +32,8 @@ const (
 	phaseRepaired
 	// phaseLost: the data is corrupt. It is kept until the group removes the replica.
 	phaseLost
+	// phaseExcluded: a peer has reported the replica's removal. Its data is kept until a leader confirms that (S28).
+	phaseExcluded
 	phaseRemoved
 	phaseClosed
 )
@@ -51,6 +54,8 @@ type replica struct {
 	// isLogReadable tells a damaged replica from the others in phaseLost.
 	isLogReadable bool
 	readFailures  readFailures
+	// hasFailed reports that some store operation of this process has failed.
+	hasFailed bool
 	// Other loops may read registration.parent and registration.membership, which never change.
 	registration registration
 	// tombstone replaces registration on the disk in phaseRemoved.
@@ -64,6 +69,12 @@ type replica struct {
 	// which is zero until the replica has a checkpoint.
 	membership        membership
 	appliedMembership membership
+	// reportedHistory came with membership, if a peer has reported that.
+	reportedHistory recovery.History
+	divergences     []*divergence
+	// heardPeers holds the servers whose present process has answered this replica in S15,
+	// and consistentPeers those whose process has shown its history.
+	heardPeers, consistentPeers map[keyspace.Address]bool
 	// logged is the newest descriptor in the log. It is valid on a candidate or leader.
 	logged keyspace.Descriptor
 	// unconfirmedParent is the shard that split this one off, until hasReplicatedCommit.
@@ -101,6 +112,8 @@ type replica struct {
 	// verificationExpiry is until when the last read of the whole store counts for a forced membership.
 	verificationExpiry time.Duration
 	election           election
+	// needsUniqueTerm holds from S15 until the replica knows a leader.
+	needsUniqueTerm bool
 	// nextEvictionTime is the earliest time of another campaign against a degraded leader.
 	nextEvictionTime time.Duration
 	// leadership is nil unless this replica is the Raft leader.
@@ -130,12 +143,14 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 	m := record.membership
 	r := &replica{
 		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.parent,
-		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
-		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
-		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
-		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
-		goneReplicas: map[keyspace.ReplicaID]bool{},
-		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent},
+		loop:            h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
+		logger:          h.config.Logger.With("shard", m.ID, "replica", id),
+		log:             raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
+		contacts:        map[keyspace.ReplicaID]keyspace.Replica{},
+		goneReplicas:    map[keyspace.ReplicaID]bool{},
+		heardPeers:      map[keyspace.Address]bool{},
+		consistentPeers: map[keyspace.Address]bool{},
+		published:       publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
 	}
 	r.flushTask = r.flush
 	return r
@@ -144,7 +159,10 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
 
 // isUnusable reports a phase in which peers are told that the replica is gone.
-func (p phase) isUnusable() bool { return p == phaseRepaired || p == phaseLost }
+func (p phase) isUnusable() bool { return p == phaseRepaired || p == phaseLost || p == phaseExcluded }
+
+// isCorrupt reports a replica whose files outlast its removal.
+func (r *replica) isCorrupt() bool { return r.phase == phaseLost || r.registration.isCorrupt }
 
 func (r *replica) isTerminated() bool { return r.phase >= phaseLost }
 

@@ -104,7 +104,8 @@ func (r *replica) offerSnapshot(f *follower) {
 		return
 	}
 	r.announceChildren(f.Replica)
-	if !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
+	// During a split the child may not exist yet, and the export would follow the split.
+	if !r.isSplitting && !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
 		r.startSnapshot(f)
 	}
 }
@@ -113,6 +114,7 @@ func (r *replica) startSnapshot(f *follower) {
 	r.leadership.snapshotCount++
 	s := &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index, isReading: true}
 	f.snapshot = s
+	r.sendMembership(f.Replica)
 	// The receiver must find itself in the checkpoint's descriptor.
 	if _, isListed := r.checkpoint.descriptor.FindMember(f.ID); !isListed {
 		r.requestCheckpoint(func() {})

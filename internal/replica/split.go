@@ -80,7 +80,7 @@ func (r *replica) beginSplit(split command) {
 // snapshot of the child. The parent's operation waits meanwhile.
 func (r *replica) createChild(split command, machineState []byte, done func(error)) {
 	entry := split.membership.Entry
-	record := stateRecord{applied: entry, membership: membership{Descriptor: split.child, Entry: entry}, machineState: machineState}
+	record := r.newStateRecord(entry, membership{Descriptor: split.child, Entry: entry}, machineState)
 	if split.child.ID == 0 {
 		done(nil)
 		return
@@ -110,16 +110,30 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 			continue
 		}
 		if _, isMember := other.registration.membership.FindMember(member.ID); isMember {
-			r.host.send(member, appendMembership(r.newMessage(kindSplitChild, member.ID, 0), other.registration.membership))
+			r.announceChild(member, other.registration.membership)
 		}
 	}
 }
 
+// announceChild sends the first membership of this replica's child, or its own. Both share the history up to the split.
+func (r *replica) announceChild(member keyspace.Replica, child membership) {
+	shared := evidence{history: r.getHistory().TruncateAfter(child.Entry.Index)}
+	r.host.send(member, r.host.appendEvidence(appendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
+}
+
 // createChildWithoutStore creates the child of a committed split that this replica may never
 // apply. The child gets its rows from its own leader, unless the split applies first.
-func (r *replica) createChildWithoutStore(child membership, rejoin recovery.Rejoin) {
+func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin recovery.Rejoin) {
 	member, isMember := child.FindMember(r.id)
 	if r.phase != phaseLoaded || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
+		return
+	}
+	if r.getHistory().Compare(e.getHistoryOf(child)) != recovery.RelationConsistent {
+		return
+	}
+	// A split from a later term than the leader's may come from a copy of an idle group's disks (S28).
+	if leader, hasLeader := r.findContact(r.leaderID); hasLeader && child.Entry.Term > r.term && r.membership.Range.Overlaps(child.Range) {
+		r.requestMembership(leader)
 		return
 	}
 	r.host.mutex.Lock()
@@ -170,7 +184,7 @@ func (r *replica) hasUnconfirmedChild() bool {
 
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
 	node := r.node
-	loaded := loadedStore{record: stateRecord{applied: split.membership.Entry, membership: split.membership, machineState: machineState}}
+	loaded := loadedStore{record: r.newStateRecord(split.membership.Entry, split.membership, machineState)}
 	r.runInBackground(func() (err error) {
 		loaded.view, err = r.store.Restrict(split.membership.Range, loaded.record.encode())
 		loaded.size = r.store.Size()

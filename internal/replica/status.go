@@ -60,8 +60,12 @@ type publishedState struct {
 	membership membership
 	descriptor keyspace.Descriptor
 	leader     keyspace.Replica
-	// hasLeader is false on a voter until its leader has committed an entry.
-	hasLeader bool
+	hasLeader  bool
+	// divergence is the result of checkDivergences.
+	divergence error
+	// isOpening holds until the first attempt to open the store has ended.
+	isOpening       bool
+	unverifiedPeers []keyspace.Address
 	// required and awaited are those of rejoinState, or nil after S15.
 	required, awaited []keyspace.Replica
 	heldRange         keyspace.Range
@@ -77,6 +81,11 @@ type publishedFollower struct {
 	keyspace.Replica
 	match                       uint64
 	isCaughtUp, isGone, isMuted bool
+}
+
+// hasLeader is false on a voter until its leader has committed an entry.
+func (r *replica) hasLeader() bool {
+	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term)
 }
 
 func (r *replica) publishState() {
@@ -96,8 +105,9 @@ func (r *replica) publishState() {
 	r.published = publishedState{
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
-		hasLeader:   r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term),
-		membership:  r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
+		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(),
+		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
+		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
@@ -156,7 +166,7 @@ func (h *Host) GetReplicas() []Status {
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
-			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable(), Obstacle: r.getObstacle(state),
+			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
 		}
 		status.Descriptor.ID = r.shard
 		for _, f := range followers {

@@ -106,7 +106,7 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 		if member.ID != r.id && slices.Contains(addresses, member.Address) {
 			r.sendMembership(member)
 			if r.registration.parent != 0 {
-				r.host.send(member, appendMembership(r.newMessage(kindSplitChild, member.ID, 0), r.registration.membership))
+				r.announceChild(member, r.registration.membership)
 			}
 		}
 	}

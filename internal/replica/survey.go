@@ -54,7 +54,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 		removed := h.tombstones[shard]
 		if isSelected(shard) && h.replicas[shard] == nil {
 			server.Replicas = append(server.Replicas, recovery.ReplicaReport{
-				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.membership},
+				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.membership}, History: removed.history,
 			})
 		}
 	}
@@ -97,7 +97,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 // syncReport calls done, on any goroutine, once a restart would not take back what report says.
 func (r *replica) syncReport(report recovery.ReplicaReport, done func(recovery.ReplicaReport)) {
 	switch {
-	case r.phase >= phaseRemoved:
+	case r.phase >= phaseExcluded:
 		// The tombstone is reported once it is durable.
 		report.Condition = recovery.ConditionUnavailable
 		done(report)
@@ -141,6 +141,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		}
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
+	report.History = r.getEvidence().history
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}
@@ -167,7 +168,7 @@ func (r *replica) getCondition() recovery.Condition {
 		return recovery.ConditionIntact
 	case r.phase == phaseLost && r.isLogReadable:
 		return recovery.ConditionDamaged
-	case r.phase == phaseLost || r.phase == phaseRemoved:
+	case r.phase == phaseLost || r.phase == phaseExcluded || r.phase == phaseRemoved:
 		return recovery.ConditionLost
 	default:
 		return recovery.ConditionUnavailable

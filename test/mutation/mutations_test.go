@@ -97,7 +97,7 @@ var mutations = []mutation{
 		{"mvcc/prewrite.go", "case isFeasible:", "case isFeasible && false:"},
 	}},
 	{"a split's child starts without locks and floor", []edit{
-		{"replica/split.go", "Entry: entry}, machineState: machineState}", "Entry: entry}}"},
+		{"replica/split.go", "Entry: entry}, machineState)", "Entry: entry}, nil)"},
 	}},
 	{"no fsync of the log", []edit{
 		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},

@@ -6,7 +6,7 @@ import (
 )
 
 // termCycle hides the terms that a recovery skips from scenario.maxTerm.
-const termCycle = 1 << 20
+const termCycle = 1 << 28
 
 type stepKind uint8
 

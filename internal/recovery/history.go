@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxTermSkip bounds the random number of terms that the first election after S15 skips. A copy of the
+// disks that runs by itself starts with such an election, so it commits in no term of the original (S28).
+const MaxTermSkip = 1 << 20
+
+// ErrDiverged reports replicas of one group that have committed different entries at one index (S28).
+var ErrDiverged = errors.New("a replica has another history")
+
+// History holds the terms of a group's committed entries, also of those that the log has truncated.
+// The zero value is that of a replica without a store.
+type History struct {
+	Log
+	// IsTrimmed reports that the terms before Start have been dropped. Otherwise none was ever
+	// recorded: Start is the group's first entry, or precedes cluster version 3.
+	IsTrimmed bool `json:",omitzero"`
+}
+
+// Relation is the result of comparing two histories.
+type Relation uint8
+
+const (
+	// RelationConsistent means that one history continues the other.
+	RelationConsistent Relation = iota
+	// RelationUnknown means that the longer one has dropped the term in which the shorter one ends.
+	RelationUnknown
+	// RelationDiverged means that each has a commit that the other lacks.
+	RelationDiverged
+)
+
+// Compare returns the relation of h and other. It is symmetric.
+func (h History) Compare(other History) Relation {
+	if h.GetLast().Index > other.GetLast().Index {
+		h, other = other, h
+	}
+	switch last := h.GetLast(); {
+	case last.Index == 0:
+		return RelationConsistent
+	case h.contradicts(other) || other.contradicts(h):
+		return RelationDiverged
+	case other.IsTrimmed && last.Term < other.Start.Term:
+		return RelationUnknown
+	default:
+		return RelationConsistent
+	}
+}
+
+func (h History) contradicts(other History) bool {
+	return h.Excludes(other.Start) || slices.ContainsFunc(other.TermEnds, h.Excludes)
+}
+
+// Excludes reports whether no log can have both entry and the commits of h.
+func (h History) Excludes(entry EntryID) bool {
+	if last := h.GetLast(); entry.Index > last.Index {
+		return entry.Term < last.Term
+	}
+	return !h.Contains(entry)
+}
+
+// HasLostTerm reports whether h passes over a term in which a leader has committed, other than by an accepted loss.
+func (h History) HasLostTerm(term uint64) bool {
+	previous := h.Start.Term
+	for _, end := range h.TermEnds {
+		if previous < term && term < end.Term {
+			return end.Term-previous < UnseenTermCount
+		}
+		previous = end.Term
+	}
+	return false
+}
+
+// Extend returns h followed by log, which must start at the last entry of h.
+func (h History) Extend(log Log) History {
+	ends := h.TermEnds
+	if len(ends) > 0 && len(log.TermEnds) > 0 && log.TermEnds[0].Term == h.GetLast().Term {
+		ends = ends[:len(ends)-1]
+	}
+	h.TermEnds = slices.Concat(ends, log.TermEnds)
+	return h
+}
+
+// TruncateAfter returns h without the entries after index, or the zero value if index precedes Start.
+func (h History) TruncateAfter(index uint64) History {
+	switch position := slices.IndexFunc(h.TermEnds, func(end EntryID) bool { return end.Index >= index }); {
+	case index < h.Start.Index:
+		return History{}
+	case index == h.Start.Index:
+		h.TermEnds = nil
+	case position >= 0:
+		h.TermEnds = append(h.TermEnds[:position:position], h.getEntry(index))
+	}
+	return h
+}
+
+// TrimTerms returns h with at most its last termCount terms after Start.
+func (h History) TrimTerms(termCount int) History {
+	if excess := len(h.TermEnds) - termCount; excess > 0 {
+		return History{Log{h.TermEnds[excess-1], h.TermEnds[excess:]}, true}
+	}
+	return h
+}
+
+// checkHistories returns an ErrDiverged if a plan could overrule an intact replica with the membership or the
+// log of another history. A damaged replica may have commits whose loss an operator has accepted.
+func (g *group) checkHistories() error {
+	var servers []*ServerReport
+	for i := range g.survey.Servers {
+		server := &g.survey.Servers[i]
+		if report := server.findReplica(g.known.ID); report != nil && (report.Condition == ConditionIntact || report.Membership.Epoch >= g.known.Epoch) {
+			servers = append(servers, server)
+		}
+	}
+	for i, server := range servers {
+		for _, other := range servers[:i] {
+			if g.haveDiverged(server, other) {
+				return fmt.Errorf("%w: the commits at %s contradict those at %s", ErrDiverged, other.Address, server.Address)
+			}
+		}
+	}
+	return nil
+}
+
+// haveDiverged also compares the other shards of two servers, unless an operator has named one. A copy's
+// commits look like later ones in a shard that has been idle.
+func (g *group) haveDiverged(a, b *ServerReport) bool {
+	isNamed := slices.Contains(g.authority.Named, a.NodeID) || slices.Contains(g.authority.Named, b.NodeID)
+	return slices.ContainsFunc(a.Replicas, func(report ReplicaReport) bool {
+		other := b.findReplica(report.Membership.ID)
+		return other != nil && report.History.Compare(other.History) == RelationDiverged &&
+			(report.Membership.ID == g.known.ID || !isNamed && report.Condition == ConditionIntact && other.Condition == ConditionIntact)
+	})
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// divergence is a peer whose history is not this replica's (S28). Neither can tell which of the
+// two is the cluster's, so each keeps its files and takes nothing from the other.
+type divergence struct {
+	peer           keyspace.Replica
+	lastReportTick int64
+	// isBlocking keeps this replica from leading, because the peer's epoch is no lower than its own (R4).
+	isBlocking bool
+	// isPermanent outlasts the peer: its history has a leader, and has removed this replica.
+	isPermanent bool
+}
+
+// compareHistory returns how the history that has committed m relates to this replica's.
+func (r *replica) compareHistory(m membership, e evidence) recovery.Relation {
+	own := r.getHistory()
+	// Histories from before cluster version 3 may share their terms, and differ only in their memberships.
+	applied := r.appliedMembership
+	isProposal := m.Entry.Index > r.log.getTruncatedIndex() && r.log.hasEntry(m.Entry) && !slices.Contains(r.log.ListConfChanges(m.Entry.Index-1), m.Entry.Index)
+	isContradicted := isProposal || m.Epoch > applied.Epoch && m.Entry.Index <= r.applied.Index ||
+		m.Epoch == applied.Epoch && (m.Entry != applied.Entry || !slices.Equal(m.Replicas, applied.Replicas))
+	if m.Entry.Index > 0 && (isContradicted || own.Excludes(m.Entry)) {
+		return recovery.RelationDiverged
+	}
+	return own.Compare(e.getHistoryOf(m))
+}
+
+// contradictsCommit reports an append whose previous entry differs from one that this replica has committed.
+func (r *replica) contradictsCommit(message *raftpb.Message) bool {
+	if message.GetLogTerm() == 0 || message.GetIndex() > r.commitIndex {
+		return false
+	}
+	previous := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
+	return !r.log.hasEntry(previous) && r.getHistory().Excludes(previous)
+}
+
+// awaitsOtherShards reports whether this replica and a peer without a leader end in different terms, while their
+// servers may differ in another shard's history. A copy's commits look like later ones in a shard that has been idle.
+func (r *replica) awaitsOtherShards(peer keyspace.Replica, history recovery.History) bool {
+	ownLast, peerLast := r.getHistory().GetLast(), history.GetLast()
+	return ownLast.Index > 0 && peerLast.Index > 0 && ownLast.Term != peerLast.Term && slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool {
+		state := other.getPublishedState()
+		return other != r && (state.isOpening || slices.Contains(state.unverifiedPeers, peer.Address))
+	})
+}
+
+// listUnverifiedPeers returns the servers that have another history, or that S15 has yet to hear from.
+func (r *replica) listUnverifiedPeers() (addresses []keyspace.Address) {
+	for _, d := range r.divergences {
+		addresses = append(addresses, d.peer.Address)
+	}
+	if r.rejoin.Stage == recovery.StageWaiting && r.phase == phaseLoaded {
+		for _, voter := range r.membership.ListVoters() {
+			if !r.heardPeers[voter.Address] {
+				addresses = append(addresses, voter.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+func (r *replica) findDivergence(address keyspace.Address) *divergence {
+	if index := slices.IndexFunc(r.divergences, func(d *divergence) bool { return d.peer.Address == address }); index >= 0 {
+		return r.divergences[index]
+	}
+	return nil
+}
+
+func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e evidence) {
+	delete(r.consistentPeers, peer.Address)
+	d := r.findDivergence(peer.Address)
+	if d == nil {
+		pathDivergence.Record()
+		r.logger.Error("a peer has another history of the shard; keeping every file, and taking nothing from it",
+			"peer", peer.Address, "peer_epoch", m.Epoch, "epoch", r.membership.Epoch, "remedy", recovery.GetRemedy(recovery.ErrDiverged))
+		d = &divergence{peer: peer}
+		r.divergences = append(r.divergences, d)
+		r.loop.After(r.config.HeartbeatInterval, func() { r.superviseDivergence(d) })
+		// At one epoch, a peer that runs has had this replica's response in S15, and that disk had no such commits.
+		if m.Epoch != r.membership.Epoch || r.node != nil {
+			r.sendMembership(peer)
+		}
+	}
+	d.lastReportTick, d.isBlocking = r.host.tickCount.Load(), m.Epoch >= r.membership.Epoch
+	d.isPermanent = d.isBlocking && (d.isPermanent || e.isConfirmed && m.HasRemoved(r.id))
+	r.scheduleFlush()
+}
+
+// superviseDivergence asks the peer again, and forgets one that no longer reports another history.
+func (r *replica) superviseDivergence(d *divergence) {
+	switch {
+	case r.phase >= phaseRemoved || d.isPermanent:
+	case r.host.hasTimedOut(d.lastReportTick):
+		r.forgetDivergence(d)
+	case slices.Contains(r.divergences, d):
+		r.sendRejoinRequests([]keyspace.Replica{d.peer})
+		r.loop.After(r.config.HeartbeatInterval, func() { r.superviseDivergence(d) })
+	}
+}
+
+func (r *replica) forgetDivergence(d *divergence) {
+	r.divergences = slices.DeleteFunc(r.divergences, func(other *divergence) bool { return other == d })
+	r.scheduleFlush()
+}
+
+// checkDivergences returns an error that wraps recovery.ErrDiverged if a peer keeps this replica from leading.
+func (r *replica) checkDivergences() error {
+	var addresses []keyspace.Address
+	for _, d := range r.divergences {
+		// A replica that has yet to rejoin waits for the peer at any epoch.
+		if d.isBlocking || r.node == nil {
+			addresses = append(addresses, d.peer.Address)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the commits at %v do not continue those at %s", recovery.ErrDiverged, addresses, r.config.Network.LocalAddress())
+}

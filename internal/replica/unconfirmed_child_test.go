@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+)
+
+const unconfirmedChild = keyspace.ShardID(3)
+
+// keepChildUnconfirmed drops the Raft messages of unconfirmedChild, and those for which isDropped is true.
+func (c *cluster) keepChildUnconfirmed(isDropped func(simenv.Message) bool) {
+	c.Intercept(func(message simenv.Message) bool {
+		e, _ := decode(message.Data, readEnvelope)
+		return getKind(message) != kindRaft || e.shard != unconfirmedChild && !isDropped(message)
+	})
+}
+
+// The export would wait for the split's operation, and then send a store without the child's rows.
+func TestSnapshotThatIsDueDuringASplitWaitsForTheChild(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	leader, lagging := c.nodes[0].host.replicas[firstShard], c.nodes[2]
+	c.keepChildUnconfirmed(func(message simenv.Message) bool { return message.To == lagging.Address() })
+	c.nodes[0].host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
+	require.True(t, c.RunUntil(func() bool { return leader.isSplitting }, time.Second))
+	leader.offerSnapshot(leader.findFollower(3))
+	c.RunFor(time.Second)
+	require.Equal(t, keyspace.Range{End: positionCount}, lagging.getStatus(firstShard).Descriptor.Range)
+}
+
+func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.keepChildUnconfirmed(func(simenv.Message) bool { return false })
+	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: unconfirmedChild}))
+	c.RunFor(time.Second)
+	for _, n := range c.nodes {
+		child := n.host.replicas[unconfirmedChild]
+		child.log.Append(raftlog.Write{Metadata: appendMembership([]byte{formatVersion, 0}, child.registration.membership)}, nil)
+		c.RunFor(100 * time.Millisecond)
+		n.restartOn(n.copyDisk())
+	}
+	leader := c.waitForLeader(0).node
+	follower := leader.getStatus(firstShard).Followers[0]
+	require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: follower.NodeID}), ErrTimeout)
+}
