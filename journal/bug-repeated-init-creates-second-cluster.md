@@ -13,9 +13,9 @@ decommissioned seed got none.
 complete. There are two parts.
 
 1. `init` uses all evidence that a running cluster gives.
-   - A server remembers each announcement of a cluster that it does not belong to (`addressClaim`). `init` refuses
-     if one cluster claims most of the seeds.
-   - Servers report their `--join` to the leader, which contacts the seeds of every node that has no live one. `init`
+   - A server remembers each announcement of a cluster that it does not belong to (`addressClaim`). If one cluster
+     claims most of the seeds, `init` creates nothing, and the empty seeds join that cluster.
+   - Servers report their `--join` to the leader, which announces itself to the seeds of every node that has no live one. `init`
      refuses empty seeds through which other servers join.
    - The seeds must have run for 2.5 heartbeat intervals, so that these messages have arrived.
 2. Evidence that comes after `init` still counts. The only server of a cluster stops serving once another cluster
@@ -39,5 +39,5 @@ one faulty disk.
 another running cluster's dead node serves nothing until that node is decommissioned.
 
 **Tests.** In `internal/node`: `TestInitializeThroughTheOnlySeedAfterItsErasureFindsTheCluster`,
-`TestInitializeRefusesADecommissionedSeedThatTheClusterStillJoinsThrough`,
-`TestInitializeRefusesEmptySeedsThatAClusterListsAsItsNodes` and `TestOneServerClusterStopsServingOnceAnotherClaimsItsAddress`.
+`TestInitializeThroughADecommissionedAndErasedSeedFindsTheCluster`,
+`TestInitializeWaitsForTheClusterThatHasClaimedItsEmptySeeds` and `TestOneServerClusterStopsServingOnceAnotherClaimsItsAddress`.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 
@@ -56,6 +57,9 @@ func waitForDecommission(cmd *cobra.Command, metadata *meta.Client, address keys
 	progress, err := awaitResult(cmd.Context(), func(done func(meta.DecommissionProgress, error)) {
 		metadata.WaitForDecommission(address, writeProgress, done)
 	})
+	if errors.Is(err, meta.ErrRefused) {
+		return fmt.Errorf("repeat the command before you erase %s: %w", address, err)
+	}
 	if err != nil {
 		return fmt.Errorf("the decommission continues in the background; repeat the command before you erase %s: %w", address, err)
 	}

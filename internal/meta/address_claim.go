@@ -8,8 +8,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-// addressClaim records that a cluster lists a server's address as one of its nodes,
-// although the server's directory does not belong to it. It lasts until the process exits.
+// announcedToSeed is reply.AnnouncedTo for an address of a node's --join. Node IDs are odd.
+const announcedToSeed keyspace.NodeID = 2
+
+// addressClaim records that a cluster lists a server's address as one of its nodes, or an empty server's as
+// a seed, although the server's directory does not belong to it. It lasts until the process exits.
 type addressClaim struct {
 	ClusterID ClusterID
 	Sender    keyspace.Address
@@ -17,11 +20,17 @@ type addressClaim struct {
 
 // handleAnnouncement runs on the client's loop.
 func (s *Server) handleAnnouncement(from keyspace.Address, announcement reply) {
-	if s.isAnnouncementCredible(announcement) && s.checkReplicaCluster(announcement.Hint.ClusterID) == nil {
-		s.client.locator.adoptCluster(announcement.Hint)
-	}
 	own, claiming := s.getMembership().ClusterID, announcement.Hint.ClusterID
-	if claiming == own {
+	switch {
+	case s.client.locator.getHint().ClusterID != 0:
+		s.client.locator.observe(announcement.Hint)
+	case s.isAnnouncementCredible(announcement) && s.checkReplicaCluster(claiming) == nil:
+		s.client.locator.adoptCluster(announcement.Hint)
+	default:
+		s.client.selectCluster()
+	}
+	// Another cluster's node with a wrong --join exits by itself (verifyCluster).
+	if claiming == own || own != 0 && announcement.AnnouncedTo == announcedToSeed {
 		return
 	}
 	if own != 0 && s.getClaim().ClusterID == 0 {
@@ -29,6 +38,19 @@ func (s *Server) handleAnnouncement(from keyspace.Address, announcement reply) {
 			"cluster_id", own.String(), "other_cluster_id", claiming.String(), "sender", from)
 	}
 	s.claim.Store(&addressClaim{ClusterID: claiming, Sender: from})
+}
+
+// findMajorityClaim returns the claim of a cluster on more than half of servers,
+// and the claimed addresses. Without one it returns zero values.
+func findMajorityClaim(servers []probeReply) (addressClaim, []keyspace.Address) {
+	claimed := map[ClusterID][]keyspace.Address{}
+	for _, server := range servers {
+		id := server.Claim.ClusterID
+		if claimed[id] = append(claimed[id], server.Node.Address); id != 0 && 2*len(claimed[id]) > len(servers) {
+			return server.Claim, claimed[id]
+		}
+	}
+	return addressClaim{}, nil
 }
 
 // getClaim returns the last claim, or zero if there is none or the server has joined that cluster since.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,7 +61,7 @@ func (c *Client) selectCluster() {
 // the metadata group know all nodes, so it asks the leader about the silent seeds.
 func (c *Client) selectWithoutMajority(answers seedAnswers) {
 	hint, err := answers.findOnlyCluster()
-	if err != nil || hint.ClusterID == 0 {
+	if err != nil || len(answers.groupByCluster()) == 0 {
 		c.finishSelection(hint, err)
 		return
 	}
@@ -97,7 +98,8 @@ func (a seedAnswers) groupByCluster() map[ClusterID][]keyspace.Address {
 	return groups
 }
 
-// findOnlyCluster returns the seeds' newest hint, which is zero if none has a cluster.
+// findOnlyCluster returns the seeds' newest hint. If none has a cluster, the
+// hint has only the ID of the cluster that claims most of them, or zero.
 func (a seedAnswers) findOnlyCluster() (newest leaderHint, err error) {
 	if groups := a.groupByCluster(); len(groups) > 1 {
 		var descriptions []string
@@ -107,11 +109,15 @@ func (a seedAnswers) findOnlyCluster() (newest leaderHint, err error) {
 		return leaderHint{}, fmt.Errorf("%w: no cluster has most of the servers in --join, which lead to %s; correct --join, or the --join and --data-dir of those servers",
 			ErrWrongCluster, strings.Join(descriptions, " and "))
 	}
+	var servers []probeReply
 	for _, seed := range a.seeds {
 		if r := a.replies[seed]; r.Probe.Membership.ClusterID != 0 && r.Hint.Term >= newest.Term {
 			newest = r.Hint
 		}
+		servers = append(servers, a.replies[seed].Probe)
 	}
+	claim, _ := findMajorityClaim(servers)
+	newest.ClusterID = cmp.Or(newest.ClusterID, claim.ClusterID)
 	return newest, nil
 }
 

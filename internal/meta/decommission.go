@@ -2,6 +2,7 @@ package meta
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,7 +24,8 @@ type DecommissionProgress struct {
 }
 
 // WaitForDecommission succeeds once no group lists the node at address, and no other server may hold a
-// replica that does (recovery.AllowsErasure). Until then it calls onProgress once a second.
+// replica that does (recovery.AllowsErasure). Until then it calls onProgress once a second. It fails
+// with ErrRefused if the decommission is undone.
 func (c *Client) WaitForDecommission(address keyspace.Address, onProgress func(DecommissionProgress), done func(DecommissionProgress, error)) {
 	wait := &decommissionWait{client: c, address: address, onProgress: onProgress, done: done, isConfirmed: map[keyspace.NodeID]bool{}}
 	wait.poll()
@@ -52,6 +54,9 @@ func (w *decommissionWait) poll() {
 		var unconfirmed []NodeStatus
 		for _, node := range status.Nodes {
 			switch {
+			case node.Address == w.address && !node.IsDecommissioning:
+				w.done(DecommissionProgress{}, fmt.Errorf("%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk", ErrRefused, w.address))
+				return
 			case node.Address == w.address:
 				progress.IsLive = node.IsLive
 			case node.IsDecommissioning || w.isConfirmed[node.ID]:
@@ -81,7 +86,11 @@ func (w *decommissionWait) surveyNodes(nodes []NodeStatus, directory recovery.Di
 			default:
 				progress.Outdated = append(progress.Outdated, node.Address)
 			}
-			if openCount--; openCount == 0 {
+			switch openCount--; {
+			case openCount > 0:
+			case len(progress.Silent)+len(progress.Outdated) == 0:
+				w.poll() // The decommission may have been undone during the survey.
+			default:
 				w.finishRound(progress)
 			}
 		})

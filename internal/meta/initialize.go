@@ -135,16 +135,12 @@ func (i *initializer) listSeedServers() (servers []probeReply) {
 	return servers
 }
 
-// checkUnclaimed fails if a cluster lists most of seeds as its nodes, because its gateways could then
+// checkUnclaimed fails if a cluster claims most of seeds, because its gateways could then
 // select the new cluster. A minority may be the reused addresses of dead nodes.
 func checkUnclaimed(seeds []probeReply) error {
-	claimed := map[ClusterID][]keyspace.Address{}
-	for _, seed := range seeds {
-		id := seed.Claim.ClusterID
-		if claimed[id] = append(claimed[id], seed.Node.Address); id != 0 && 2*len(claimed[id]) > len(seeds) {
-			return fmt.Errorf("%w: the empty servers %v are nodes of cluster %s: add %s to their --join, or, to create a new cluster, decommission them there and restart them",
-				ErrUnavailable, claimed[id], id, seed.Claim.Sender)
-		}
+	if claim, addresses := findMajorityClaim(seeds); claim.ClusterID != 0 {
+		return fmt.Errorf("%w: %s has claimed the empty servers %v for cluster %s, which they will join; if that cluster is gone, restart them",
+			ErrUnavailable, claim.Sender, addresses, claim.ClusterID)
 	}
 	return nil
 }

@@ -36,8 +36,8 @@ func (c *Client) checkNextSeed() {
 	})
 }
 
-// contactSilentSeeds searches at the seeds of each node that has no live one. An erased seed
-// then names this server in its probes, so that no second cluster is created there.
+// contactSilentSeeds announces the leader to the seeds of each node that has no live one. A
+// decommissioned seed could not find it otherwise, and an erased one would allow a second cluster.
 func (l *leader) contactSilentSeeds() {
 	isLive := func(address keyspace.Address) bool { return l.isLive(l.sessions[address]) }
 	var seeds []keyspace.Address
@@ -48,6 +48,6 @@ func (l *leader) contactSilentSeeds() {
 	}
 	slices.Sort(seeds)
 	for _, seed := range slices.Compact(seeds) {
-		l.server.config.Network.SendToSeed(seed, transport.ChannelMetaRequest, encode(request{Locate: &locateRequest{IsServer: true}}))
+		l.server.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: l.server.client.locator.getHint(), AnnouncedTo: announcedToSeed}))
 	}
 }

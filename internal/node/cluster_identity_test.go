@@ -102,16 +102,16 @@ func TestInitializeThroughTheOnlySeedAfterItsErasureFindsTheCluster(t *testing.T
 	})
 }
 
-func TestInitializeRefusesADecommissionedSeedThatTheClusterStillJoinsThrough(t *testing.T) {
+func TestInitializeThroughADecommissionedAndErasedSeedFindsTheCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.seeds = c.seeds[:1]
 		c.bootstrap(4)
 		c.decommissionAndStop(c.servers[0])
 		c.RunFor(15 * time.Second)
 		c.restartEmpty(c.servers[0], c.seeds...)
-		_, err := c.initializeThrough(c.seeds...)
-		require.ErrorContains(t, err, "already belong to cluster "+c.getStatus().ClusterID.String())
-		require.Empty(t, c.servers[0].node.Host().GetReplicas())
+		result, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		require.Equal(t, c.getStatus().ClusterID, result.ClusterID)
 	})
 }
 
@@ -124,7 +124,7 @@ func (c *cluster) decommissionAndStop(s *server) {
 	s.Kill()
 }
 
-func TestInitializeRefusesEmptySeedsThatAClusterListsAsItsNodes(t *testing.T) {
+func TestInitializeWaitsForTheClusterThatHasClaimedItsEmptySeeds(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(5)
 		seeds := []keyspace.Address{"server-3", "server-4"}
@@ -135,8 +135,16 @@ func TestInitializeRefusesEmptySeedsThatAClusterListsAsItsNodes(t *testing.T) {
 		for _, s := range c.servers[3:] {
 			c.restartEmpty(s, seeds...)
 		}
+		expected := c.getStatus().ClusterID
+		for _, s := range c.servers[:3] {
+			c.PartitionOneWay([]*simenv.Host{c.servers[3].Host, c.servers[4].Host}, []*simenv.Host{s.Host})
+		}
 		_, err := c.initializeThrough(seeds...)
-		require.ErrorContains(t, err, "[server-3 server-4] are nodes of cluster "+c.getStatus().ClusterID.String())
+		require.ErrorContains(t, err, expected.String())
+		c.Heal()
+		result, err := c.initializeThrough(seeds...)
+		require.NoError(t, err)
+		require.Equal(t, expected, result.ClusterID)
 	})
 }
 
