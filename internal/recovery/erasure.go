@@ -22,7 +22,10 @@ func AllowsErasure(server ServerReport, directory Directory, departed keyspace.A
 	}
 	return !slices.ContainsFunc(server.Replicas, func(report ReplicaReport) bool {
 		known := report.Membership
-		isCurrent := known.Epoch >= epochs[known.ID] && report.Log.Contains(known.Entry) && !slices.Contains(keyspace.ListAddresses(known.Replicas), departed)
+		listsDeparted := func(descriptor keyspace.Descriptor) bool {
+			return descriptor.Epoch >= known.Epoch && slices.Contains(keyspace.ListAddresses(descriptor.Replicas), departed)
+		}
+		isCurrent := known.Epoch >= epochs[known.ID] && report.Log.Contains(known.Entry) && !listsDeparted(known.Descriptor) && !slices.ContainsFunc(report.Pending, listsDeparted)
 		return report.Condition == ConditionUnavailable || report.Condition != ConditionLost && !isCurrent
 	})
 }

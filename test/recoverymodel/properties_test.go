@@ -35,6 +35,9 @@ const (
 	propertyAutomatic
 	// propertyTarget: a group commits again if one server stays dead and another restarts later.
 	propertyTarget
+	// propertyChildRows: R5 also holds for a child whose replica is lost, while its parent's store on that server
+	// has every row. The rules do not provide that (TestKnownBugLostChildIgnoresItsParentsRows).
+	propertyChildRows
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4
 	// damageSafety omits the properties that need two intact copies of every entry.
@@ -46,7 +49,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}

@@ -19,7 +19,7 @@ type recoverFunc func(g *group, running serverSet) bool
 
 // findUnreachable returns the checked reachability properties that the state violates.
 func (m *model) findUnreachable() (violated property) {
-	if m.checked&reachability == 0 {
+	if m.checked&(reachability|propertyChildRows) == 0 {
 		return 0
 	}
 	start, entryCount, maxStopCount := m.state, len(m.entries), m.maxStopCount
@@ -37,9 +37,11 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyTarget, func() bool { return m.checkTarget(dead) })
 	}
 	for running := range m.getServers() + 1 {
-		check(propertyR5, func() bool {
-			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
-		})
+		for _, p := range []property{propertyR5, propertyChildRows} {
+			check(p, func() bool {
+				return running.count() < 2 || !m.hasCompleteMembers(running, p) || m.commitAll(running, m.recoverByCommand)
+			})
+		}
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount
@@ -56,8 +58,8 @@ func (m *model) findNewestKnown(g *group, running serverSet) (newest entryID) {
 	return newest
 }
 
-// hasCompleteMembers is the condition of R5, for every group.
-func (m *model) hasCompleteMembers(running serverSet) bool {
+// hasCompleteMembers is the condition of propertyR5 or propertyChildRows, for every group.
+func (m *model) hasCompleteMembers(running serverSet, p property) bool {
 	return !slices.ContainsFunc(m.getGroups(), func(g *group) bool {
 		// A child that exists needs its first rows, even if only a forced log has committed the split.
 		known := m.findNewestKnown(g, running)
@@ -65,7 +67,7 @@ func (m *model) hasCompleteMembers(running serverSet) bool {
 		for i := range running.all() {
 			holder := g
 			// A lost replica may have acknowledged entries, so the split gives it no store.
-			if g.replicas[i].last == 0 && g.replicas[i].role != roleLost {
+			if g.replicas[i].last == 0 && (g.replicas[i].role != roleLost || p == propertyChildRows) {
 				holder = &m.groups[parentGroup]
 			}
 			isMember := m.hasMember(holder, required, i) && m.hasMember(holder, cmp.Or(known, required), i) && m.hasMember(holder, m.findNewestKnown(holder, running), i)
