@@ -30,6 +30,9 @@ type leader struct {
 	// heartbeats. Silence before it says nothing about a node.
 	observingSince, lastTickAt time.Duration
 
+	// pendingDecommissions counts each node's proposals that have yet to apply.
+	pendingDecommissions map[keyspace.Address]int
+
 	executor    executor
 	collector   collector
 	upgrader    upgrader
@@ -46,6 +49,7 @@ func startLeader(m *machine) *leader {
 		collector: collector{safePoint: m.state.SafePoint},
 		upgrader:  upgrader{versions: m.state.Versions, oldGateways: map[keyspace.Address]gatewayContact{}},
 	}
+	l.pendingDecommissions = map[keyspace.Address]int{}
 	if m.formerLeader != nil {
 		l.continueObservation(m.formerLeader)
 	}
@@ -184,10 +188,20 @@ func (l *leader) decommission(r *decommissionRequest) error {
 	if node == nil {
 		return fmt.Errorf("%w: the cluster has no node at %s", ErrRefused, r.Address)
 	}
-	if remaining := l.state.countActiveNodes() - 1; !r.IsCancel && !node.IsDecommissioning && remaining < placement.ReplicationFactor {
+	remaining := 0
+	for _, other := range l.state.Nodes {
+		if other.Address != r.Address && !other.IsDecommissioning && l.pendingDecommissions[other.Address] == 0 {
+			remaining++
+		}
+	}
+	if !r.IsCancel && !node.IsDecommissioning && remaining < placement.ReplicationFactor {
 		return fmt.Errorf("%w: %d nodes would remain, but a shard needs %d; add a node first", ErrRefused, remaining, placement.ReplicationFactor)
 	}
 	l.propose(command{Decommission: r})
+	if !r.IsCancel {
+		l.pendingDecommissions[r.Address]++
+		l.group.Confirm(func() { l.pendingDecommissions[r.Address]-- })
+	}
 	l.group.Confirm(l.requestPlan)
 	return nil
 }

@@ -35,6 +35,25 @@ func TestWaitFailsOnceTheDecommissionIsUndone(t *testing.T) {
 	}
 }
 
+func TestConcurrentDecommissionsLeaveThreeNodes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(5)
+		var refusals []error
+		for _, s := range c.servers {
+			c.metadata.Decommission(s.Address(), func(err error) {
+				if err != nil {
+					refusals = append(refusals, err)
+				}
+			})
+		}
+		c.RunFor(10 * time.Second)
+		require.Len(t, refusals, 3)
+		for _, err := range refusals {
+			require.ErrorContains(t, err, "2 nodes would remain")
+		}
+	})
+}
+
 func TestDecommissionedSeedsLeadToTheClusterAfterTheirRestart(t *testing.T) {
 	t.Parallel()
 	for name, restartSeed := range map[string]func(*cluster, *server){
