@@ -19,6 +19,9 @@ const (
 	maxLoadWait = time.Millisecond
 	// targetEntrySize starts a round at once.
 	targetEntrySize = 512 << 10
+	// maxEntrySize ends a round in the middle of a task, which may evaluate any number of commands.
+	// An entry exceeds it by at most one command's effects.
+	maxEntrySize = 4 << 20
 )
 
 // barrier holds replies back until everything that their evaluation saw has

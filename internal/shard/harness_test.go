@@ -60,7 +60,7 @@ type harness struct {
 	headers     []kv.ReplyHeader
 	resolutions []resolution
 
-	maxMessageSize int
+	maxMessageSize, maxEntrySize int
 }
 
 // resolution is a call of ResolveLock or RecoverAttempt.
@@ -101,6 +101,7 @@ func (h *harness) Descriptor() keyspace.Descriptor {
 
 func (h *harness) Propose(data []byte) {
 	entry := bytes.Clone(data)
+	h.maxEntrySize = max(h.maxEntrySize, len(entry))
 	h.Confirm(func() {
 		h.appliedIndex++
 		h.machine.Apply(entry)

@@ -20,6 +20,9 @@ func (l *leader) finishEvaluation(r *request, reply kv.Reply) {
 	} else {
 		l.reply(r, reply)
 	}
+	if l.evaluator.EntrySize() >= maxEntrySize {
+		l.flush()
+	}
 }
 
 func (l *leader) startPush() {

@@ -178,6 +178,10 @@ func (c *connection) writeFrames(frames []frame) error {
 	writer := writers.Get().(*bufio.Writer)
 	writer.Reset(c.stream)
 	for _, f := range frames {
+		if len(f.message) > f.channel.getSizeLimit(c.peerVersion) {
+			droppedTooLarge.Inc() // The peer would close the connection.
+			continue
+		}
 		writeFrame(writer, clusterID, f)
 	}
 	err := writer.Flush()

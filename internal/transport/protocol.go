@@ -30,8 +30,11 @@ const (
 	maxAddressSize  = 512
 	frameHeaderSize = 17
 
-	// MaxMessageSize is the largest message that TCP carries.
+	// MaxMessageSize is the largest message that TCP carries to every peer.
 	MaxMessageSize = 64 << 20
+	// maxRaftMessageSize replaces it for ChannelRaft between peers of version 3, because the log
+	// of an earlier version may have a larger entry, without which its shard cannot commit.
+	maxRaftMessageSize = 1 << 30
 
 	// channelIdleClose is the last frame of a connection that closes because it is idle.
 	channelIdleClose Channel = 0xff
@@ -118,6 +121,13 @@ type frame struct {
 	message    []byte
 }
 
+func (c Channel) getSizeLimit(receiverVersion keyspace.ClusterVersion) int {
+	if c == ChannelRaft && receiverVersion >= keyspace.ClusterVersion3 {
+		return maxRaftMessageSize
+	}
+	return MaxMessageSize
+}
+
 func (i incarnation) newFrame() frame {
 	message := binary.LittleEndian.AppendUint64(nil, uint64(i))
 	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint16(message, uint16(keyspace.LatestClusterVersion))}
@@ -156,10 +166,10 @@ func readFrame(reader *bufio.Reader) (f frame, clusterID uint64, err error) {
 		return frame{}, 0, err
 	}
 	expectedChecksum, size := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	if size > MaxMessageSize {
-		return frame{}, 0, fmt.Errorf("%w: it sent a message of %d bytes, the limit is %d", errProtocol, size, MaxMessageSize)
-	}
 	clusterID, f.channel = binary.LittleEndian.Uint64(header[8:]), Channel(header[16])
+	if limit := f.channel.getSizeLimit(keyspace.LatestClusterVersion); size > uint32(limit) {
+		return frame{}, 0, fmt.Errorf("%w: it sent a message of %d bytes, the limit is %d", errProtocol, size, limit)
+	}
 	checksum := crc32.Checksum(header[4:], castagnoli)
 	_, _ = reader.Discard(frameHeaderSize)
 	f.message = make([]byte, size)

@@ -178,9 +178,9 @@ func (t *TCP) Send(to keyspace.Address, channel Channel, message []byte) {
 }
 
 func (t *TCP) sendFrame(to keyspace.Address, f frame) {
-	if len(f.message) > MaxMessageSize {
+	if limit := f.channel.getSizeLimit(keyspace.LatestClusterVersion); len(f.message) > limit {
 		droppedTooLarge.Inc()
-		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(f.message), f.channel, MaxMessageSize))
+		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(f.message), f.channel, limit))
 		return
 	}
 	r := route{peer: to, isBulk: f.channel == ChannelSnapshot && hasListener(to) && hasListener(t.address)}

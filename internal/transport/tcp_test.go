@@ -176,9 +176,17 @@ func TestBlockedConnectionDelaysNoOther(t *testing.T) {
 
 func TestOversizedMessageIsDropped(t *testing.T) {
 	sender, receiver := startPeer(t, Config{}), startServer(t, Config{})
-	sender.Send(receiver.LocalAddress(), ChannelRaft, make([]byte, MaxMessageSize+1))
-	requireDelivery(t, sender, receiver, ChannelRaft)
+	sender.Send(receiver.LocalAddress(), ChannelShardRequest, make([]byte, MaxMessageSize+1))
+	requireDelivery(t, sender, receiver, ChannelShardRequest)
 	require.Empty(t, sender.disconnects)
+}
+
+func TestOversizedRaftEntryOfAnEarlierVersionIsCarried(t *testing.T) {
+	sender, receiver := startServer(t, Config{}), startServer(t, Config{})
+	sizes := make(chan int, 1)
+	receiver.Handle(ChannelRaft, func(_ keyspace.Address, message []byte) { sizes <- len(message) })
+	sender.Send(receiver.LocalAddress(), ChannelRaft, make([]byte, MaxMessageSize+1))
+	require.Equal(t, MaxMessageSize+1, receiveValue(t, sizes))
 }
 
 func TestForeignClusterReachesOnlyMetadataChannels(t *testing.T) {
