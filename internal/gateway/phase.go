@@ -3,12 +3,14 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
@@ -96,33 +98,31 @@ func (p *phaseGuard) completeState(ctx context.Context) error {
 	return nil
 }
 
-// hasTimestamp reports whether a read request has a snapshot, a page token or a cursor.
-func hasTimestamp(request any) bool {
-	snapshot, hasSnapshot := request.(interface{ GetSnapshotTs() uint64 })
-	page, hasPageToken := request.(interface{ GetPageToken() string })
-	changes, hasCursor := request.(interface{ GetChangedAfterTs() uint64 })
-	return hasSnapshot && snapshot.GetSnapshotTs() != 0 || hasPageToken && page.GetPageToken() != "" || hasCursor && changes.GetChangedAfterTs() != 0
+// hasSnapshot reports whether a read request names its snapshot, itself or through a page token.
+func hasSnapshot(request any) bool {
+	snapshot, hasField := request.(interface{ GetSnapshotTs() uint64 })
+	page, isPaged := request.(interface{ GetPageToken() string })
+	return hasField && snapshot.GetSnapshotTs() != 0 || isPaged && page.GetPageToken() != ""
 }
 
 // checkRead returns the error of a read that has ended with response and readError.
 func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readError error) error {
-	if hasTimestamp(request) {
+	if changes, _ := request.(*jorvikv1.ListOrdersRequest); hasSnapshot(request) || changes.GetChangedAfterTs() != 0 {
 		if err := p.completeState(ctx); err != nil {
 			return err
 		}
 	}
-	// Only the response shows the snapshot of a page token.
-	err := cmp.Or(p.checkSnapshot(request), p.checkSnapshot(response), readError)
-	if hasTimestamp(request) {
-		return err
+	if !hasSnapshot(request) {
+		readError = convertFreshReadError(readError)
 	}
-	return convertFreshReadError(err)
+	// Only the response shows the snapshot of a page token.
+	return cmp.Or(p.checkSnapshot(request), p.checkSnapshot(response), readError)
 }
 
 // convertFreshReadError returns the error of a call that chose its own snapshot. OUT_OF_RANGE would
 // blame the request, but only a pause of the gateway can have caused it.
 func convertFreshReadError(err error) error {
-	if status.Code(err) == codes.OutOfRange {
+	if _, isExpired := errors.AsType[order.SnapshotError](err); isExpired {
 		return status.Error(codes.Unavailable, "the fresh snapshot expired during the call; a repeat takes another")
 	}
 	return err

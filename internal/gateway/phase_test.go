@@ -12,10 +12,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
-func TestOnlyARequestWithATimestampIsOutOfRange(t *testing.T) {
+func TestOnlyARequestWithASnapshotIsOutOfRange(t *testing.T) {
 	expired := order.ConvertError(txn.ErrSnapshotOutOfRange)
 	for request, expected := range map[*jorvikv1.ListOrdersRequest]codes.Code{
-		{}: codes.Unavailable, {SnapshotTs: 1 << 62}: codes.OutOfRange, {PageToken: "token"}: codes.OutOfRange, {ChangedAfterTs: 1}: codes.OutOfRange,
+		{}: codes.Unavailable, {SnapshotTs: 1 << 62}: codes.OutOfRange, {PageToken: "token"}: codes.OutOfRange, {ChangedAfterTs: 1}: codes.Unavailable,
 	} {
 		require.Equal(t, expected, status.Code(new(phaseGuard).checkRead(t.Context(), request, nil, expired)), request)
 	}

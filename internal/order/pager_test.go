@@ -118,10 +118,10 @@ func TestPagesListEachAccountOnceWhereverScansEnd(t *testing.T) {
 func TestOldSnapshotsAreHeldAtALimitedRate(t *testing.T) {
 	fixture := &scanFixture{scanDuration: time.Second, drawLength: func(limit int) int { return limit }}
 	service := fixture.newService()
-	for range 85 {
+	for range 25 {
 		service.ListCoupons(&jorvikv1.ListCouponsRequest{}, func(_ *jorvikv1.ListCouponsResponse, err error) { require.NoError(t, err) })
 	}
-	require.Equal(t, []time.Duration{60 * time.Second, 70 * time.Second, 80 * time.Second}, fixture.heldAt)
+	require.Equal(t, []time.Duration{time.Second, 11 * time.Second, 21 * time.Second}, fixture.heldAt)
 }
 
 // Timestamps lead a gateway's clock after a clock jump or a restore.
@@ -135,7 +135,7 @@ func TestSnapshotsAreHeldAtAnyClockOffset(t *testing.T) {
 		}
 		var previous time.Duration
 		for _, heldAt := range append(fixture.heldAt, readDuration) {
-			require.LessOrEqual(t, heldAt-previous, 2*holdMinimumAge+holdInterval, "time without a hold at clock offset %v", offset)
+			require.LessOrEqual(t, heldAt-previous, holdInterval, "time without a hold at clock offset %v", offset)
 			previous = heldAt
 		}
 	}

@@ -77,19 +77,12 @@ func (s *Service) limitScanRows(rowCount int) int {
 	return min(rowCount, cmp.Or(s.MaxScanRows, rowCount))
 }
 
-const (
-	// holdMinimumAge spares short reads a request to the metadata group.
-	holdMinimumAge = time.Minute
-	holdInterval   = 10 * time.Second
-)
+const holdInterval = 10 * time.Second
 
 // holdSnapshot keeps garbage collection behind a snapshot that is still being
-// read (S13). A hold also covers every later snapshot. Timestamps may be far ahead of
-// this clock, so a snapshot that appears to be in the future can be old too.
+// read (S13). A hold also covers every later snapshot. Timestamps may be any
+// distance from this clock, so no snapshot is known to be too recent to need a hold.
 func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
-	if s.Runtime.WallTime().Sub(snapshotTS.Time()).Abs() < holdMinimumAge {
-		return
-	}
 	now := s.Runtime.Now()
 	s.holdMutex.Lock()
 	isCovered := s.heldTS != 0 && s.heldTS <= snapshotTS && now-s.heldAt < holdInterval
@@ -125,13 +118,23 @@ func (s *Service) requireGatewayVersion2(feature string) error {
 // changed anything.
 var ErrOverloaded = status.Error(codes.ResourceExhausted, "overload, or a needed shard has no leader; this send changed nothing")
 
+// SnapshotError is the API's OUT_OF_RANGE for a snapshot that is not retained, or not reached yet.
+type SnapshotError struct{ cause error }
+
+// GRPCStatus implements the interface of status.FromError.
+func (e SnapshotError) GRPCStatus() *status.Status {
+	return status.New(codes.OutOfRange, "snapshot_ts: "+e.cause.Error())
+}
+
+func (e SnapshotError) Error() string { return e.GRPCStatus().String() }
+
 // ConvertError returns the API's error for an error of a lower layer.
 func ConvertError(err error) error {
 	switch {
 	case errors.Is(err, txn.ErrOverloaded):
 		return ErrOverloaded
 	case errors.Is(err, txn.ErrSnapshotOutOfRange), errors.Is(err, meta.ErrSnapshotExpired):
-		return status.Error(codes.OutOfRange, "snapshot_ts: "+err.Error())
+		return SnapshotError{err}
 	case errors.Is(err, kv.ErrInvalidCommand): // Validation has missed it, and a retry would not help.
 		return status.Error(codes.Internal, err.Error())
 	default:
