@@ -8,6 +8,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"log"
 	"math"
@@ -29,9 +30,15 @@ func main() {
 	if maxTimeout := math.MaxUint32 * time.Millisecond; *paymentTimeout < 0 || *paymentTimeout > maxTimeout {
 		log.Fatalf("--payment-timeout is %v, expected 0 to %v", *paymentTimeout, maxTimeout)
 	}
-	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath))
+	// A client stays with one cluster, so a restored copy needs a new one.
+	for ; ; time.Sleep(time.Second) {
+		if err := serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath); !errors.Is(err, http.ErrServerClosed) {
+			log.Fatal(err)
+		}
+	}
 }
 
+// serveCheckout returns http.ErrServerClosed once the gateways serve another cluster.
 func serveCheckout(addresses []string, listenAddress string, paymentTimeout time.Duration, cursorPath string) error {
 	// One client serves all requests, so that it can batch their orders. Timeout is how long a shopper
 	// waits before the page says "pending".
@@ -40,6 +47,7 @@ func serveCheckout(addresses []string, listenAddress string, paymentTimeout time
 		return err
 	}
 	defer store.Close()
+	server := &http.Server{Addr: listenAddress, Handler: newHandler(store, paymentTimeout), ReadTimeout: 10 * time.Second}
 	go func() {
 		for ; ; time.Sleep(time.Second) {
 			err := fulfilOrders(context.Background(), store, cursorPath, func(order *jorvikv1.Order) error {
@@ -47,9 +55,12 @@ func serveCheckout(addresses []string, listenAddress string, paymentTimeout time
 				return nil
 			})
 			log.Printf("fulfilment stopped, and will resume: %v", err)
+			if errors.Is(err, client.ErrClusterMismatch) {
+				_ = server.Close() // It returns only the error of a listener.
+				return
+			}
 		}
 	}()
 	log.Printf("listening on %s", listenAddress)
-	server := &http.Server{Addr: listenAddress, Handler: newHandler(store, paymentTimeout), ReadTimeout: 10 * time.Second}
 	return server.ListenAndServe()
 }

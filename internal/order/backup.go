@@ -84,7 +84,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 func (s *Service) checkRestoring(done func(error)) {
 	s.GetClusterState(func(state ClusterState, err error) {
 		if state.Phase == PhaseOpen {
-			err = status.Error(codes.FailedPrecondition, "an earlier restore of this backup has finished; to return to the backup, restore it into a new cluster")
+			err = status.Error(codes.FailedPrecondition, "an earlier restore of this backup has finished, and the cluster serves calls; to undo later changes, restore it into a new cluster")
 		}
 		done(err)
 	})

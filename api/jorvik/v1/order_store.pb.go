@@ -1955,7 +1955,7 @@ type ReadSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 takes a fresh snapshot, which includes every acknowledged commit. A timestamp that the oracle
 	// has not reached, or one older than the retention window, gives OUT_OF_RANGE. So does one before
-	// the end of a restore, except the backup's own.
+	// the end of a restore or from the backup's source, except the backup's own.
 	SnapshotTs    uint64     `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	ItemIds       []string   `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
 	ShopperIds    []string   `protobuf:"bytes,3,rep,name=shopper_ids,json=shopperIds,proto3" json:"shopper_ids,omitempty"`
@@ -2516,7 +2516,8 @@ func (x *ListOrdersResponse) GetNextPageToken() string {
 type WatchOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A resolved_ts or a snapshot_ts of any age, or 0 for all orders. One that the oracle has not reached
-	// gives OUT_OF_RANGE. So does one before the end of a restore, except the backup's own.
+	// gives OUT_OF_RANGE. So does one before the end of a restore or from the backup's source, except the
+	// backup's own.
 	AfterTs        uint64 `protobuf:"varint,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
 	PartitionIndex uint32 `protobuf:"varint,2,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest.
 	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`

@@ -77,7 +77,7 @@ type OrderServiceClient interface {
 	BatchCaptureOrders(ctx context.Context, in *BatchCaptureOrdersRequest, opts ...grpc.CallOption) (*BatchCaptureOrdersResponse, error)
 	BatchCancelOrders(ctx context.Context, in *BatchCancelOrdersRequest, opts ...grpc.CallOption) (*BatchCancelOrdersResponse, error)
 	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
-	// A failure is final for its request_id. The coupon stays redeemed.
+	// NOT_FOUND and FAILED_PRECONDITION are final for its request_id. The coupon stays redeemed.
 	RefundOrder(ctx context.Context, in *RefundOrderRequest, opts ...grpc.CallOption) (*RefundOrderResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
@@ -290,7 +290,7 @@ type OrderServiceServer interface {
 	BatchCaptureOrders(context.Context, *BatchCaptureOrdersRequest) (*BatchCaptureOrdersResponse, error)
 	BatchCancelOrders(context.Context, *BatchCancelOrdersRequest) (*BatchCancelOrdersResponse, error)
 	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
-	// A failure is final for its request_id. The coupon stays redeemed.
+	// NOT_FOUND and FAILED_PRECONDITION are final for its request_id. The coupon stays redeemed.
 	RefundOrder(context.Context, *RefundOrderRequest) (*RefundOrderResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
