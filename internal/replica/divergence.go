@@ -103,7 +103,10 @@ func (r *replica) superviseDivergence(d *divergence) {
 	case r.host.hasTimedOut(d.lastReportTick):
 		r.forgetDivergence(d)
 	case slices.Contains(r.divergences, d):
-		r.sendRejoinRequests([]keyspace.Replica{d.peer})
+		// A running replica forgets a lower epoch, whose tombstone would otherwise shut out a later replica on that server.
+		if r.isBlockedBy(d) {
+			r.sendRejoinRequests([]keyspace.Replica{d.peer})
+		}
 		r.loop.After(r.config.HeartbeatInterval, func() { r.superviseDivergence(d) })
 	}
 }
@@ -113,12 +116,14 @@ func (r *replica) forgetDivergence(d *divergence) {
 	r.scheduleFlush()
 }
 
+// isBlockedBy is true at any epoch for a replica that has yet to rejoin.
+func (r *replica) isBlockedBy(d *divergence) bool { return d.isBlocking || r.node == nil }
+
 // checkDivergences returns an error that wraps recovery.ErrDiverged if a peer keeps this replica from leading.
 func (r *replica) checkDivergences() error {
 	var addresses []keyspace.Address
 	for _, d := range r.divergences {
-		// A replica that has yet to rejoin waits for the peer at any epoch.
-		if d.isBlocking || r.node == nil {
+		if r.isBlockedBy(d) {
 			addresses = append(addresses, d.peer.Address)
 		}
 	}

@@ -393,3 +393,19 @@ func TestCopyFromThePeriodWithOneVoterCatchesUp(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	c.waitForConvergence()
 }
+
+// Node 0's tombstone keeps answering for the replica that the copy has removed.
+func TestTombstoneOfAnotherHistoryDoesNotBlockItsSuccessor(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	n := c.nodes[0]
+	copies := c.fork(func() { c.changeMember(Remove, n) })
+	for range 2 {
+		c.changeMember(Demote, n)
+		c.changeMember(Promote, n)
+	}
+	n.restartOn(copies[0])
+	c.RunFor(time.Second)
+	c.changeMember(Remove, n)
+	c.addVoter(n)
+	c.waitForConvergence()
+}
