@@ -26,12 +26,13 @@ announced splits, surveys, and the directory's descriptors.
   now blocks nobody, and is dropped when the leader contradicts it.
 - An idle shard's history is a prefix of the copy's, so it took the copy's commits. Its leader now commits an entry first, and without a leader the servers compare their other shards first.
 - Refusing every split from a later term than the leader's starved a grandchild. The leader's membership now settles that.
+- A leader kept asking the copy's tombstone, and so dropped every message of the replica that replaced it.
 - A sole voter's old copy skipped terms too, and would have outranked the real leader in routes. A sole voter skips none.
 
 **Cost.** Shards stop while such a server runs. A disk with commits that `--accept-loss` gave up is no longer rebuilt without an operator. A removed replica
 frees its space only once it reaches a member with a leader. State records, tombstones and membership messages grow by about 6 bytes a term. Terms have up to
 five bytes, so the term after an accepted loss rises by 2^28 instead of 2^20, and so do later shard IDs. The three cases that stay undetected are in the manual.
 
-**Tests.** `internal/replica/divergence_test.go`, `internal/recovery/history_test.go`, `TestServerOnDivergedCopy` in `test/sim`. `test/recoverymodel` has one history per group,
-and does not cover this rule. The case "no peer left" of `TestReplicaRemovedWhileAbsentDeletesItself` required a deletion on the directory's word while the node
+**Tests.** `internal/replica/divergence_test.go`, `internal/recovery/history_test.go`, `TestServerOnDivergedCopy` in `test/sim`. `test/recoverymodel` checks that no histories diverge within R1, and that two old
+disks do. It has no copy that has run. The case "no peer left" of `TestReplicaRemovedWhileAbsentDeletesItself` required a deletion on the directory's word while the node
 was cut off from every member. It now stops all former peers for good, and requires the deletion through the new members.

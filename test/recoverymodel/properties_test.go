@@ -38,8 +38,10 @@ const (
 	// propertyChildRows: R5 also holds for a child whose replica is lost, while its parent's store on that server
 	// has every row. The rules do not provide that (TestKnownBugLostChildIgnoresItsParentsRows).
 	propertyChildRows
+	// propertyOneHistory: no two replicas have diverged, so S28 makes no group wait.
+	propertyOneHistory
 
-	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4
+	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
 	damageSafety = propertyNoPanic | propertyR1 | propertyR2 | propertyR3 | propertyR4
 	// upgradeSafety is what a cluster without a disk fault keeps during an upgrade.
@@ -49,7 +51,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows", "one history"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
@@ -150,6 +152,9 @@ func (m *model) findViolations() property {
 		}
 		if g.acknowledged != 0 && (holders == 0 || faulty == 0 && (holders&m.get(g.acknowledged).voters).count() < 2) {
 			violated |= propertyRedundancy
+		}
+		if m.checked&propertyOneHistory != 0 && m.hasDivergedReplicas(g) {
+			violated |= propertyOneHistory
 		}
 	}
 	return violated & m.checked

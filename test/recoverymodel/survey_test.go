@@ -101,7 +101,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
-		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range,
+		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
 }
 
