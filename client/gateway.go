@@ -38,6 +38,8 @@ type gateway struct {
 	needsTrials  atomic.Bool  // The gateway is slow, and may have recovered.
 	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
 	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
+	// silentSince is the start of the first health check that has failed since the last response, or nil.
+	silentSince atomic.Pointer[time.Time]
 
 	latencies latencyMeter
 
@@ -111,6 +113,9 @@ func (g *gateway) monitorHealth() {
 	interval := g.client.config.FailoverTimeout / 8
 	for sleep(g.client.lifetime, interval) {
 		hasResponded := g.hasResponded.Swap(false)
+		if hasResponded {
+			g.silentSince.Store(nil)
+		}
 		if !g.isAvailable.Load() || g.isSlow.Load() || (!hasResponded && g.requestCount.Load() > 0) {
 			g.checkHealth(g.client.config.FailoverTimeout - 2*interval)
 		}
@@ -121,7 +126,13 @@ func (g *gateway) checkHealth(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(g.client.lifetime, timeout)
 	defer cancel()
 	var header metadata.MD
+	startTime := time.Now()
 	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
+	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+		g.silentSince.CompareAndSwap(nil, &startTime)
+	} else {
+		g.silentSince.Store(nil)
+	}
 	switch status.Code(err) {
 	case codes.OK:
 		g.isAvailable.Store(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING && !g.client.pin.IsForeign(header))
@@ -130,6 +141,7 @@ func (g *gateway) checkHealth(timeout time.Duration) {
 		g.isAvailable.Store(false)
 	case codes.DeadlineExceeded:
 		if g.hasResponded.Load() {
+			g.silentSince.Store(nil)
 			return
 		}
 		g.isAvailable.Store(false)

@@ -36,7 +36,7 @@ func (g *gateway) checkHoldTimeoutSupport() error {
 	ctx, cancel := context.WithTimeout(g.getSession(), g.client.config.Timeout)
 	defer cancel()
 	_, err := jorvikv1.NewOrderServiceClient(g.connection).RefundOrder(ctx, &jorvikv1.RefundOrderRequest{})
-	switch err = g.convertClusterRefusal(err); {
+	switch err = g.convertError(err); {
 	case status.Code(err) == codes.Unimplemented:
 		return newOldGatewayError("hold_timeout_ms")
 	case status.Code(err) == codes.InvalidArgument && !errors.Is(err, ErrClusterMismatch):

@@ -210,7 +210,7 @@ func (s *orderStream) releaseOrders(removedCount int) {
 func (s *orderStream) close(cause error, responseCount int) {
 	s.cancel()
 	_, isClusterRefusal := clusterpin.ParseRefusal(cause)
-	cause = s.gateway.convertClusterRefusal(cause)
+	cause = s.gateway.convertError(cause)
 	code := status.Code(cause)
 	if errors.Is(cause, io.EOF) || code == codes.Canceled {
 		code = codes.Unavailable

@@ -3,13 +3,28 @@ package client
 import (
 	"container/heap"
 	"math/rand/v2"
+	"regexp"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/flow"
 )
+
+// brokenStreamPattern matches gRPC's own errors for a stream that ended without a status, as when a proxy
+// loses its gateway. Only their messages tell them from a gateway's answers with the same codes.
+var brokenStreamPattern = regexp.MustCompile(`^(server closed the stream without sending trailers|stream terminated by RST_STREAM|unexpected EOF$)`)
+
+// convertError returns the error of a send to g, with the code that says what is known of its effect.
+func (g *gateway) convertError(err error) error {
+	failure := status.Convert(err)
+	if code := failure.Code(); code != codes.DeadlineExceeded && code != codes.Canceled && brokenStreamPattern.MatchString(failure.Message()) {
+		return status.Errorf(codes.Unavailable, "gateway %s: %s", g.address, failure.Message())
+	}
+	return g.convertClusterRefusal(err)
+}
 
 // isRefusal reports whether a request that failed with code had no effect.
 func isRefusal(code codes.Code) bool {

@@ -130,5 +130,5 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	} else if status.Code(err) == codes.Unavailable {
 		g.isAvailable.Store(false)
 	}
-	return g.convertClusterRefusal(err)
+	return g.convertError(err)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -61,9 +62,10 @@ type watchOpener[Response any] func(context.Context, *gateway) (receive func() (
 
 // runWatch opens a new stream after each failure. It returns nil once consume has returned false.
 func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Response], consume func(*Response) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.lifetime, cancel)()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.lifetime, func() { cancel(nil) })()
+	go c.cancelAfterOutage(ctx, cancel)
 	var gateway *gateway
 	var deadline time.Time
 	for failureCount := 0; ; {
@@ -75,7 +77,7 @@ func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Res
 		if failureCount == 0 { // A healthy stream may have been silent for long.
 			deadline = time.Now().Add(c.config.Timeout)
 		}
-		if err == nil || ctx.Err() == nil && (!c.canRetry(status.Code(err), 1) || time.Now().After(deadline)) {
+		if err == nil || ctx.Err() == nil && c.lifetime.Err() == nil && (!c.canRetry(status.Code(err), 1) || time.Now().After(deadline)) {
 			return err
 		}
 		failureCount++
@@ -83,8 +85,27 @@ func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Res
 		if c.lifetime.Err() != nil {
 			return ErrClosed
 		}
+		if errors.Is(context.Cause(ctx), errNoGatewayResponds) {
+			return errNoGatewayResponds
+		}
 		if !isActive {
 			return ctx.Err()
+		}
+	}
+}
+
+var errNoGatewayResponds = status.Error(codes.Unavailable, "no gateway has responded within Config.Timeout")
+
+// cancelAfterOutage ends a watch whose stream stays open, or does not open, on a gateway that has stopped responding.
+func (c *Client) cancelAfterOutage(ctx context.Context, cancel context.CancelCauseFunc) {
+	for delay := c.config.Timeout; sleep(ctx, delay); {
+		outage := c.config.Timeout
+		for _, gateway := range c.gateways {
+			outage = min(outage, time.Since(*cmp.Or(gateway.silentSince.Load(), new(time.Now()))))
+		}
+		// A health check in progress may yet show that an outage has begun.
+		if delay = min(c.config.Timeout-outage, c.config.FailoverTimeout); delay == 0 {
+			cancel(errNoGatewayResponds)
 		}
 	}
 }
@@ -98,14 +119,21 @@ func receiveResponses[Response any](ctx context.Context, g *gateway, open watchO
 	receive, err := open(ctx, g)
 	for err == nil {
 		var response *Response
-		if response, err = receive(); err == nil {
-			if g.hasResponded.Store(true); !consume(response) {
-				return nil
-			}
+		startTime := time.Now()
+		if response, err = receive(); err != nil {
+			break
 		}
+		// gRPC buffers responses, so only one that had to be awaited shows that the gateway still runs.
+		if time.Since(startTime) > g.client.config.FailoverTimeout/32 {
+			g.hasResponded.Store(true)
+		}
+		if !consume(response) {
+			return nil
+		}
+		err = status.FromContextError(cmp.Or(ctx.Err(), g.client.lifetime.Err())).Err()
 	}
 	if errors.Is(err, io.EOF) {
 		return status.Errorf(codes.Unavailable, "the gateway at %s ended the stream", g.address)
 	}
-	return g.convertClusterRefusal(err)
+	return g.convertError(err)
 }

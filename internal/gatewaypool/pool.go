@@ -4,6 +4,7 @@
 package gatewaypool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type Gateway struct {
 type Pool struct {
 	all  []*Gateway
 	next atomic.Uint32
+	// timeout bounds a call with its retries.
+	timeout time.Duration
 }
 
 // Dial opens at least connectionCount connections, the same number to each address.
@@ -49,7 +52,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	if err := config.CheckTokenTransport(); err != nil {
 		return nil, err
 	}
-	pool, pin := &Pool{}, clusterpin.New(surveyTimeout)
+	pool, pin := &Pool{timeout: cmp.Or(config.Timeout, retryTimeout)}, clusterpin.New(surveyTimeout)
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
 			connection, err := pin.Dial(address, config.GetDialOptions()...)
@@ -98,14 +101,14 @@ func (p *Pool) IsReachable() bool { return p.FindReady(0).connection.GetState() 
 func (p *Pool) Pick() *Gateway { return p.FindReady(int(p.next.Add(1) & 0xffffff)) }
 
 // Retry repeats an idempotent call, on the gateways in rotation, until it gives a definite result
-// or retryTimeout has elapsed.
+// or client.Config.Timeout, by default retryTimeout, has elapsed.
 func (p *Pool) Retry(ctx context.Context, call func(context.Context, *Gateway) error) error {
-	deadline, gateway := time.Now().Add(retryTimeout), p.Pick()
+	deadline, gateway := time.Now().Add(p.timeout), p.Pick()
 	for delay := 5 * time.Millisecond; ; delay = min(2*delay, 500*time.Millisecond) {
-		callContext, cancel := context.WithTimeout(ctx, CallTimeout)
+		callContext, cancel := context.WithTimeout(ctx, min(CallTimeout, time.Until(deadline)))
 		err := call(callContext, gateway)
 		cancel()
-		if !IsTransient(status.Code(err)) || time.Now().After(deadline) {
+		if !IsTransient(status.Code(err)) || time.Until(deadline) <= delay {
 			return err
 		}
 		if !Sleep(ctx, delay) {
