@@ -2,17 +2,17 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"html"
-	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/localcluster"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
@@ -43,10 +43,6 @@ func TestTrafficReportRanksItemsAndEstimatesLatency(t *testing.T) {
 }
 
 func TestStatusPageInBrowser(t *testing.T) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
 	f := startFixture(t)
 	const itemID = `<b id=injected>bold</b> & more`
 	f.createAccount("alice", 1000)
@@ -66,22 +62,39 @@ func TestStatusPageInBrowser(t *testing.T) {
 	}()
 	waitUntil(t, func() bool { return len(f.gateway.traffic.getReport().HotItems) > 0 })
 
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom", f.baseURL,
+	page := startBrowser(t)
+	page.runAction(chromedp.EmulateViewport(390, 800))
+	page.runAction(chromedp.Navigate(f.baseURL))
+	content := page.waitForContent(html.EscapeString(itemID), "9,007,199,254,740,993", `<path class="committed"`, ">healthy<", string(f.gateway.config.Seeds[0]))
+	require.NotContains(t, content, `id="injected"`)
+	require.Contains(t, page.evaluateText(`document.querySelector(".summary").innerText`), "Committed per second\nthis gateway, with repeats")
+	require.Equal(t, "true true", page.evaluateText(`(document.documentElement.scrollWidth <= 390) + " " + (document.querySelector("#items td").clientWidth > 100)`),
+		"the page fits a narrow screen, and IDs stay readable")
+}
+
+func TestStatusPageShowsNoFiguresWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	binary, err := localcluster.BuildBinary(t.TempDir())
+	require.NoError(t, err)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), Binary: binary, NodeCount: 3, GatewayFlags: []string{"--drain-delay=0"}})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	page.runAction(chromedp.Navigate(cluster.GetURL(cluster.Gateways()[0], "/")))
+	page.waitForContent(">3 / 3<")
+	require.NoError(t, errors.Join(cluster.Kill("server-1"), cluster.Kill("server-2")))
+	page.waitForContent(">unavailable<", "the metadata group has no reachable leader")
+	require.Equal(t, "––––", page.evaluateText(`[...document.querySelectorAll("#live-nodes, #available-shards, #lock-count, #oldest-lock, #nodes, #shards")].map((e) => e.textContent).join("")`))
+	require.NoError(t, errors.Join(cluster.Restart("server-1"), cluster.Restart("server-2")))
+	page.waitForContent(">3 / 3<")
+}
+
+func TestLatencyEstimateIsCloseToEqualLatencies(t *testing.T) {
+	for latency := 0.02; latency < 20; latency *= 1.1 {
+		var counts trafficCounts
+		bucket, _ := slices.BinarySearch(latencyBounds[:], latency)
+		counts.latencies[bucket] = 20
+		require.InEpsilon(t, 1000*latency, counts.estimateQuantile(0.5), 0.25)
+		require.InEpsilon(t, 1000*latency, counts.estimateQuantile(0.99), 0.5)
 	}
-	if os.Geteuid() == 0 {
-		arguments = slices.Insert(arguments, 0, "--no-sandbox") // Chromium refuses to start as root without it.
-	}
-	var page string
-	// On a loaded machine a shard can miss the status call's timeout.
-	for isComplete := false; !isComplete; isComplete = !strings.Contains(page, "shards did not answer") {
-		output, err := exec.CommandContext(ctx, browser, arguments...).Output()
-		require.NoError(t, err)
-		page = string(output)
-	}
-	for _, expected := range []string{html.EscapeString(itemID), "9,007,199,254,740,993", `<path class="committed"`, ">healthy<", string(f.gateway.config.Seeds[0])} {
-		require.Contains(t, page, expected)
-	}
-	require.NotContains(t, page, `id="injected"`)
 }

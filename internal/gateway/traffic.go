@@ -40,7 +40,10 @@ const (
 var resultKindNames = [resultKindCount]string{"committed", "rejected", "aborted", "unknown", "refused", "invalid"}
 
 // latencyBounds are the upper bounds of the latency buckets, in seconds.
-var latencyBounds = [...]float64{.001, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .06, .08, .1, .15, .2, .3, .5, 1, 2.5, 5, 10, 20}
+var latencyBounds = [...]float64{
+	.001, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .06, .08,
+	.1, .12, .15, .2, .25, .3, .4, .5, .6, .8, 1, 1.2, 1.5, 2, 2.5, 3, 4, 5, 6, 8, 10, 12, 15, 20,
+}
 
 type trafficCounts struct {
 	results        [resultKindCount]uint64

@@ -3,7 +3,8 @@
 const OUTCOMES = ["committed", "rejected", "refused", "unknown", "aborted", "invalid"];
 const MIN_PLOT_SPAN_MS = 30_000;
 const MAX_SHARD_ROW_COUNT = 200;
-const REQUEST_TIMEOUT_MS = 5000;
+// It exceeds the gateway's own timeout, whose error names the cause.
+const REQUEST_TIMEOUT_MS = 8000;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (value) => (typeof value === "string" ? BigInt(value) : Math.round(value)).toLocaleString("en-US");
@@ -22,15 +23,23 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
+class LoginError extends Error {}
+
 async function fetchJSON(path, body) {
   // A relative URL would inherit credentials in the page's URL, which fetch refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
+    // The gateway then omits the challenge for which the browser would open a login dialog.
+    headers: { "X-Requested-With": "fetch" },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? `the gateway gave no answer within ${REQUEST_TIMEOUT_MS / 1000} s` : "the gateway is unreachable");
   });
-  const result = await response.json();
-  if (!response.ok) throw new Error(result.message);
+  const result = await response.json().catch(() => {
+    throw new Error(`the gateway's address gave HTTP ${response.status} without a complete JSON body`);
+  });
+  if (!response.ok) throw new ([401, 403].includes(response.status) ? LoginError : Error)(result.message);
   return result;
 }
 
@@ -91,10 +100,14 @@ function renderPlot(name, samples, series, formatValue) {
     createElement("li", `${seriesName} ${formatValue(getValue(samples.at(-1)))}`, seriesName)));
 }
 
+// hotItems is null while the traffic figures are unavailable.
 let hotItems = [];
 
 async function refreshTraffic() {
-  const { samples, hot_items: items } = await fetchJSON("traffic.json");
+  const { samples, hot_items: items } = await fetchJSON("traffic.json").catch((error) => {
+    hotItems = null;
+    throw error;
+  });
   hotItems = items;
   if (!samples.length) return;
   const formatLatency = (value) => (value ? formatMilliseconds(value) : "–");
@@ -106,6 +119,7 @@ async function refreshTraffic() {
 
 async function refreshItems() {
   const items = hotItems;
+  if (!items) return clearFigures("item");
   const snapshot = items.length ? await fetchJSON("v1/snapshot:read", { item_ids: items.map((item) => item.item_id) }) : { items: [] };
   const stockByID = new Map(snapshot.items.map((item) => [item.item_id, item]));
   const formatField = (item, field) => (stockByID.has(item.item_id) ? formatCount(stockByID.get(item.item_id)[field]) : "not found");
@@ -148,25 +162,51 @@ async function refreshCluster() {
     ["Locks", (shard) => (shard.error ? "–" : formatCount(shard.lock_count)), "number"],
     ["Oldest lock", (shard) => (shard.lock_count === "0" ? "–" : formatMilliseconds(Number(shard.oldest_lock_age_ms))), "number"],
   ], { isBad: (shard) => shard.error });
-  return cluster.warnings;
+  return { warnings: cluster.warnings, isAvailable: shards.some((shard) => !shard.error) };
 }
 
-const warningsBySource = new Map();
+function clearFigures(source) {
+  for (const element of document.querySelectorAll(`[data-source="${source}"]`)) element.textContent = element.tagName === "DD" ? "–" : "";
+}
+
+function renderHealth(state, warnings) {
+  Object.assign(getElement("health"), { textContent: state, className: `badge ${{ healthy: "good", connecting: "" }[state] ?? "bad"}` });
+  getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", warning)));
+}
+
+const resultsBySource = new Map();
+let wasTokenAccepted = false;
+let isTokenRefused = false;
+
+function renderResults() {
+  const warnings = [...resultsBySource.values()].flatMap((result) => result?.warnings ?? []);
+  const cluster = resultsBySource.get("cluster");
+  if (!cluster) renderHealth("connecting", warnings);
+  else if (!cluster.isAvailable) renderHealth("unavailable", warnings);
+  else renderHealth(warnings.length ? "degraded" : "healthy", warnings);
+}
+
+// Reloading makes the browser ask for a token once.
+function requestLogin(error) {
+  if (isTokenRefused) return;
+  isTokenRefused = true;
+  for (const source of resultsBySource.keys()) clearFigures(source);
+  renderHealth("logged out", [`Reload the page to log in again: ${error.message}`]);
+  if (wasTokenAccepted) location.reload();
+}
 
 // Each source refreshes on its own, so the plots continue while the cluster does not answer.
 async function pollSource(source, refresh, intervalMilliseconds) {
-  for (;;) {
-    warningsBySource.set(source, await refresh().then(
-      (warnings) => warnings ?? [],
-      (error) => [`The ${source} figures are out of date: ${error.message}`],
-    ));
-    const warnings = [...warningsBySource.values()].flat();
-    getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", warning)));
-    if (warningsBySource.has("cluster")) {
-      Object.assign(getElement("health"), warnings.length
-        ? { textContent: "degraded", className: "badge bad" }
-        : { textContent: "healthy", className: "badge good" });
+  while (!isTokenRefused) {
+    try {
+      resultsBySource.set(source, await refresh());
+      wasTokenAccepted ||= source !== "item"; // Without hot items, that source sends no request.
+    } catch (error) {
+      if (error instanceof LoginError) requestLogin(error);
+      clearFigures(source);
+      resultsBySource.set(source, { warnings: [`The ${source} figures are unavailable: ${error.message}`], isAvailable: false });
     }
+    if (!isTokenRefused) renderResults();
     await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
   }
 }
