@@ -1,7 +1,12 @@
 # Prometheus alert rules for one cluster. Free disk space is not among them: alert on it
 # from the node exporter.
+#
+# A sale lasts ten minutes, so each group has its own interval, and a lasting fault fires within that time.
+# A counter may rise before a process's first scrape, where increase() misses it. A rule for one
+# event therefore also fires for any count of a process that has started in the last ten minutes.
 groups:
   - name: jorvik-availability
+    interval: 5s
     rules:
       - alert: JorvikProcessDown
         expr: up{job="jorvik"} == 0
@@ -42,22 +47,25 @@ groups:
           summary: "The link from {{ $labels.instance }} to {{ $labels.server }} is slow or broken, so its requests go through another server."
       - alert: JorvikMajorityInOneZone
         expr: max(jorvik_meta_single_zone_shards) > 0
-        for: 10m
+        for: 5m30s
         labels: {severity: warning}
         annotations:
           summary: "The loss of one zone would stop {{ $value }} shards. jorvik status names the zone; keep live servers in three zones."
       - alert: JorvikForcedRecovery
-        expr: increase(jorvik_rare_path_total{path="recovery_membership_forced"}[10m]) > 0
+        expr: >
+          increase(jorvik_rare_path_total{path="recovery_membership_forced"}[10m]) > 0
+          or jorvik_rare_path_total{path="recovery_membership_forced"} > 0 and on (job, instance) time() - process_start_time_seconds < 600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} recovered a shard whose other voters were lost or damaged. Its log names them; check their disks."
       - alert: JorvikFrequentElections
         expr: increase(jorvik_replica_elections_won_total[5m]) > 20
-        for: 10m
+        for: 5m30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps winning elections. Look for CPU starvation, packet loss or disk stalls."
   - name: jorvik-orders
+    interval: 5s
     rules:
       - alert: JorvikUnknownOutcomes
         expr: sum(rate(jorvik_gateway_orders_total{outcome="unknown"}[1m])) > 0
@@ -78,10 +86,13 @@ groups:
         annotations:
           summary: "The p99 latency of orders is {{ $value | humanizeDuration }}."
   - name: jorvik-storage
+    interval: 5s
     rules:
       - alert: JorvikGarbageCollectionStalled
-        # The gauge is 0 until the first collection.
-        expr: time() - max(jorvik_meta_safe_point_timestamp_seconds > 0) > 3600
+        # The gauge is 0 until the first collection. The start of the oldest server then stands in for it.
+        expr: >
+          time() - (max(jorvik_meta_safe_point_timestamp_seconds > 0)
+          or min(process_start_time_seconds and on (job, instance) jorvik_meta_safe_point_timestamp_seconds)) > 3600
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -102,25 +113,29 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and an order waits for two in sequence."
+          summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every order waits for one."
       - alert: JorvikStoreFailure
-        expr: increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_rare_path_total{path="replica_lost"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
+        expr: >
+          increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_rare_path_total{path="replica_lost"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
+          or (jorvik_rare_path_total{path="replica_store_failure"} or jorvik_rare_path_total{path="replica_lost"} or jorvik_storage_merge_failures_total) > 0
+          and on (job, instance) time() - process_start_time_seconds < 600
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} met an I/O error or corrupt data. Read its log and check its disk."
       - alert: JorvikWriteStalls
         expr: increase(jorvik_storage_write_stalls_total[5m]) > 0
-        for: 10m
+        for: 5m30s
         labels: {severity: warning}
         annotations:
           summary: "Checkpoints on {{ $labels.instance }} wait for merges. Its disk is too slow for the load."
       - alert: JorvikGarbageCollectionFailing
-        expr: sum(increase(jorvik_meta_failed_garbage_collections_total[15m])) > 0
-        for: 30m
+        expr: sum(increase(jorvik_meta_failed_garbage_collections_total[15m])) > 0 and sum(increase(jorvik_meta_failed_garbage_collections_total[30m])) > 2.5
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Old versions are not being dropped, so disk use grows faster than the orders kept."
   - name: jorvik-processes
+    interval: 5s
     rules:
       - alert: JorvikMemoryOverBudget
         expr: process_resident_memory_bytes{job="jorvik"} > 1.25 * jorvik_memory_budget_bytes
@@ -136,7 +151,7 @@ groups:
           summary: "{{ $labels.instance }} drops messages for a peer that does not keep up."
       - alert: JorvikPeersRefused
         expr: increase(jorvik_transport_refusals_total[5m]) > 0
-        for: 10m
+        for: 5m30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses a peer. Its log gives the peer and the reason."

@@ -11,8 +11,9 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/jorvik/certs/ca.crt
+    # Each name must be a --host of that machine's certificate.
     static_configs:
-      - targets: [db1.example.com:7403, db2.example.com:7403, db3.example.com:7403]
+      - targets: [db1:7403, db2:7403, db3:7403]
         labels: {role: server}
-      - targets: [db1.example.com:7401, db2.example.com:7401, db3.example.com:7401]
+      - targets: [db1:7401, db2:7401, db3:7401]
         labels: {role: gateway}

@@ -1,0 +1,125 @@
+package deploy
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/prerequisite"
+)
+
+// Values have promtool's notation, with one sample every 5 s. Time starts at 0.
+const (
+	constantOne = "1+0x1000"
+	increasing  = "0+1x1000"
+)
+
+// inputSeries maps the name of each series, with its labels, to its values.
+type inputSeries map[string]string
+
+// alertCase is a fault, and the time at which its alert must be firing.
+type alertCase struct {
+	evaluationTime string
+	series         inputSeries
+}
+
+// listEventCases returns a counter's rise in an old process, and before a new process's first scrape.
+func listEventCases(counter string) []alertCase {
+	return []alertCase{
+		{"16m", inputSeries{counter: "0+0x180 1+0x100", "process_start_time_seconds": "0+0x1000"}},
+		{"16m", inputSeries{counter: "_x180 1+0x100", "process_start_time_seconds": "_x180 898+0x100"}},
+	}
+}
+
+func newSlowHistogram(name string) inputSeries {
+	return inputSeries{name + `_bucket{le="0.1"}`: "0+0x1000", name + `_bucket{le="1"}`: increasing, name + `_bucket{le="+Inf"}`: increasing}
+}
+
+var casesByAlert = map[string][]alertCase{
+	"JorvikProcessDown":           {{"70s", inputSeries{"up": "0+0x1000"}}},
+	"JorvikNoMetadataLeader":      {{"80s", inputSeries{"jorvik_meta_is_leader": "1+0x11 stale"}}},
+	"JorvikShardsWithoutLeader":   {{"20s", inputSeries{"jorvik_meta_leaderless_shards": constantOne}}},
+	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": constantOne}}},
+	"JorvikServerDegraded":        {{"70s", inputSeries{"jorvik_degraded": constantOne}}},
+	"JorvikLinkDegraded":          {{"70s", inputSeries{"jorvik_relayed_link": constantOne}}},
+	"JorvikMajorityInOneZone":     {{"6m", inputSeries{"jorvik_meta_single_zone_shards": constantOne}}},
+	"JorvikForcedRecovery":        listEventCases(`jorvik_rare_path_total{path="recovery_membership_forced"}`),
+	"JorvikFrequentElections":     {{"8m", inputSeries{"jorvik_replica_elections_won_total": increasing}}},
+	"JorvikUnknownOutcomes":       {{"130s", inputSeries{`jorvik_gateway_orders_total{outcome="unknown"}`: increasing}}},
+	"JorvikOrdersRefused": {{"70s", inputSeries{
+		`jorvik_gateway_orders_total{outcome="refused"}`: increasing, `jorvik_gateway_orders_total{outcome="committed"}`: "0+50x1000",
+	}}},
+	"JorvikOrdersSlow": {{"130s", newSlowHistogram("jorvik_gateway_order_duration_seconds")}},
+	"JorvikGarbageCollectionStalled": {
+		{"66m", inputSeries{"jorvik_meta_safe_point_timestamp_seconds": constantOne}},
+		{"66m", inputSeries{"jorvik_meta_safe_point_timestamp_seconds": "0+0x1000", "process_start_time_seconds": constantOne}},
+	},
+	"JorvikLogWritesFailing": {{"10s", inputSeries{"jorvik_raftlog_write_errors_total": increasing}}},
+	"JorvikLogDamaged":       {{"10s", inputSeries{"jorvik_raftlog_damaged_ranges_total": constantOne}}},
+	"JorvikLogSyncSlow":      {{"6m", newSlowHistogram("jorvik_raftlog_sync_duration_seconds")}},
+	"JorvikStoreFailure": slices.Concat(listEventCases(`jorvik_rare_path_total{path="replica_store_failure"}`),
+		listEventCases(`jorvik_rare_path_total{path="replica_lost"}`), listEventCases("jorvik_storage_merge_failures_total")),
+	"JorvikWriteStalls":              {{"6m", inputSeries{"jorvik_storage_write_stalls_total": increasing}}},
+	"JorvikGarbageCollectionFailing": {{"9m", inputSeries{"jorvik_meta_failed_garbage_collections_total": "0+0.08x1000"}}},
+	"JorvikMemoryOverBudget":         {{"6m", inputSeries{"process_resident_memory_bytes": "2+0x1000", "jorvik_memory_budget_bytes": constantOne}}},
+	"JorvikPeerQueueFull":            {{"190s", inputSeries{`jorvik_transport_dropped_messages_total{reason="queue_full"}`: increasing}}},
+	"JorvikPeersRefused":             {{"6m", inputSeries{"jorvik_transport_refusals_total": increasing}}},
+	"JorvikCertificateExpiring":      {{"10s", inputSeries{"jorvik_certificate_expiry_timestamp_seconds": "86400+0x1000"}}},
+	"JorvikTokenFileInvalid":         {{"10s", inputSeries{"jorvik_token_reload_errors_total": increasing}}},
+}
+
+// formatRuleTest returns one of promtool's tests, in which expression must have the value 1.
+func formatRuleTest(fault alertCase, expression string) string {
+	var inputs []string
+	for series, values := range fault.series {
+		name, labels, _ := strings.Cut(strings.TrimSuffix(series, "}"), "{")
+		inputs = append(inputs, fmt.Sprintf(`{series: '%s{job="jorvik",instance="db1",%s}', values: '%s'}`, name, labels, values))
+	}
+	return fmt.Sprintf("- {interval: 5s, input_series: [%s], promql_expr_test: [{expr: '%s', eval_time: %s, exp_samples: [{labels: '{}', value: 1}]}]}\n",
+		strings.Join(inputs, ", "), expression, fault.evaluationTime)
+}
+
+func readRules(t *testing.T) string {
+	rules, err := os.ReadFile("alerts.yml")
+	require.NoError(t, err)
+	return string(rules)
+}
+
+func TestEachAlertFiresWithinASale(t *testing.T) {
+	var alerts []string
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRules(t), -1) {
+		alerts = append(alerts, match[1])
+	}
+	require.ElementsMatch(t, alerts, slices.Collect(maps.Keys(casesByAlert)))
+
+	rulesPath, err := filepath.Abs("alerts.yml")
+	require.NoError(t, err)
+	tests := fmt.Sprintf("rule_files: [%q]\nevaluation_interval: 5s\ntests:\n", rulesPath)
+	for alert, cases := range casesByAlert {
+		for _, fault := range cases {
+			tests += formatRuleTest(fault, fmt.Sprintf(`count(ALERTS{alertname=%q,alertstate="firing"})`, alert))
+		}
+	}
+	tests += formatRuleTest(alertCase{"11m", inputSeries{
+		"up": constantOne, "jorvik_meta_is_leader": constantOne, "process_start_time_seconds": constantOne,
+		"jorvik_meta_safe_point_timestamp_seconds": "0+0x1000", `jorvik_rare_path_total{path="replica_lost"}`: constantOne,
+	}}, "absent(ALERTS)")
+	testPath := filepath.Join(t.TempDir(), "tests.yml")
+	require.NoError(t, os.WriteFile(testPath, []byte(tests), 0o600))
+	output, err := exec.CommandContext(t.Context(), prerequisite.FindProgram(t, "promtool"), "test", "rules", testPath).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// Prometheus otherwise evaluates a group once a minute.
+func TestRuleGroupsHaveTheirOwnInterval(t *testing.T) {
+	rules := readRules(t)
+	require.Equal(t, strings.Count(rules, "- name: "), strings.Count(rules, "interval: 5s"))
+}
