@@ -9,7 +9,8 @@ A child that release 71cff9e created names no parent.
 
 **Fix.** No snapshot starts during a split. At the start, a registration without a named process gets as its parent the newest older local replica with its ID and its range.
 
-A 71cff9e follower still ignores the announcement of a child. By the code that only delays: the snapshot waits until the other two voters have committed in the child.
+A 71cff9e follower still ignores the announcement of a child. In the simulator that lost nothing: the snapshot waits until the other two voters have committed in the child,
+and the absent replica is rebuilt.
 
 **Cost.** None measured. A snapshot may start one split later.
 

@@ -48,3 +48,25 @@ func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
 	follower := leader.getStatus(firstShard).Followers[0]
 	require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: follower.NodeID}), ErrTimeout)
 }
+
+// Release 71cff9e does not know kindSplitChild.
+func TestFollowerThatIgnoresAnnouncedChildrenLosesNothing(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	lagging, isLagging := c.nodes[2], true
+	c.Intercept(func(message simenv.Message) bool {
+		return message.To != lagging.Address() || getKind(message) != kindSplitChild && (getKind(message) != kindRaft || !isLagging)
+	})
+	c.splitShard(4, unconfirmedChild)
+	c.writeMany(positionCount)
+	leader := c.nodes[0].host.replicas[firstShard]
+	leader.log.Append(raftlog.Write{Truncate: leader.checkpoint.index}, nil)
+	isLagging = false
+	getSnapshotCount := watchPath("replica_snapshot_installed")
+	c.waitUntil("the loss of the child's replica", func() bool { return c.findFollowerStatus(4, lagging).IsLost })
+	require.NotZero(t, getSnapshotCount())
+	for _, kind := range []ChangeKind{Remove, AddLearner, Promote} {
+		c.changeMemberAt(4, kind, lagging)
+	}
+	c.waitForConvergence()
+}
