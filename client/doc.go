@@ -11,13 +11,14 @@
 // [StatusRefused] means that this call had no effect. [StatusUnknown] means that the order may have
 // committed or may still commit: place it again under the same ID, or call [Client.ResolveOrder].
 //
-// A committed order has a state too: held, then captured or cancelled. A repeated call for a cancelled
+// A committed order has a state too: held, then captured, cancelled or expired. A repeated call for a cancelled
 // order still returns StatusCommitted, so check [Result.State] before you confirm an order.
 //
 // # Errors
 //
 // An error from a gateway keeps its gRPC code, which status.Code returns. The error of a write that
-// may have taken effect also matches [ErrUnknown]. Every method is idempotent.
+// may have taken effect also matches [ErrUnknown]. Every method is safe to repeat, and only a
+// restore that has finished refuses its repeat.
 //
 // # Invariants
 //

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -37,18 +36,12 @@ func newStore(t *testing.T, orderCount int) *referencestore.Store {
 
 // auditEdited audits store with edit applied to every response of type Page.
 func auditEdited[Page proto.Message](t *testing.T, store *referencestore.Store, edit func(Page)) *Report {
-	address, _ := store.Serve(t, append(referencestore.EditResponses(func(response proto.Message) error {
+	address, _ := store.Serve(t, referencestore.EditResponses(func(response proto.Message) error {
 		if page, ok := response.(Page); ok {
 			edit(page)
 		}
 		return nil
-	}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		var request jorvikv1.BackupRequest // The store has no internal rows.
-		if err := stream.RecvMsg(&request); err != nil {
-			return err
-		}
-		return stream.SendMsg(&jorvikv1.BackupResponse{SnapshotTs: request.SnapshotTs})
-	}))...)
+	})...)
 	report, err := Run(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Concurrency: 2})
 	require.NoError(t, err)
 	return report

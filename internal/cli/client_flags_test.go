@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/jorvik-market/jorvik/internal/prerequisite"
 )
 
 // listenOffLoopback listens on an address of this machine that is not a loopback address.
@@ -26,7 +29,7 @@ func listenOffLoopback(t *testing.T) net.Listener {
 			}
 		}
 	}
-	t.Skip("this machine has only loopback addresses")
+	prerequisite.ReportMissing(t, "an address that is not loopback", fmt.Errorf("this machine has only %v", addresses))
 	return nil
 }
 

@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 	var historyPath string
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "verify",
-		Short: "Record contended traffic and check it against every guarantee",
+		Short: "Record contended traffic and check every answer in it",
 		Long: `Record every call and reply of conflicting orders, duplicates, resolves, captures, cancellations,
 adjustments and snapshot reads. Then resolve every unknown result and check the record against each
 guarantee. Inject faults while it runs; the cluster must recover within two minutes of the end.

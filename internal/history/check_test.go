@@ -266,3 +266,23 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 	}
 	assert.Len(t, tested, len(promises))
 }
+
+func TestCheckRejectsACurrentGatewayThatOmitsDates(t *testing.T) {
+	address, _ := referencestore.New().Serve(t, referencestore.EditResponses(func(response proto.Message) error {
+		if page, hasOrders := response.(interface{ GetOrders() []*jorvikv1.Order }); hasOrders {
+			for _, order := range page.GetOrders() {
+				order.PlacedAt = nil
+			}
+		}
+		return nil
+	})...)
+	recording, err := Start(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Rate: 2000, ExpectedDuration: time.Second})
+	require.NoError(t, err)
+	defer recording.Close()
+	require.Eventually(t, func() bool { return recording.GetSessionCount() >= 300 }, time.Minute, 10*time.Millisecond)
+	recorded, err := recording.Finish(t.Context())
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, Check(recorded).WriteText(&text))
+	require.Contains(t, text.String(), "placed_at is not the date")
+}

@@ -71,11 +71,13 @@ func (o *orderCalls) mayRefuseCaptureByTime(call *Call) bool {
 func checkExpiry(a *analysis, result *Result) {
 	for _, order := range a.orders {
 		record := order.record
+		if record != nil && !record.PlacedAt.AsTime().Equal(keyspace.Timestamp(record.CommitTs).Time()) {
+			result.expect(false, "placed_at is not the date of commit_ts in {%v}", record)
+		}
 		if record.GetExpiresAt() == nil && record.GetState() != jorvikv1.OrderState_ORDER_STATE_EXPIRED {
 			continue
 		}
-		isDated := record.PlacedAt.AsTime().Equal(keyspace.Timestamp(record.CommitTs).Time())
-		result.expect(isDated && !isAwaitingExpiry(record) && audit.HasTimelyState(record), "the final record is {%v}", record)
+		result.expect(!isAwaitingExpiry(record) && audit.HasTimelyState(record), "the final record is {%v}", record)
 		for _, call := range order.calls {
 			if order.mayRefuseCaptureByTime(call) {
 				_, high := a.clock.getBounds(call.Start, call.End)

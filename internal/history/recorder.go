@@ -25,6 +25,8 @@ type recorder struct {
 	gateways *gatewaypool.Pool
 	epoch    time.Time
 	catalog  Catalog
+	// allowsVersion1 means that the cluster still accepted gateways of version 1 at the start.
+	allowsVersion1 bool
 
 	mutex sync.Mutex
 	calls []*Call
@@ -38,7 +40,9 @@ func (r *recorder) finishCall(call *Call, response proto.Message, err error) *Ca
 	call.End = time.Since(r.epoch)
 	if err == nil {
 		call.Response = response
-		completeDates(response)
+		if r.allowsVersion1 {
+			completeDates(response)
+		}
 	} else {
 		failure := status.Convert(err)
 		call.Code, call.Message = failure.Code(), failure.Message()
@@ -47,6 +51,14 @@ func (r *recorder) finishCall(call *Call, response proto.Message, err error) *Ca
 	defer r.mutex.Unlock()
 	r.calls = append(r.calls, call)
 	return call
+}
+
+func (r *recorder) readGatewayVersion(ctx context.Context) error {
+	return r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+		cluster, err := gateway.GetAdminService().GetStatus(ctx, &jorvikv1.GetStatusRequest{})
+		r.allowsVersion1 = cluster.GetGatewayVersion() < uint32(keyspace.ClusterVersion2)
+		return err
+	})
 }
 
 // completeDates adds the placed_at that a gateway of version 1 omits, so that all answers compare equal.

@@ -67,6 +67,10 @@ func Start(ctx context.Context, config Config) (*Recording, error) {
 		gateways.Close()
 		return nil, fmt.Errorf("creating the catalog: %w", err)
 	}
+	if err := r.readGatewayVersion(ctx); err != nil {
+		gateways.Close()
+		return nil, fmt.Errorf("reading the gateway version: %w", err)
+	}
 	r.epoch = time.Now()
 	r.watchOnce(ctx, 0, 0) // It enables hold timeouts.
 	// Sessions pick from these lists, so they must not be empty.

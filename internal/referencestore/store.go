@@ -80,6 +80,7 @@ func (s *Store) Serve(t testing.TB, options ...grpc.ServerOption) (address strin
 	server := grpc.NewServer(append(options, grpc.ForceServerCodecV2(jorvikv1.Codec{}))...)
 	jorvikv1.RegisterOrderServiceServer(server, s)
 	jorvikv1.RegisterCatalogServiceServer(server, s)
+	jorvikv1.RegisterAdminServiceServer(server, adminServer{})
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }() // Returns when stop is called.
 	t.Cleanup(server.Stop)

@@ -33,7 +33,7 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_UNSPECIFIED OutcomeStatus = 0
 	OutcomeStatus_OUTCOME_STATUS_COMMITTED   OutcomeStatus = 1
 	OutcomeStatus_OUTCOME_STATUS_REJECTED    OutcomeStatus = 2 // A business rule failed. No effect.
-	OutcomeStatus_OUTCOME_STATUS_ABORTED     OutcomeStatus = 3 // Closed by ResolveOrder before it committed. No effect.
+	OutcomeStatus_OUTCOME_STATUS_ABORTED     OutcomeStatus = 3 // Closed by ResolveOrder or CancelOrder before it committed. No effect.
 )
 
 // Enum value maps for OutcomeStatus.
