@@ -136,6 +136,10 @@ func (c *cursor) loadBlock(index int) bool {
 	if index > 0 {
 		basePosition, _ = c.page.getBlock(index - 1)
 	}
+	if err == nil && partition.segment.format == 1 && !partition.matchesVersion1Index(block, c.page, index, basePosition) {
+		err = partition.segment.newCorruptionError("block that contradicts its index", partition.offset+int64(partition.getBlockOffset(c.page, index)))
+		block = nil
+	}
 	c.startBlock(block, partition.segment.templates, basePosition)
 	c.blockIndex, c.err = index, err
 	return err == nil
