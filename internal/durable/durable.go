@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,13 +23,16 @@ func SyncDirectory(fileSystem vfs.FS, directory string) error {
 }
 
 // CreateDirectory creates directory if necessary, and syncs it and every readable
-// ancestor. That also covers changes which an earlier process did not sync.
+// ancestor that supports it. That also covers changes which an earlier process did not sync.
 func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	for path := directory; ; path = fileSystem.PathDir(path) {
-		if err := SyncDirectory(fileSystem, path); err != nil && !errors.Is(err, fs.ErrPermission) {
+		err := SyncDirectory(fileSystem, path)
+		// Such an ancestor is on another file system than directory, for example a read-only root.
+		lacksSync := path != directory && (errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported))
+		if err != nil && !lacksSync && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		if fileSystem.PathDir(path) == path {

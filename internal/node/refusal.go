@@ -7,11 +7,13 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
 var (
 	errInUse        = errors.New("it is in use by another process")
+	errNoHardLinks  = errors.New("its file system has no hard links, which the split of a shard needs")
 	errNewerFormat  = errors.New("unsupported format")
 	errWrongAddress = errors.New("wrong address")
 )
@@ -32,6 +34,10 @@ func getRemedy(err error) string {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
+	case isAny(durable.ErrDetached):
+		return "put it back or finish the mount, and start the server again. If it is gone, " + rebuildRemedy
+	case isAny(errNoHardLinks):
+		return "move the directory to a file system with hard links, such as ext4 or XFS"
 	case isAny(errInUse):
 		return "stop that process, or correct --data-dir"
 	case isAny(errWrongAddress):

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
@@ -36,6 +34,9 @@ const (
 
 // maxWriteDelay bounds how long a packet or an fsync waits for the loops that are busy (journal/round-trips.md).
 const maxWriteDelay = 500 * time.Microsecond
+
+// directoryCheckInterval is how often the server checks that its files are still in the data directory.
+const directoryCheckInterval = time.Second
 
 // Config configures a server process.
 type Config struct {
@@ -91,13 +92,18 @@ func Run(ctx context.Context, config Config) error {
 		BeforeWrite: runtime.WaitUntilIdle,
 	})
 	defer network.Close()
-	storeFS := monitor.NewTimedFS(vfs.Default, runtime.Now)
+	directory, err := node.OpenDirectory(config.DataDirectory, fail)
+	if err != nil {
+		return err
+	}
+	defer directory.FS.Close()
+	storeFS := monitor.NewTimedFS(directory.FS, runtime.Now)
 	engine := storage.NewEngine(storage.Config{FS: storeFS, GetExpiry: order.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
 
 	running, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
 		GetExpiry: order.GetExpiry, NewExpirer: order.NewExpirerFactory(runtime, config.Logger, 0),
-		Runtime: runtime, Network: network, FS: vfs.Default, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
+		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
 		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		// The log's loop blocks in fsync, so it stays outside the group.
@@ -110,6 +116,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, engine.Close())
 	}
 	opened.Store(running)
+	go directory.WatchFiles(serving, time.Tick(directoryCheckInterval))
 	config.Logger.Info("serving", "address", network.LocalAddress(), "http_address", config.HTTPListener.Addr().String(),
 		"data_directory", config.DataDirectory, "node_id", fmt.Sprintf("%016x", uint64(running.ID())))
 

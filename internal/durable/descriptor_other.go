@@ -1,0 +1,9 @@
+//go:build !linux
+
+package durable
+
+import "os"
+
+// getDescriptorPath returns the path that opened directory, because only Linux resolves
+// paths through a descriptor. PinnedFS then detects a replacement, but cannot bypass it.
+func getDescriptorPath(directory *os.File) string { return directory.Name() }
