@@ -71,7 +71,7 @@ func (p *declarationPrinter) writeFailures(progress recovery.Progress) {
 		} else {
 			message += "\n  what helps: read the servers' logs, and repeat the command"
 		}
-		if errors.Is(result.Err, recovery.ErrCommitsMissing) || errors.Is(result.Err, recovery.ErrMajorityMissing) {
+		if errors.Is(result.Err, recovery.ErrCommitsMissing) || errors.Is(result.Err, recovery.ErrMajorityMissing) || errors.Is(result.Err, recovery.ErrOldCopy) {
 			message += "\n  --accept-loss would continue " + describePlan(result.Plan)
 		}
 		failures.add(result.Shard, message)

@@ -45,8 +45,12 @@ type ReplyHeader struct {
 	Term uint64
 	// LeaderHint is the leader known to a sender that does not lead, if any.
 	LeaderHint keyspace.Address
-	// AppliedIndex is a leader's last applied entry, which covers every reply of the message. It is encoded
-	// in place of LeaderHint, which older releases leave empty and ignore if Term is not zero.
+
+	// The fields below are encoded in place of LeaderHint, which older releases leave empty and ignore if Term is not zero.
+
+	// Inherited is the last entry of the leader's log before Term, or zero if that is unknown.
+	Inherited CommitReport
+	// AppliedIndex is the leader's last applied entry, which covers every reply of the message.
 	AppliedIndex uint64
 }
 
@@ -55,7 +59,7 @@ const appliedIndexSize = 8
 
 // SetAppliedIndex changes header, which is the whole encoding of a leader's ReplyHeader.
 func SetAppliedIndex(header []byte, index uint64) {
-	binary.LittleEndian.PutUint64(header[len(header)-appliedIndexSize:], index)
+	wire.AppendUint64(header[:len(header)-appliedIndexSize], index)
 }
 
 // Append appends the header's encoding.
@@ -64,9 +68,8 @@ func (h ReplyHeader) Append(buffer []byte) []byte {
 	if buffer = wire.AppendUvarint(buffer, h.Term); h.Term == 0 {
 		return wire.AppendBytes(buffer, string(h.LeaderHint))
 	}
-	var index [appliedIndexSize]byte
-	SetAppliedIndex(index[:], h.AppliedIndex)
-	return wire.AppendBytes(buffer, index[:])
+	var field [2*binary.MaxVarintLen64 + appliedIndexSize]byte
+	return wire.AppendBytes(buffer, wire.AppendUint64(h.Inherited.appendEntry(field[:0]), h.AppliedIndex))
 }
 
 // DecodeReplyHeader splits a reply message into its header and its replies.
@@ -79,8 +82,9 @@ func DecodeReplyHeader(message []byte) (ReplyHeader, []byte, error) {
 	}
 	if field := reader.Bytes(); header.Term == 0 {
 		header.LeaderHint = keyspace.Address(field)
-	} else if len(field) == appliedIndexSize {
-		header.AppliedIndex = binary.LittleEndian.Uint64(field)
+	} else if len(field) > 0 {
+		position := wire.NewReader(field)
+		header.Inherited, header.AppliedIndex = readCommitReport(&position), position.Uint64()
 	}
 	return header, reader.Rest(), reader.Err()
 }

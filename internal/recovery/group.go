@@ -111,11 +111,13 @@ func (g *group) hasManyLostVoters() bool { return len(g.missing) > 1 }
 
 // isMajorityMissing reports whether the missing voters could have committed by themselves, under the
 // known membership or a pending one. No other log can then be shown to have every commit.
-func (g *group) isMajorityMissing() bool {
-	isMissing := func(voter keyspace.Replica) bool {
-		return slices.ContainsFunc(g.missing, func(missing keyspace.Replica) bool { return missing.ID == voter.ID })
+func (g *group) isMajorityMissing() bool { return g.hasQuorumOf(g.missing) }
+
+func (g *group) hasQuorumOf(replicas []keyspace.Replica) bool {
+	isListed := func(voter keyspace.Replica) bool {
+		return slices.ContainsFunc(replicas, func(replica keyspace.Replica) bool { return replica.ID == voter.ID })
 	}
-	return slices.ContainsFunc(g.listDescriptors(), func(descriptor keyspace.Descriptor) bool { return descriptor.HasQuorum(isMissing) })
+	return slices.ContainsFunc(g.listDescriptors(), func(descriptor keyspace.Descriptor) bool { return descriptor.HasQuorum(isListed) })
 }
 
 // listDescriptors returns the known descriptor, and the newer ones in the logs of its replicas.

@@ -76,7 +76,8 @@ func (g *group) plan() (Plan, error) {
 	candidates := g.listCandidates()
 	survivor, source, isFound := g.chooseSurvivor(candidates)
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
-	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing()
+	incompleteShard := g.findOldCopy()
+	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss) {
 		// No other replica is kept then, so the newest log of any member loses least.
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
@@ -94,8 +95,10 @@ func (g *group) plan() (Plan, error) {
 	switch {
 	case plan.LacksKnownCommits && !g.authority.AcceptsLoss:
 		return plan, ErrCommitsMissing
-	case plan.LosesCommits && !g.authority.AcceptsLoss:
+	case g.isMajorityMissing() && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
+	case plan.LosesCommits && !g.authority.AcceptsLoss:
+		return plan, fmt.Errorf("%w: its replica of shard %d lacks a reported commit", ErrOldCopy, incompleteShard)
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}

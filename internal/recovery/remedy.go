@@ -17,7 +17,7 @@ func GetRemedy(err error) string {
 		return "if their disks cannot be brought back, run `jorvik node declare-lost` with their addresses, and with --accept-loss if they are a majority"
 	case errors.Is(err, ErrMajorityMissing):
 		return "bring back one of their disks, or give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
-	case errors.Is(err, ErrCommitsMissing):
+	case errors.Is(err, ErrCommitsMissing), errors.Is(err, ErrOldCopy):
 		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrNoSurvivor):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, or restore a backup into a new cluster"

@@ -71,7 +71,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
 		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
-		f.Add(registration{true, true, 7, m, []recovery.HeldRange{{Range: m.Range, Replica: 3}}, history}.encode())
+		f.Add(registration{true, true, 7, m, history}.encode())
 	}
 	f.Add(command{commandSplit, m, descriptor}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -90,4 +90,12 @@ func FuzzDecoders(f *testing.F) {
 		requireRoundTrip(t, data, readRegistration, registration.encode)
 		requireRoundTrip(t, data, readCommand, command.encode)
 	})
+}
+
+func TestTombstoneWithInitialRangesIsReadable(t *testing.T) {
+	m := membership{Descriptor: keyspace.Descriptor{ID: 2, Epoch: 5, NextReplicaID: 4, Range: keyspace.Range{End: 4}}, Entry: entryID{Index: 9, Term: 2}}
+	const parent, rangeCount, start, end, replicaID = 7, 1, 0, 8, 3
+	record, err := decode(appendMembership([]byte{registrationVersion, 1, 0, parent, rangeCount, start, end, replicaID}, m), readRegistration)
+	require.NoError(t, err)
+	require.Equal(t, registration{isRemoved: true, parent: parent, membership: m}.encode(), record.encode())
 }

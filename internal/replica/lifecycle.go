@@ -255,7 +255,7 @@ func (r *replica) remove() {
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
 	r.tombstone = registration{
 		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
-		initialRanges: r.listRangesBeforeSplits(), history: r.getEvidence().history.TrimTerms(maxTombstoneTerms),
+		history: r.getEvidence().history.TrimTerms(maxTombstoneTerms),
 	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()

@@ -89,19 +89,17 @@ type registration struct {
 	parent keyspace.ShardID
 	// membership is the one that created or removed the replica.
 	membership membership
-	// initialRanges, in a tombstone, has the first range of each of the shard's replicas on
-	// this disk that was removed after a split. Such a replica may have skipped that split.
-	initialRanges []recovery.HeldRange
 	// history, in a tombstone, has committed membership.
 	history recovery.History
 }
 
-// registrationVersion adds isCorrupt, parent and initialRanges to formatVersion. No peer reads a registration.
+// registrationVersion adds isCorrupt, parent and a list of ranges, which only release 838b2c3 fills, to
+// formatVersion. No peer reads a registration.
 const registrationVersion = 2
 
 func (r registration) encode() []byte {
 	buffer := appendBool(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), r.isCorrupt)
-	buffer = appendList(wire.AppendUvarint(buffer, r.parent), r.initialRanges, appendHeldRange)
+	buffer = appendUvarints(buffer, uint64(r.parent), 0)
 	return appendMembership(buffer, r.membership)
 }
 
@@ -110,16 +108,12 @@ func readRegistration(reader *wire.Reader) registration {
 	record := registration{isRemoved: reader.Byte() != 0, history: history}
 	if version == registrationVersion {
 		record.isCorrupt, record.parent = reader.Byte() != 0, keyspace.ShardID(reader.Uvarint())
-		record.initialRanges = readList(reader, readHeldRange)
+		readList(reader, readHeldRange)
 	} else if version != formatVersion {
 		reader.Fail()
 	}
 	record.membership = readMembership(reader)
 	return record
-}
-
-func appendHeldRange(buffer []byte, held recovery.HeldRange) []byte {
-	return appendUvarints(buffer, uint64(held.Start), uint64(held.End), uint64(held.Replica))
 }
 
 func readHeldRange(reader *wire.Reader) recovery.HeldRange {

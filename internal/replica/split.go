@@ -151,21 +151,6 @@ func (r *replica) getHeldRange() keyspace.Range {
 	return r.registration.membership.Range
 }
 
-func (r *replica) getInitialRange() recovery.HeldRange {
-	return recovery.HeldRange{Range: r.registration.membership.Range, Replica: r.id}
-}
-
-// listRangesBeforeSplits returns the initialRanges of this replica's tombstone, which replaces the shard's earlier one.
-func (r *replica) listRangesBeforeSplits() []recovery.HeldRange {
-	r.host.mutex.RLock()
-	defer r.host.mutex.RUnlock()
-	ranges := slices.Clone(r.host.tombstones[r.shard].initialRanges)
-	if initial := r.getInitialRange(); initial.Range != r.membership.Range {
-		ranges = append(ranges, initial)
-	}
-	return ranges
-}
-
 // hasReplicatedCommit reports whether a leader has committed an entry after the split that created this
 // replica. A forced membership commits on one disk, so a command counts only in the term of a known leader.
 func (r *replica) hasReplicatedCommit() bool {

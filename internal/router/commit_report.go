@@ -1,10 +1,12 @@
 package router
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -26,6 +28,20 @@ func (r *Router) recordCommit(header kv.ReplyHeader) {
 		r.scheduleReports(reportInterval)
 	}
 	r.commits[header.Shard] = kv.CommitReport{Term: header.Term, Index: header.AppliedIndex}
+}
+
+// reportLostCommit reports whether a new leader lacks a commit that an earlier one has acknowledged. Its replies
+// could contradict this process's answers. A leader after a loss that an operator has accepted has a far higher term.
+func (r *Router) reportLostCommit(from keyspace.Address, header kv.ReplyHeader) (isLost bool) {
+	last, inherited := r.commits[header.Shard], header.Inherited
+	if inherited.Index == 0 || inherited.Index >= last.Index && inherited.Term >= last.Term || header.Term-last.Term >= recovery.UnseenTermCount/2 {
+		return false
+	}
+	if reporter, isReporter := r.config.Directory.(RollbackReporter); isReporter {
+		reporter.ReportRollback(fmt.Errorf("%s leads shard %d from entry %d/%d, but the shard has acknowledged entry %d/%d",
+			from, header.Shard, inherited.Term, inherited.Index, last.Term, last.Index))
+	}
+	return true
 }
 
 func (r *Router) scheduleReports(delay time.Duration) {

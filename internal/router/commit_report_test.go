@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 func TestLastAcknowledgedWriteIsReportedWhileTheShardHasNoLeader(t *testing.T) {
@@ -40,4 +41,28 @@ func TestLastAcknowledgedWriteIsReportedWhileTheShardHasNoLeader(t *testing.T) {
 	h.answerProbe("b", newLeaderHeader(4))
 	h.RunFor(time.Second)
 	h.requireBatches()
+}
+
+func TestLeaderWithoutAnAcknowledgedWriteAnswersNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		term       uint64
+		inherited  kv.CommitReport
+		isAnswered bool
+	}{
+		"complete log":  {4, kv.CommitReport{Term: 3, Index: 9}, true},
+		"older release": {4, kv.CommitReport{}, true},
+		"shorter log":   {4, kv.CommitReport{Term: 3, Index: 8}, false},
+		"earlier term":  {4, kv.CommitReport{Term: 2, Index: 20}, false},
+		"accepted loss": {3 + recovery.UnseenTermCount, kv.CommitReport{Term: 2 + recovery.UnseenTermCount, Index: 8}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newOneShardHarness(t)
+			h.deliverReplies("a", kv.ReplyHeader{Shard: shardID, Term: 3, AppliedIndex: 9}, kv.StatusOK, h.sendRequest(0))
+			header, _, err := kv.DecodeReplyHeader(kv.ReplyHeader{Shard: shardID, Term: test.term, Inherited: test.inherited, AppliedIndex: 30}.Append(nil))
+			require.NoError(t, err)
+			sent := h.sendRequest(0)
+			h.deliverReplies("a", header, kv.StatusOK, sent)
+			require.Equal(t, test.isAnswered, len(sent.statuses) == 1)
+		})
+	}
 }

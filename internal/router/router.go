@@ -156,7 +156,7 @@ func (r *Router) finish(finished *request, reply kv.Reply) {
 // HandleReplies processes a reply message that was addressed to this session.
 func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) {
 	source := r.shardByID[header.Shard]
-	if source == nil {
+	if source == nil || header.Term > source.term && r.reportLostCommit(from, header) {
 		return
 	}
 	r.observeLeader(source, from, header)

@@ -26,6 +26,8 @@ type leader struct {
 	evaluator *mvcc.Evaluator
 	term      uint64
 	isStopped bool
+	// inherited is kv.ReplyHeader.Inherited.
+	inherited kv.CommitReport
 	// now is the time at which the current task began.
 	now time.Duration
 	// clients holds when each router was last heard, to redirect them at the end.
@@ -53,6 +55,7 @@ type request struct {
 func newLeader(m *machine) *leader {
 	l := &leader{machine: m, now: m.service.config.Runtime.Now(), clients: map[client]time.Duration{}}
 	_, l.term = m.group.Leader()
+	l.inherited = findInheritedEntry(m.group, l.term)
 	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
 	l.scheduleTimers()
 	l.requestStartFloor()

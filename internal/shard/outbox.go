@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
@@ -29,10 +32,23 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 			return &o.messages[o.lastIndex]
 		}
 	}
-	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term}
-	data := header.Append(make([]byte, 0, 40+o.sizeHint))
+	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term, Inherited: l.inherited}
+	data := header.Append(make([]byte, 0, 56+o.sizeHint))
 	o.messages = append(o.messages, replyMessage{to, data, len(data)})
 	return &o.messages[o.lastIndex]
+}
+
+// findInheritedEntry returns the group's last entry before term, or zero if it has no record of one.
+func findInheritedEntry(group replica.Group, term uint64) (inherited kv.CommitReport) {
+	if source, hasHistory := group.(replica.HistorySource); hasHistory {
+		history := source.GetHistory()
+		for _, entry := range slices.Insert(slices.Clone(history.TermEnds), 0, history.Start) {
+			if entry.Term < term {
+				inherited = kv.CommitReport{Term: entry.Term, Index: entry.Index}
+			}
+		}
+	}
+	return inherited
 }
 
 func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
