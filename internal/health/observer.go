@@ -36,6 +36,8 @@ const (
 	brokenTimeout = time.Second
 	// resetTimeout is the silence after which a suspect's connection is replaced.
 	resetTimeout = 3 * time.Second
+	// reconnectionTime is how long the other observers may need to reach a restarted server too.
+	reconnectionTime = resetTimeout + 2*brokenTimeout
 )
 
 // Reply is a server's answer to a probe.
@@ -85,6 +87,9 @@ type link struct {
 	// suspectTick is the tick at which the suspicion began, or zero.
 	suspectTick int
 	detour      detour
+	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
+	// it would otherwise make the others' links, which are about to work, look broken.
+	reconnectingUntil time.Duration
 }
 
 func (l *link) isSuspect() bool { return l.suspectTick != 0 }
@@ -123,6 +128,7 @@ func (o *Observer) IsIdle() bool { return len(o.links) == 0 }
 // RecordReply takes the reply to a probe.
 func (o *Observer) RecordReply(now time.Duration, probe Probe, reply Reply) {
 	l := o.findLink(probe.To)
+	wasSilent := l != nil && l.direct.isSilent(now)
 	switch {
 	case l == nil:
 	case probe.Relay != "":
@@ -131,6 +137,9 @@ func (o *Observer) RecordReply(now time.Duration, probe Probe, reply Reply) {
 		}
 	case !l.direct.recordReply(now, reply):
 	case reply.Incarnation != l.incarnation:
+		if l.incarnation != 0 || wasSilent {
+			l.reconnectingUntil = now + reconnectionTime
+		}
 		// A restarted server does not inherit the suspicion of the time when it was down.
 		l.incarnation, l.score, l.suspectTick = reply.Incarnation, 0, 0
 	}
@@ -240,7 +249,7 @@ func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
 func (o *Observer) BuildReport(now time.Duration) Report {
 	report := Report{IsFromGateway: o.isGateway, Complaints: o.complaints, Lifetime: time.Second + 2*time.Duration(o.getProbeTicks())*TickInterval}
 	for _, l := range o.links {
-		if !o.isGateway && l.isTimely(now) {
+		if !o.isGateway && l.isTimely(now) && now >= l.reconnectingUntil {
 			report.Timely = append(report.Timely, l.address)
 		}
 	}
