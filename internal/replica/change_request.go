@@ -154,6 +154,9 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 		r.host.contactPeer(c.Address)
 		return nil
 	}
+	if !status.canLead() {
+		return fmt.Errorf("%w: the node at %s has a disk fault or is shutting down", ErrNotCaughtUp, c.Address)
+	}
 	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.incarnation
 	c.stage = stageProposed
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
@@ -171,11 +174,20 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	default:
 		next.Replicas = slices.Delete(next.Replicas, index, index+1)
 	}
-	isUsable := func(f *follower) bool { return r.isCaughtUp(f) && r.host.getPeerStatus(f.Replica).isLive }
-	if c.Kind == Promote && !isUsable(f) || !r.hasFollowerQuorum(next.Descriptor, isUsable) {
+	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.getPeerStatus(f.Replica).isLive }
+	if c.Kind == Promote && (!isCurrent(f) || !r.getMemberCondition(f.Replica).canLead()) || !r.hasFollowerQuorum(next.Descriptor, isCurrent) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
 	if c.Kind != Promote && !f.IsLearner {
+		// A voter that may return is worth more than one whose disk may accept no entry. A server
+		// that is shutting down gains by a demotion, since it restarts without that voter (S15).
+		isReliable := func(member keyspace.Replica) bool {
+			condition := r.getMemberCondition(member)
+			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.hasDiskFault && (!condition.isDraining || c.Kind == Demote)
+		}
+		if !r.isLost(f.Replica) && !next.HasQuorum(isReliable) {
+			return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, c.NodeID, r.shard)
+		}
 		switch err := recovery.CheckDeparture(next.Descriptor, r.hasEveryCommit); {
 		case errors.Is(err, recovery.ErrVotersLag):
 			return nil // They are caught up, so they have it within a round trip.
@@ -185,6 +197,13 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	}
 	c.stage = stageProposed
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
+}
+
+func (r *replica) getMemberCondition(member keyspace.Replica) nodeCondition {
+	if member.ID == r.id {
+		return r.host.getCondition()
+	}
+	return r.host.getPeerStatus(member).condition
 }
 
 func (r *replica) hasEveryCommit(member keyspace.Replica) bool {

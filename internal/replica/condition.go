@@ -1,5 +1,12 @@
 package replica
 
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/storage"
+)
+
 // maxSlowDiskTicks keeps leadership from returning to a disk that is fast only briefly.
 const maxSlowDiskTicks = 25
 
@@ -34,7 +41,7 @@ func (h *Host) checkDisk() {
 		h.slowDiskTicks.Add(1)
 	}
 	hasFault := health.Err != nil || health.PendingAge > h.config.DiskStallTimeout || slowTicks > 0 ||
-		h.tickCount.Load() < h.storeFailureEndTick.Load()
+		h.tickCount.Load() < h.storeFailureEndTick.Load() || slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot)
 	if h.hasDiskFault.Swap(hasFault) == hasFault {
 		return
 	}
@@ -45,6 +52,20 @@ func (h *Host) checkDisk() {
 		h.config.Logger.Info("the disk has recovered")
 	}
 	h.notifyReplicas((*replica).checkLiveness)
+}
+
+// recordSnapshotFailure reports a disk fault until the replica has reached index or is removed.
+// A corrupt stream says nothing of this disk.
+func (r *replica) recordSnapshotFailure(index uint64, err error) {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		r.failedSnapshotIndex.Store(index)
+	}
+}
+
+// lacksFailedSnapshot runs outside the replica's loop.
+func (r *replica) lacksFailedSnapshot() bool {
+	state := r.getPublishedState()
+	return state.phase < phaseLost && state.appliedIndex < r.failedSnapshotIndex.Load()
 }
 
 // checkDiskLag runs on a leader's retry timer. Raft applies only entries that are

@@ -150,7 +150,7 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 	r.scheduleFlush()
 	switch {
 	case r.leaderID == 0:
-		return true
+		return !r.defersCandidate(keyspace.ReplicaID(message.GetFrom()))
 	case r.leaderID == r.id:
 		r.node.sendHeartbeats()
 		return false

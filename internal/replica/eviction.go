@@ -18,6 +18,8 @@ const (
 	handoverTimeout = 300 * time.Millisecond
 	// minEvictionInterval leaves a group time to serve if the same leader wins again.
 	minEvictionInterval = 3 * time.Second
+	// preferredAttemptCount is the number of its own election timeouts that a voter awaits before it supports a degraded candidate.
+	preferredAttemptCount = 2
 )
 
 var pathLeaderEvicted = coverage.NewPath("replica_degraded_leader_evicted")
@@ -68,6 +70,13 @@ func (r *replica) isPoorLeader(address keyspace.Address) bool {
 // a while, and each would return the leadership at once.
 func (r *replica) shouldHandOver() bool {
 	return r.isPoorLeader(r.config.Network.LocalAddress()) && r.host.hasTimedOut(r.leadership.startTick)
+}
+
+// defersCandidate lets the healthy voters campaign first. An evicted leader that has not heard
+// of its verdict has the newest log, and would win again whenever the evicting voter loses.
+func (r *replica) defersCandidate(id keyspace.ReplicaID) bool {
+	candidate, _ := r.findContact(id)
+	return r.election.attemptCount < preferredAttemptCount && !r.isReplaying() && r.host.healthView.Load().IsDegraded(candidate.Address)
 }
 
 // checkLeaderHealth makes a leader look for a successor, and a follower evict a degraded leader.

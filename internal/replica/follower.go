@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,8 +16,10 @@ import (
 const (
 	// maxUnansweredCount is the number of heartbeats that a caught-up follower may have yet to answer.
 	maxUnansweredCount = 2
-	// maxLearnerLag is the number of retry intervals by which a caught-up learner may trail the commit index.
-	maxLearnerLag = 12
+	// A caught-up learner may trail the commit index by shortLearnerLag retry intervals, or by
+	// maxLearnerLag while it lacks only entries that are on their way.
+	shortLearnerLag = 12
+	maxLearnerLag   = 100
 )
 
 // follower is a leader's state for one other member.
@@ -29,6 +32,8 @@ type follower struct {
 	sentCommit uint64
 	// matchAtRetry is match at the last run of the retry timer.
 	matchAtRetry uint64
+	// stalledRetryCount is the number of runs of the retry timer since match last advanced.
+	stalledRetryCount int
 	// needsProbe lets the next empty append through, to reveal a lost one.
 	needsProbe bool
 	// probedIndex is the first entry of the last append that was sent while isReplicating was false.
@@ -36,6 +41,8 @@ type follower struct {
 	// unansweredCount is the number of heartbeats since the follower's last message.
 	unansweredCount int
 	snapshot        *outgoingSnapshot
+	// nextSnapshotTime spaces the snapshots for a node with a disk fault.
+	nextSnapshotTime time.Duration
 }
 
 func (r *replica) findFollower(id keyspace.ReplicaID) *follower {
@@ -119,7 +126,10 @@ func (r *replica) isCaughtUp(f *follower) bool {
 	commits := r.leadership.pastCommits
 	requiredIndex := commits[1]
 	if f.IsLearner {
-		requiredIndex = commits[maxLearnerLag]
+		requiredIndex = commits[shortLearnerLag]
+		if f.next > requiredIndex && f.stalledRetryCount <= shortLearnerLag {
+			requiredIndex = commits[maxLearnerLag]
+		}
 	}
 	return f.isReplicating && f.match >= requiredIndex && f.unansweredCount <= maxUnansweredCount && !r.goneReplicas[f.ID]
 }
@@ -156,6 +166,9 @@ func (r *replica) retransmit() {
 	for _, f := range l.followers {
 		if f.match == f.matchAtRetry && r.isAwaited(f) {
 			f.needsProbe, isStalled = true, true
+		}
+		if f.stalledRetryCount++; f.match > f.matchAtRetry {
+			f.stalledRetryCount = 0
 		}
 		f.matchAtRetry = f.match
 		r.superviseSnapshot(f)

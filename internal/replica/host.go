@@ -137,13 +137,14 @@ func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
 }
 
 // TransferAllLeadership hands over every leadership and refuses new ones until
-// the process exits. It calls done once none is left that a peer can take.
+// the process exits. It calls done once none is left that a peer can take, and no
+// unfinished move needs this node's vote.
 func (h *Host) TransferAllLeadership(done func()) {
 	h.isDraining.Store(true)
-	deadline := h.config.Runtime.Now() + h.config.ChangeTimeout
+	startTime := h.config.Runtime.Now()
 	var poll func()
 	poll = func() {
-		if h.config.Runtime.Now() < deadline && h.canTransferLeadership() {
+		if elapsed := h.config.Runtime.Now() - startTime; elapsed < h.config.ChangeTimeout && (h.canTransferLeadership() || h.isNeededByMove(elapsed)) {
 			h.loop.After(h.config.getRetryInterval(), poll)
 			return
 		}

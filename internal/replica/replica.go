@@ -132,6 +132,8 @@ type replica struct {
 	retainedIndex atomic.Uint64
 	// leaderlessTicks counts the host's ticks since the group last had a leader.
 	leaderlessTicks atomic.Int64
+	// failedSnapshotIndex is that of the last snapshot that the disk did not take.
+	failedSnapshotIndex atomic.Uint64
 	// obstacle is why the group cannot recover by itself, or nil.
 	obstacle atomic.Pointer[error]
 	// schedule and commitAtTick belong to the host loop.

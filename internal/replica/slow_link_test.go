@@ -56,7 +56,7 @@ func TestServersThatEachFindThemselvesDegradedTradeLeadershipRarely(t *testing.T
 }
 
 func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
-	for delay, isPromoted := range map[time.Duration]bool{300 * time.Millisecond: true, 800 * time.Millisecond: false} {
+	for delay, isPromoted := range map[time.Duration]bool{300 * time.Millisecond: true, 800 * time.Millisecond: true, 2 * time.Second: true, 6 * time.Second: false} {
 		c := newCluster(t, clusterOptions{nodeCount: 4})
 		learner := c.nodes[3]
 		c.changeMember(AddLearner, learner)
@@ -68,7 +68,7 @@ func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
 			return message.To != learner.Address()
 		})
 		stopLoad := c.startLoad(10*time.Millisecond, 10)
-		c.RunFor(3 * time.Second)
+		c.RunFor(3*time.Second + 2*delay)
 		err := c.tryChange(c.waitForLeader(0).node, Change{Kind: Promote, NodeID: learner.id, Address: learner.Address()})
 		require.Equal(t, isPromoted, err == nil, "delay %v: %v", delay, err)
 		stopLoad()

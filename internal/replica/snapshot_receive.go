@@ -87,6 +87,7 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 			case r.incoming.download != d:
 			case err != nil:
 				r.logger.Warn("cannot write a snapshot", "from", d.sender.Address, "error", err)
+				r.recordSnapshotFailure(chunk.index, err)
 				r.abortIncomingSnapshot()
 			case chunk.isLast:
 				r.installSnapshot(d, chunk.index, finish)
@@ -119,6 +120,7 @@ func (r *replica) installSnapshot(d *download, index uint64, finish func()) {
 	}, func(err error) {
 		if err != nil {
 			r.logger.Warn("cannot install a snapshot", "from", d.sender.Address, "error", err)
+			r.recordSnapshotFailure(index, err)
 		} else if r.node != nil {
 			pathSnapshotInstalled.Record()
 			r.logger.Info("installed a snapshot", "from", d.sender.Address, "index", index)

@@ -16,6 +16,8 @@ const (
 	snapshotWindow = flow.MaxTransferWindow
 	// maxOutgoingSnapshots lets each transfer finish before the log outgrows it.
 	maxOutgoingSnapshots = 3
+	// snapshotRetryDelay separates two transfers to a follower whose node has a disk fault.
+	snapshotRetryDelay = 2 * time.Second
 )
 
 // snapshotLimiter bounds the number and the total rate of a node's outgoing snapshots.
@@ -101,6 +103,10 @@ func (r *replica) superviseSnapshot(f *follower) {
 func (r *replica) offerSnapshot(f *follower) {
 	// S26 withholds snapshots like entries.
 	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID) {
+		return
+	}
+	// Transfers that keep failing must leave the limiter's slots to the others.
+	if r.config.Runtime.Now() < f.nextSnapshotTime && r.getMemberCondition(f.Replica).hasDiskFault {
 		return
 	}
 	r.announceChildren(f.Replica)
@@ -220,7 +226,7 @@ func (r *replica) cancelSnapshot(f *follower) {
 	if s == nil {
 		return
 	}
-	f.snapshot = nil
+	f.snapshot, f.nextSnapshotTime = nil, r.config.Runtime.Now()+snapshotRetryDelay
 	r.host.snapshotLimiter.release()
 	r.operations.enqueue(func(finish func()) {
 		r.loop.Background(func() {

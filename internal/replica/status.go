@@ -28,6 +28,8 @@ type Status struct {
 	// AwaitedVoters have yet to respond to this replica's rejoin request (S15), or
 	// are silent while the group has no leader.
 	AwaitedVoters []keyspace.Replica
+	// IsRejoining reports that the replica has yet to hear from every voter, or to reach its floor (S15).
+	IsRejoining bool
 	// IsCorrupt reports that the replica's data is unusable.
 	IsCorrupt bool
 	// Obstacle is why a group without a leader cannot recover by itself, or nil.
@@ -168,7 +170,7 @@ func (h *Host) GetReplicas() []Status {
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
 			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
 		}
-		status.Descriptor.ID = r.shard
+		status.Descriptor.ID, status.IsRejoining = r.shard, len(state.required) > 0
 		for _, f := range followers {
 			peer := h.getPeerStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{
@@ -179,4 +181,17 @@ func (h *Host) GetReplicas() []Status {
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// ListSilentPeers returns the sorted addresses of the local groups' members from which no heartbeat arrives.
+func (h *Host) ListSilentPeers() (addresses []keyspace.Address) {
+	for _, r := range h.listReplicas() {
+		for _, member := range r.getPublishedState().membership.Replicas {
+			if member.ID != r.id && h.getPeerStatus(member).silentTicks > h.countTicks(h.config.FailureTimeout) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
