@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	saleRate = 300
+	saleRate      = 300
+	saleSeedCount = 30
 	// From reactionTime after a fault begins, p99 is within latencyMargin of the healthy one.
 	reactionTime  = 3 * time.Second
 	latencyMargin = 10 * time.Millisecond
@@ -69,7 +71,7 @@ type sale struct {
 }
 
 func runSale(t *testing.T, trace func(*sale)) {
-	runOverload(t, 6, 2, 0, func(o *overload) {
+	runTrace := func(o *overload) {
 		o.RunFor(5 * time.Second)
 		s := &sale{overload: o}
 		s.healthyP99 = getPercentile(s.startOrders(time.Second).getLatencies(0, codes.OK), 99)
@@ -80,7 +82,12 @@ func runSale(t *testing.T, trace func(*sale)) {
 		}
 		s.other = o.servers[slices.IndexFunc(o.servers, func(each *server) bool { return each != s.oracle && s.countLeaderships(each) > 0 })]
 		trace(s)
-	})
+	}
+	t.Parallel()
+	firstSeed, seedCount := getSeedRange(saleSeedCount)
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runOverloadWithSeed(t, seed, 6, 2, 0, runTrace) })
+	}
 }
 
 func (s *sale) startOrders(duration time.Duration) *orderStream {
@@ -135,7 +142,7 @@ func TestDegradedServerLosesItsLeaderships(t *testing.T) {
 			runSale(t, func(s *sale) {
 				inject(s, s.oracle)
 				s.requireRecovery()
-				require.Zero(t, s.countLeaderships(s.oracle))
+				require.Zero(s.t, s.countLeaderships(s.oracle))
 			})
 		})
 	}
@@ -148,7 +155,7 @@ func TestFollowersEvictALeaderThatHearsNoComplaint(t *testing.T) {
 			return message.To != s.oracle.Address() || message.Channel != transport.ChannelMonitor
 		})
 		s.requireRecovery()
-		require.Zero(t, s.countLeaderships(s.oracle))
+		require.Zero(s.t, s.countLeaderships(s.oracle))
 	})
 }
 
@@ -158,15 +165,15 @@ func TestLeadershipReturnsAfterProbation(t *testing.T) {
 		for range 2 {
 			s.other.Degrade(simenv.Degradation{Delay: 30 * time.Millisecond})
 			s.startOrders(2 * time.Second).waitForAnswers()
-			require.True(t, s.getNodeStatus(s.other).IsDegraded)
-			require.Zero(t, s.countLeaderships(s.other))
+			require.True(s.t, s.getNodeStatus(s.other).IsDegraded)
+			require.Zero(s.t, s.countLeaderships(s.other))
 			s.other.Degrade(simenv.Degradation{})
 			healedAt := s.Now()
-			require.True(t, s.RunUntil(func() bool { return s.countLeaderships(s.other) > 0 }, time.Minute))
+			require.True(s.t, s.RunUntil(func() bool { return s.countLeaderships(s.other) > 0 }, time.Minute))
 			returnTimes = append(returnTimes, s.Now()-healedAt)
 		}
-		require.Greater(t, returnTimes[0], 10*time.Second)
-		require.Greater(t, returnTimes[1], 15*time.Second)
+		require.Greater(s.t, returnTimes[0], 10*time.Second)
+		require.Greater(s.t, returnTimes[1], 15*time.Second)
 	})
 }
 
@@ -186,7 +193,7 @@ func TestFaultsOfNoSingleServerMoveNothing(t *testing.T) {
 				expected := s.getTerms()
 				inject(s)
 				s.startOrders(3*time.Second).requireUnaffected(0, time.Second)
-				require.Equal(t, expected, s.getTerms())
+				require.Equal(s.t, expected, s.getTerms())
 			})
 		})
 	}
@@ -197,10 +204,10 @@ func TestOneGatewayReachesTheOracleThroughARelay(t *testing.T) {
 		expected := s.getTerms()
 		s.Partition([]*simenv.Host{s.gateways[0].Host}, []*simenv.Host{s.oracle.Host, s.other.Host})
 		s.requireRecovery()
-		require.Equal(t, expected, s.getTerms())
+		require.Equal(s.t, expected, s.getTerms())
 		s.Heal()
 		s.startStream(newCartShape(1), 300, 6*time.Second).waitForAnswers()
-		require.Empty(t, s.gateways[0].monitor.ListSuspects())
+		require.Empty(s.t, s.gateways[0].monitor.ListSuspects())
 	})
 }
 
@@ -210,7 +217,7 @@ func TestServerThatReachesBothEndsOfABrokenLinkLeads(t *testing.T) {
 		s.Partition([]*simenv.Host{s.findServer(members[0].Address).Host}, []*simenv.Host{s.findServer(members[1].Address).Host})
 		s.requireRecovery()
 		for _, leader := range s.findLeaders() {
-			require.Len(t, leader.Descriptor.ListVoters(), replicationFactor, "voters of shard %d", leader.Descriptor.ID)
+			require.Len(s.t, leader.Descriptor.ListVoters(), replicationFactor, "voters of shard %d", leader.Descriptor.ID)
 		}
 	})
 }
@@ -227,10 +234,17 @@ func TestLocksSettleAcrossABrokenLink(t *testing.T) {
 		}
 		s.Partition(sides[0], sides[1])
 		stream := s.startOrders(time.Second).waitForAnswers()
-		require.Equal(t, stream.totalCount, stream.committedCount)
+		require.Equal(s.t, stream.totalCount, stream.committedCount)
 		// The gateways' commits are lost from now on, so the shards must recover the attempts.
 		s.Intercept(func(message simenv.Message) bool {
-			return !slices.Contains(getAddresses(s.getGatewayHosts()), message.From) || !hasCommand(message, kv.Op.IsCommit)
+			if !slices.Contains(getAddresses(s.getGatewayHosts()), message.From) || !hasCommand(message, kv.Op.IsCommit) {
+				return true
+			}
+			// A prewrite that shares a message with a commit is repeated with it, and would never arrive.
+			if message.Data = removeCommits(message.Data); message.Data != nil {
+				s.Deliver(message)
+			}
+			return false
 		})
 		s.startOrders(time.Second).waitForAnswers()
 		s.RunFor(5 * time.Second)
@@ -239,8 +253,8 @@ func TestLocksSettleAcrossABrokenLink(t *testing.T) {
 			statistics, err := waitForResult(s.simulation, func(done func(kv.ShardStatistics, error)) {
 				s.gateways[0].coordinator.GetShardStatistics(route.Range.Start, done)
 			})
-			require.NoError(t, err)
-			require.Zero(t, statistics.LockCount, "locks of shard %d", route.ID)
+			require.NoError(s.t, err)
+			require.Zero(s.t, statistics.LockCount, "locks of shard %d", route.ID)
 		}
 	})
 }
@@ -257,17 +271,41 @@ func hasCommand(message simenv.Message, isSelected func(kv.Op) bool) (isFound bo
 	return isFound
 }
 
+// removeCommits returns a shard request with only the other commands of request.
+func removeCommits(request []byte) (remainder []byte) {
+	_ = kv.VisitBatches(request, func(session kv.SessionID, shard keyspace.ShardID, commands []byte) {
+		var command kv.Command
+		var retained []byte
+		for reader := wire.NewReader(commands); reader.Len() > 0 && command.Decode(&reader) == nil; {
+			size := len(commands) - reader.Len()
+			if !command.Op.IsCommit() {
+				retained = append(retained, commands[:size]...)
+			}
+			commands = commands[size:]
+		}
+		if len(retained) == 0 {
+			return
+		}
+		if remainder == nil {
+			remainder = kv.BeginRequest(nil, session)
+		}
+		batch, start := kv.BeginBatch(remainder, shard)
+		remainder = wire.EndSection(append(batch, retained...), start)
+	})
+	return remainder
+}
+
 func TestServerThatAcceptsNoConnectionIsNotLive(t *testing.T) {
 	runSale(t, func(s *sale) {
 		s.Intercept(func(message simenv.Message) bool { return message.To != s.other.Address() })
 		s.RunFor(10 * time.Second)
 		for range 10 {
-			require.False(t, s.getNodeStatus(s.other).IsLive)
+			require.False(s.t, s.getNodeStatus(s.other).IsLive)
 			s.RunFor(300 * time.Millisecond)
 		}
 		s.Intercept(nil)
 		s.RunFor(3 * time.Second)
-		require.True(t, s.getNodeStatus(s.other).IsLive)
+		require.True(s.t, s.getNodeStatus(s.other).IsLive)
 	})
 }
 
@@ -276,6 +314,6 @@ func TestIdleClusterSendsNoProbe(t *testing.T) {
 		s.RunFor(20 * time.Second)
 		counts := s.countMessages()
 		s.RunFor(20 * time.Second)
-		require.Zero(t, counts[transport.ChannelMonitor])
+		require.Zero(s.t, counts[transport.ChannelMonitor])
 	})
 }

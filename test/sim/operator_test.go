@@ -184,7 +184,7 @@ func (c *cluster) hasFailingVoter(shard *shardHistory, gone *server) bool {
 	others := slices.DeleteFunc(shard.newest.ListVoters(), func(voter keyspace.Replica) bool { return voter.Address == gone.Address() })
 	return len(others) < replicationFactor-1 || slices.ContainsFunc(others, func(voter keyspace.Replica) bool {
 		status, exists := c.findServer(voter.Address).findReplica(shard.newest.ID, voter.ID)
-		isRejoining := status.Term == 0 || slices.Contains(keyspace.ListAddresses(status.AwaitedVoters), gone.Address())
+		isRejoining := status.Term == 0 || status.IsRejoining || slices.Contains(keyspace.ListAddresses(status.AwaitedVoters), gone.Address())
 		return !exists || isRejoining || slices.ContainsFunc(leader.Followers, func(follower replica.FollowerStatus) bool {
 			return follower.ID == voter.ID && !follower.IsLive
 		})

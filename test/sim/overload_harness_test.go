@@ -37,11 +37,15 @@ type overload struct {
 
 // runOverload runs trace, and then requires that no order is unknown and that only those answered "committed" exist.
 func runOverload(t *testing.T, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
+	runOverloadWithSeed(t, max(*firstSeedFlag, 1), serverCount, gatewayCount, serviceTime, trace)
+}
+
+func runOverloadWithSeed(t *testing.T, seed uint64, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
 	if quickSeedCount < coverageSeedCount {
 		t.Skip("a trace has one thread, so the race detector would only slow it")
 	}
 	t.Parallel()
-	s := &simulation{Simulator: simenv.New(max(*firstSeedFlag, 1), simenv.Config{}), scenario: scenario{
+	s := &simulation{Simulator: simenv.New(seed, simenv.Config{}), scenario: scenario{
 		serverCount: serverCount, gatewayCount: gatewayCount, shardsPerNode: 1,
 		memoryBudget: 16 << 20, segmentSize: 256 << 10, logSizeBudget: 64 << 20,
 	}}

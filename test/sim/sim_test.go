@@ -63,13 +63,19 @@ var requiredRarePaths = []string{
 	"sim_disk_loss_beside_demoted_voter", "sim_disk_fault_after_repair", "sim_declared_server_returned", "sim_declare_lost_twice_at_once",
 }
 
-func TestSeeds(t *testing.T) {
-	firstSeed, seedCount := max(*firstSeedFlag, 1), *seedCountFlag
+// getSeedRange applies -seed and -seeds.
+func getSeedRange(defaultCount uint64) (firstSeed, seedCount uint64) {
+	firstSeed, seedCount = max(*firstSeedFlag, 1), *seedCountFlag
 	if seedCount == 0 && *firstSeedFlag != 0 {
 		seedCount = 1
 	} else if seedCount == 0 {
-		seedCount = quickSeedCount
+		seedCount = defaultCount
 	}
+	return firstSeed, seedCount
+}
+
+func TestSeeds(t *testing.T) {
+	firstSeed, seedCount := getSeedRange(quickSeedCount)
 	var startedCount, passedCount, failedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
