@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -68,11 +69,18 @@ func (b *batchCall) isOpen(result *jorvikv1.BatchResult) bool {
 
 func (b *batchCall) sendOpenOrders(ctx context.Context, send batchSender) error {
 	var indexes []int
-	var remaining []string
 	for index, result := range b.results {
 		if b.isOpen(result) {
-			indexes, remaining = append(indexes, index), append(remaining, b.orderIDs[index])
+			indexes = append(indexes, index)
 		}
+	}
+	if len(indexes) > 0 && b.results[indexes[0]] != nil {
+		// A gateway starts the orders in turn, so those that wait for a shard must not come first every time.
+		rand.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
+	}
+	remaining := make([]string, len(indexes))
+	for position, index := range indexes {
+		remaining[position] = b.orderIDs[index]
 	}
 	var isAmbiguous bool
 	results, err := send(ctx, remaining, writeCall{isAmbiguous: &isAmbiguous})

@@ -19,6 +19,10 @@ const (
 	ShardFloor = 512
 	// KeyFloor counts the waiters of one key, and the transactions that follow them.
 	KeyFloor = 64
+
+	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
+	// command weighs as much as its call has keys. More would hold memory that calls of other shards need.
+	MaxOutageWeight = 64
 )
 
 // State says what happens to a transaction that needs a Window's resource.
@@ -103,6 +107,12 @@ func (w *Window) ClearSuspicion() { w.isSuspect = false }
 
 // IsSuspect reports whether Suspect was called since ClearSuspicion.
 func (w *Window) IsSuspect() bool { return w.isSuspect }
+
+// IsInOutage reports whether the resource has been suspect for longer than a failover. Only work
+// renews an old suspicion, so the work that began at queuedAt must have found it silent too.
+func (w *Window) IsInOutage(now, queuedAt time.Duration) bool {
+	return w.isSuspect && now-w.suspectedAt >= stallTimeout && now-queuedAt >= SilenceTimeout
+}
 
 // GetState returns the state for a transaction of the given priority.
 func (w *Window) GetState(now time.Duration, priority Priority) State {

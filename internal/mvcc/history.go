@@ -41,7 +41,11 @@ func (h *History) addCell(cell storage.Cell) (needsMore bool, err error) {
 		return true, nil
 	case cellVersion:
 		if startTS, value, err := decodeVersion(cell); err == nil {
-			h.addVersion(decision{startTS, keyspace.Timestamp(cell.Version)}, bytes.Clone(value))
+			version := decision{startTS, keyspace.Timestamp(cell.Version)}
+			if version.commitTS > h.latest.commitTS { // No other value is kept.
+				value = bytes.Clone(value)
+			}
+			h.addVersion(version, value)
 			return true, nil
 		}
 	}

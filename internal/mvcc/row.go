@@ -17,6 +17,8 @@ type Row struct {
 	next     *Row
 	pinCount int32
 	isLoaded bool
+	// IsLoadQueued belongs to the caller, which reads the row once for all the commands that wait for it.
+	IsLoadQueued bool
 	// These three belong to the caller, which keeps the row's wait queue.
 	DefersIncrements bool
 	WaiterCount      int32

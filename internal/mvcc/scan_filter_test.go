@@ -118,3 +118,17 @@ func TestScanByExpirySelectsPendingRowsAboveTheCursor(t *testing.T) {
 	h.apply()
 	require.False(t, h.state.HasPendingExpiry())
 }
+
+func TestScanByExpiryPassesAKeyWithManyVersions(t *testing.T) {
+	builder := pageBuilder{bounds: kv.ScanBounds{Limit: 1, Filter: kv.ScanFilter{ExpiresBy: 5}}, getExpiry: getTestExpiry}
+	h := newHarness(t)
+	h.putValue(makeKey("refunded"), "-9", 2)
+	h.checkpoint()
+	require.NoError(t, h.state.view.Scan(nil, []byte{255}, func(cell storage.Cell) bool {
+		for range 2 * maxSkippedKeys {
+			require.True(t, builder.add(cell))
+		}
+		return true
+	}))
+	require.EqualValues(t, 9, builder.page.NextExpiry)
+}

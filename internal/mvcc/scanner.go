@@ -132,6 +132,7 @@ type pageBuilder struct {
 	needsCells bool
 	size       int
 	keyCount   int
+	skippedKey []byte // The last key that was outside the window.
 	err        error
 }
 
@@ -142,7 +143,11 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 	}
 	isNewKey := !bytes.Equal(cell.Key, b.row.Key)
 	if b.bounds.Filter.ExpiresBy != 0 && b.isOutsideWindow(cell) {
-		if b.keyCount++; isNewKey && b.keyCount-len(b.page.Rows) > maxSkippedKeys {
+		if !isNewKey || bytes.Equal(cell.Key, b.skippedKey) {
+			return true // A page that ended within a key would begin at that key again.
+		}
+		b.skippedKey = append(b.skippedKey[:0], cell.Key...)
+		if b.keyCount++; b.keyCount-len(b.page.Rows) > maxSkippedKeys {
 			b.finishRow()
 			b.page.Resume = bytes.Clone(cell.Key)
 		}

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
@@ -10,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	// every later deadline too, so the lead grows to loadLeadFactor times the last one's duration.
 	minLoadLead, maxLoadLead = 5 * time.Second, time.Minute
 	loadLeadFactor           = 4
-	// maxQueuedKeyBytes pauses a shard's scans. It holds about 1.5 million UUIDs.
+	// maxQueuedKeyBytes bounds a shard's queue. It holds about 1.5 million UUIDs.
 	maxQueuedKeyBytes = 32 << 20
 )
 
@@ -111,6 +113,9 @@ func (e *shardExpiry) moveHorizon() {
 	if e.load.start != nil || e.horizon.Time().Sub(e.now.Time()) >= lead {
 		return
 	}
+	if e.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
+		return // A load would soon lower the horizon again.
+	}
 	e.horizon = keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
 	if e.nextExpiry > e.horizon {
 		e.loadedHorizon = e.horizon
@@ -147,8 +152,11 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		}
 		for _, row := range page.Rows {
 			expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
-			e.enqueue(row.Key, expiry, max(expiry, e.now))
+			if expiry <= e.horizon { // It may have been lowered since the request.
+				e.enqueue(row.Key, expiry, max(expiry, e.now))
+			}
 		}
+		e.lowerHorizon()
 		if len(page.Rows) > 0 && scan == &e.load {
 			pathExpiryLoaded.Record()
 		} else if len(page.Rows) > 0 {
@@ -162,6 +170,25 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		}
 		e.scanPage(scan)
 	}))
+}
+
+// lowerHorizon drops the latest deadlines from a full queue, so that the scans go on to find
+// earlier ones. A later load finds them again. Only orders that are due keep the queue full.
+func (e *shardExpiry) lowerHorizon() {
+	for e.queuedBytes >= maxQueuedKeyBytes {
+		last := e.slots[len(e.slots)-1]
+		if last.minExpiry <= e.now {
+			return
+		}
+		for keys := wire.NewReader(last.keys); keys.Len() > 0; {
+			e.queuedBytes -= len(keys.Bytes())
+		}
+		e.slots = slices.Delete(e.slots, len(e.slots)-1, len(e.slots))
+		e.horizon, e.nextExpiry = last.minExpiry-1, min(e.nextExpiry, last.minExpiry)
+		for _, bound := range []*keyspace.Timestamp{&e.loadedHorizon, &e.load.filter.ExpiresBy, &e.follow.filter.ExpiresBy} {
+			*bound = min(*bound, e.horizon)
+		}
+	}
 }
 
 // sendCursor records the progress in the shard. An order that is placed after followedTS also falls due after it.

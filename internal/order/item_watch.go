@@ -12,6 +12,9 @@ import (
 // itemPollInterval is how often a gateway reads the items that are watched.
 const itemPollInterval = 100 * time.Millisecond
 
+// sharedPollTimeout is how long watchers wait for one another's items.
+const sharedPollTimeout = 250 * time.Millisecond
+
 // itemPoll is one watcher's part of the next read. The Service's loop owns the list of them.
 type itemPoll struct {
 	itemIDs []string
@@ -53,21 +56,95 @@ func (s *Service) startItemPolls() {
 }
 
 func (s *Service) readPolledItems(itemIDs []string, polls []itemPoll) {
-	s.readValidSnapshot(&jorvikv1.ReadSnapshotRequest{ItemIds: itemIDs}, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
-		s.loop.Post(func() {
-			items := make(map[string]*jorvikv1.Item, len(itemIDs))
-			for _, item := range snapshot.GetItems() {
-				items[item.ItemId] = item
-			}
-			for _, poll := range polls {
-				response := &jorvikv1.WatchItemsResponse{SnapshotTs: snapshot.GetSnapshotTs()}
-				for _, itemID := range poll.itemIDs {
-					if item := items[itemID]; item != nil {
-						response.Items = append(response.Items, item)
-					}
-				}
-				poll.done(response, err)
-			}
-		})
+	isDivided := false
+	timer := s.loop.After(sharedPollTimeout, func() {
+		if isDivided = len(polls) > 1; isDivided {
+			s.readItemsSeparately(itemIDs, polls)
+		}
 	})
+	s.readOnLoop(&jorvikv1.ReadSnapshotRequest{ItemIds: itemIDs}, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+		if timer.Stop(); isDivided {
+			return
+		}
+		items := make(map[string]*jorvikv1.Item, len(itemIDs))
+		for _, item := range snapshot.GetItems() {
+			items[item.ItemId] = item
+		}
+		for _, poll := range polls {
+			poll.sendItems(snapshot.GetSnapshotTs(), items, err)
+		}
+	})
+}
+
+// readItemsSeparately reads each item on its own, all at one fresh snapshot, so that a watcher waits only for its own.
+func (s *Service) readItemsSeparately(itemIDs []string, polls []itemPoll) {
+	s.readOnLoop(new(jorvikv1.ReadSnapshotRequest), func(fresh *jorvikv1.ReadSnapshotResponse, err error) {
+		if err != nil {
+			for _, poll := range polls {
+				poll.done(nil, err)
+			}
+			return
+		}
+		reads := separateItemReads{snapshotTS: fresh.SnapshotTs, items: map[string]*jorvikv1.Item{}, errs: map[string]error{}, waiting: map[string][]waitingPoll{}}
+		for _, poll := range polls {
+			reads.advancePoll(waitingPoll{itemPoll: poll})
+		}
+		for _, itemID := range itemIDs {
+			s.readOnLoop(&jorvikv1.ReadSnapshotRequest{SnapshotTs: fresh.SnapshotTs, ItemIds: []string{itemID}}, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+				reads.finishItem(itemID, cmp.Or(snapshot.GetItems()...), err)
+			})
+		}
+	})
+}
+
+func (s *Service) readOnLoop(request *jorvikv1.ReadSnapshotRequest, done func(*jorvikv1.ReadSnapshotResponse, error)) {
+	s.readValidSnapshot(request, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+		s.loop.Post(func() { done(snapshot, err) })
+	})
+}
+
+func (p itemPoll) sendItems(snapshotTS uint64, items map[string]*jorvikv1.Item, err error) {
+	response := &jorvikv1.WatchItemsResponse{SnapshotTs: snapshotTS}
+	for _, itemID := range p.itemIDs {
+		if item := items[itemID]; item != nil {
+			response.Items = append(response.Items, item)
+		}
+	}
+	p.done(response, err)
+}
+
+// separateItemReads answers each poll once its items have been read. Its maps are by item ID.
+type separateItemReads struct {
+	snapshotTS uint64
+	items      map[string]*jorvikv1.Item
+	// errs has an entry for every finished read.
+	errs    map[string]error
+	waiting map[string][]waitingPoll
+}
+
+// waitingPoll has the results of its first readCount items.
+type waitingPoll struct {
+	itemPoll
+	readCount int
+}
+
+func (r *separateItemReads) advancePoll(poll waitingPoll) {
+	var err error
+	for ; poll.readCount < len(poll.itemIDs) && err == nil; poll.readCount++ {
+		var isFinished bool
+		itemID := poll.itemIDs[poll.readCount]
+		if err, isFinished = r.errs[itemID]; !isFinished {
+			r.waiting[itemID] = append(r.waiting[itemID], poll)
+			return
+		}
+	}
+	poll.sendItems(r.snapshotTS, r.items, err)
+}
+
+func (r *separateItemReads) finishItem(itemID string, item *jorvikv1.Item, err error) {
+	r.items[itemID], r.errs[itemID] = item, err
+	for _, poll := range r.waiting[itemID] {
+		r.advancePoll(poll)
+	}
+	delete(r.waiting, itemID)
 }

@@ -6,12 +6,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/coverage"
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -39,7 +41,9 @@ type refund struct {
 	contentsHash        [sha256.Size]byte
 	// submittedOnTS is the version of the record that the last transaction expected.
 	submittedOnTS keyspace.Timestamp
-	done          func(*jorvikv1.RefundOrderResponse, error)
+	// conflictDeadline ends the retries after other refunds of the order, as for any contended key.
+	conflictDeadline time.Duration
+	done             func(*jorvikv1.RefundOrderResponse, error)
 }
 
 // RefundOrder implements OrderService.RefundOrder.
@@ -52,6 +56,7 @@ func (s *Service) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*j
 	r := &refund{
 		service: s, request: request, contentsHash: hashRefundContents(request), done: done,
 		orderKey: keys.buildKey(TableOrder, request.OrderId), refundKey: keys.buildTaggedKey(TableAdjustment, request.RequestId, tagRefund),
+		conflictDeadline: s.Runtime.Now() + flow.GetKeyWaitTimeout(flow.TransactionTimeout),
 	}
 	r.readRows()
 }
@@ -134,6 +139,8 @@ func (r *refund) handleRows(orderRow, refundRow kv.Row) {
 		r.recordFailure(refundExceedsOrder)
 	case orderRow.CommitTS == r.submittedOnTS:
 		r.done(nil, newCorruptionError("stock, balance or purchase count of order", order.OrderId))
+	case r.submittedOnTS != 0 && r.service.Runtime.Now() > r.conflictDeadline:
+		r.done(nil, ErrOverloaded) // The read has shown that no transaction of this call committed.
 	default:
 		r.submit(orderRow, order)
 	}

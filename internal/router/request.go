@@ -27,6 +27,8 @@ type request struct {
 	wasSent, isWaiting, isSampled bool
 	// expiresOnSilence is set by ExpireOnSilence.
 	expiresOnSilence bool
+	// sheddingWeight is set by AllowShedding.
+	sheddingWeight int32
 }
 
 func (r *request) clearSent() {

@@ -25,11 +25,14 @@ type loader struct {
 type load struct {
 	row *mvcc.Row
 	request
+	// readsRow is false if an earlier load reads the same row.
+	readsRow bool
 }
 
 // queueLoad takes over the caller's pin of row.
 func (l *leader) queueLoad(row *mvcc.Row, r *request) {
-	l.queuedLoads = append(l.queuedLoads, load{row, *r})
+	l.queuedLoads = append(l.queuedLoads, load{row, *r, !row.IsLoadQueued})
+	row.IsLoadQueued = true
 }
 
 func (l *leader) startLoad() {
@@ -41,9 +44,11 @@ func (l *leader) startLoad() {
 	if len(batch) > maxLoadCount {
 		batch, l.queuedLoads = batch[:maxLoadCount:maxLoadCount], batch[maxLoadCount:]
 	}
-	keys := make([][]byte, len(batch))
+	keys := make([][]byte, 0, len(batch))
 	for i := range batch {
-		keys[i] = batch[i].Key
+		if batch[i].readsRow {
+			keys = append(keys, batch[i].Key)
+		}
 	}
 	loadedRows.Add(float64(len(keys)))
 	histories := make([][]mvcc.History, min(max(len(keys)/minLoadPartSize, 1), maxLoadPartCount))
@@ -61,21 +66,23 @@ func (l *leader) startLoad() {
 	}
 }
 
-// finishLoad evaluates batch, whose rows have the concatenated histories.
+// finishLoad evaluates batch. The rows that it has read have the concatenated histories.
 func (l *leader) finishLoad(batch []load, histories [][]mvcc.History) {
-	index := 0
-	for _, part := range histories {
-		for i := range part {
-			if ahead := index + prefetch.GroupSize/2; ahead < len(batch) {
-				prefetch.Object(batch[ahead].row)
-				prefetch.Bytes(batch[ahead].EncodedLock)
-			}
-			loaded := &batch[index]
-			loaded.row.SetHistory(&part[i])
-			l.evaluateOrQueue(loaded.row, &loaded.request)
-			l.evaluator.Unpin(loaded.row)
-			index++
+	for index := range batch {
+		if ahead := index + prefetch.GroupSize/2; ahead < len(batch) {
+			prefetch.Object(batch[ahead].row)
+			prefetch.Bytes(batch[ahead].EncodedLock)
 		}
+		loaded := &batch[index]
+		if loaded.readsRow {
+			loaded.row.SetHistory(&histories[0][0])
+			loaded.row.IsLoadQueued = false
+			if histories[0] = histories[0][1:]; len(histories[0]) == 0 {
+				histories = histories[1:]
+			}
+		}
+		l.evaluateOrQueue(loaded.row, &loaded.request)
+		l.evaluator.Unpin(loaded.row)
 	}
 	clear(batch)
 	l.spareLoads, l.isLoading = batch[:0], false

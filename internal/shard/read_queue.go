@@ -35,6 +35,11 @@ func (l *leader) executeReads(reads []read) {
 
 func (l *leader) startQueuedReads() {
 	for len(l.queuedReads) > 0 && l.runningKeyCount < maxRunningKeyCount {
+		if l.now-l.queuedReads[0].receivedAt > waiterTimeout {
+			// If its caller still waits, the router has sent it again.
+			l.queuedReads[0], l.queuedReads = read{}, l.queuedReads[1:]
+			continue
+		}
 		part := l.queuedReads[:min(len(l.queuedReads), maxPartKeyCount)]
 		if scanIndex := slices.IndexFunc(part, func(r read) bool { return r.Op == kv.OpScan }); scanIndex >= 0 {
 			part = part[:max(scanIndex, 1)]
@@ -51,19 +56,31 @@ func (l *leader) startQueuedReads() {
 }
 
 func (l *leader) executeKeyReads(reads []read) {
-	keys, snapshots := make([][]byte, len(reads)), make([]keyspace.Timestamp, len(reads))
+	// A counter at an old snapshot costs all its later commits, so equal reads share one row.
+	type rowID struct {
+		key        string
+		snapshotTS keyspace.Timestamp
+	}
+	keys, snapshots := make([][]byte, 0, len(reads)), make([]keyspace.Timestamp, 0, len(reads))
+	rowIndexes, indexByID := make([]int, len(reads)), make(map[rowID]int, len(reads))
 	for i := range reads {
-		keys[i], snapshots[i] = reads[i].Key, reads[i].StartTS
+		id := rowID{string(reads[i].Key), reads[i].StartTS}
+		index, isShared := indexByID[id]
+		if !isShared {
+			index, indexByID[id] = len(keys), len(keys)
+			keys, snapshots = append(keys, reads[i].Key), append(snapshots, id.snapshotTS)
+		}
+		rowIndexes[i] = index
 	}
 	reader := l.machine.NewReader(keys)
 	var rows []kv.Row
-	l.runRead(len(keys), func() (err error) {
+	l.runRead(len(reads), func() (err error) {
 		rows, err = reader.Read(snapshots)
 		return err
 	}, func(replies *outbox) {
 		var encoded []byte
 		for i := range reads {
-			encoded = rows[i].Append(encoded[:0])
+			encoded = rows[rowIndexes[i]].Append(encoded[:0])
 			l.addReadReply(replies, &reads[i], kv.Reply{Value: encoded})
 		}
 	})

@@ -106,7 +106,7 @@ func (c *cursor) loadSelectedBlock(index int) bool {
 // loadPartition moves to the first partition from index on that the filter selects.
 // It does not fill the cache, so merges and scans evict nothing.
 func (c *cursor) loadPartition(index int) bool {
-	for index < len(c.run.slots) && c.run.partitions[index].timeBounds[c.filter.field] < c.filter.minTime {
+	for index < len(c.run.slots) && !c.isPartitionSelected(index) {
 		index++
 	}
 	if index >= len(c.run.slots) {

@@ -99,6 +99,8 @@ type partition struct {
 	timeBounds    timeBounds
 	lastKey       []byte
 	blocks        blockSlot
+	// commitTimeLimit exceeds every CommitTime, or is zero until isPartitionSelected has measured it.
+	commitTimeLimit atomic.Uint64
 }
 
 func (p *partition) getSize() int64 { return int64(p.dataSize) + indexPageSize }

@@ -84,13 +84,15 @@ func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
 }
 
 func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
-	if w.readKeyCount >= flow.MaxReadKeys {
+	// The readiness probe has no keys.
+	if keyCount > 0 && w.readKeyCount >= flow.MaxReadKeys {
 		done(ReadResult{Err: errTooManyReads})
 		return
 	}
-	w.readKeyCount += keyCount + 1
+	read.worker, read.chargedKeyCount = w, keyCount+1
+	w.readKeyCount += read.chargedKeyCount
 	read.done = func(result ReadResult) {
-		w.readKeyCount -= keyCount + 1
+		w.readKeyCount -= read.chargedKeyCount
 		done(result)
 	}
 	w.waiting.reads = append(w.waiting.reads, read)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -18,6 +19,9 @@ type snapshotRead struct {
 	// missingRows counts the keys that have no answer yet.
 	missingRows int
 	done        func(ReadResult)
+	// chargedKeyCount is the read's part of worker.readKeyCount.
+	worker          *worker
+	chargedKeyCount int
 }
 
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
@@ -69,7 +73,7 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 		if started == nil {
 			started = &keyRead{key: key, snapshotTS: snapshotTS}
 			kv.AppendPushTS(started.value[:0], read.pushTS)
-			w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline())
+			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline()), len(read.keys))
 			if shared != nil {
 				shared[string(key)] = started
 			}
@@ -106,6 +110,8 @@ func (k *keyRead) HandleReply(_ int, reply kv.Reply) {
 	for _, receiver := range k.receivers {
 		read := receiver.read
 		read.result.Rows[receiver.index] = row
+		read.chargedKeyCount--
+		read.worker.readKeyCount--
 		if err != nil {
 			read.result.Err = err
 		}
@@ -122,7 +128,9 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 		return
 	}
 	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences, Filter: request.Filter}
-	w.send(&call{op: kv.OpScan, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
+	// A bulk scan never waits through an outage, because it would keep the scans of other shards queued.
+	weight := 1 + request.Limit*flow.MaxOutageWeight/flow.MinBulkScanRows
+	w.send(&call{op: kv.OpScan, sheddingWeight: weight, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)
