@@ -14,6 +14,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/dialing"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -105,8 +106,13 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 		if config.TLS == nil {
 			transport = "without TLS (--ca-file enables it)"
 		}
-		return nil, fmt.Errorf("no gateway is reachable at %s %s, and nothing was sent; --address takes a gateway's gRPC port\n%w",
-			strings.Join(config.Addresses, ","), transport, err)
+		advice := "--address takes a gateway's gRPC port"
+		for _, address := range config.Addresses {
+			if proxy := dialing.FindProxy(address); proxy != nil {
+				advice = fmt.Sprintf("HTTPS_PROXY sends %s to the proxy %s; check that proxy, or add the gateway to NO_PROXY", address, proxy.Host)
+			}
+		}
+		return nil, fmt.Errorf("no gateway is reachable at %s %s, and nothing was sent; %s\n%w", strings.Join(config.Addresses, ","), transport, advice, err)
 	}
 	return store, nil
 }

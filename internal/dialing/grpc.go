@@ -19,12 +19,18 @@ const (
 // NewGRPCClient is grpc.NewClient for a host:port. It resolves a name again after every failed
 // or closed connection, which gRPC's own DNS resolver does at most every 30 s.
 func NewGRPCClient(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	// gRPC reports an invalid HTTPS_PROXY itself. A proxy gets the name, which only it may be able to resolve.
-	proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
-	if _, _, isName := splitHostName(address); !isName || proxy != nil {
+	// A proxy gets the name, which only it may be able to resolve.
+	if _, _, isName := splitHostName(address); !isName || FindProxy(address) != nil {
 		return grpc.NewClient("passthrough:///"+address, options...)
 	}
 	return grpc.NewClient(grpcScheme+":///"+address, append(options, grpc.WithResolvers(resolverBuilder{ResolveAddress}))...)
+}
+
+// FindProxy returns the proxy through which gRPC connects to address, or nil.
+func FindProxy(address string) *url.URL {
+	// gRPC reports an invalid HTTPS_PROXY itself.
+	proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	return proxy
 }
 
 type resolverBuilder struct{ resolve ResolveFunc }

@@ -100,3 +100,17 @@ func TestPausedProcessDoesNotRejoin(t *testing.T) {
 	c.nodes[0].Resume()
 	c.write(0)
 }
+
+// This test passes while the limit exists. Node 2 has heard nothing since the image, so it sees a pause.
+func TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.RunFor(2 * time.Second)
+	c.partition(c.nodes[2])
+	image := c.nodes[0].SaveImage()
+	c.RunFor(time.Second)
+	c.nodes[1].Pause()
+	c.Heal()
+	c.nodes[0].ResumeImage(image, false)
+	c.nodes[0].ResetConnections()
+	require.True(t, c.tryWrite(0, 5*time.Second), "the limit is gone; update docs/histories.md")
+}

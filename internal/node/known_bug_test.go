@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each test passes only while its bug exists. README.md lists them under "Known issues".
+
+func TestKnownBugInitializeThroughEmptySeedsOfAStoppedClusterCreatesAnother(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		original := c.getStatus().ClusterID
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.restartEmpty(c.servers[0], c.seeds...)
+		result, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		require.NotEqual(t, original, result.ClusterID)
+	})
+}
+
+func TestKnownBugForeignSeedBesideOneSilentSeedIsSelected(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		original := c.getStatus().ClusterID
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.moveToOtherCluster(c.servers[0])
+		status, err := c.getStatusThrough("server-0", "server-1")
+		require.NoError(t, err)
+		require.NotEqual(t, original, status.ClusterID)
+	})
+}
