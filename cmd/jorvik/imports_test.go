@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"client"},
 	{"gateway", "server"},
 	{"process"},
-	{"security"},
+	{"security", "clusterpin"},
 	{"order"},
 	{"api/jorvik/v1"}, // No later layer knows what an order is.
 	{"node"},

@@ -70,7 +70,7 @@ func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, ro
 
 func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	if err := g.phase.admitWrite(ctx); err != nil {
-		return nil, err
+		return nil, getCallMemory(ctx).recordRefusal(err)
 	}
 	response, err := runMethod(ctx, g, method, request)
 	return response, convertFreshReadError(err)
@@ -86,8 +86,8 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 		return nil, err
 	}
 	defer memory.beginClientWait()
-	if !admitCall(&g.callCount, g.limits.callCount) {
-		return nil, status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", g.limits.callCount)
+	if limit := memory.class.scaleLimit(g.limits.callCount); !admitCall(&g.callCount, limit) {
+		return nil, memory.recordRefusal(status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", limit))
 	}
 	results := make(chan callResult[*Response], 1)
 	method(request, func(response *Response, err error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -20,6 +21,10 @@ type callMemory struct {
 	reservation
 	// fixedCost is the call's cost without its request, which costs requestCost once it has been read.
 	fixedCost, requestCost int64
+	// retainedCost is what a watch keeps of one read until the next.
+	retainedCost int64
+	// traffic is nil unless the call places an order.
+	traffic *trafficRecorder
 }
 
 type callMemoryKey struct{}
@@ -34,21 +39,29 @@ func (c *callMemory) Value(key any) any {
 func getCallMemory(ctx context.Context) *callMemory { return ctx.Value(callMemoryKey{}).(*callMemory) }
 
 // open admits a call whose client can send windowSize bytes unasked. It never waits, since a
-// waiting call has a cost too. Unless it fails, the caller must call release.
+// waiting call has a cost too. The caller sets payer first, and unless open fails, calls release.
 func (c *callMemory) open(ctx context.Context, connection *limitedConnection, fixedCost, windowSize int64) error {
 	c.Context, c.account, c.fixedCost = ctx, connection.account, fixedCost
 	if connection.isHealthOnly.Load() && !c.isHealthCheck {
 		if connection.listener.isGRPC {
 			connection.expiry.Reset(refusalFlushTimeout)
 		}
-		return errHealthOnly
+		return c.recordRefusal(errHealthOnly)
 	}
 	if !c.tryResize(fixedCost + windowSize) {
 		refusedCalls.Inc()
-		return errNoMemory
+		return c.recordRefusal(errNoMemory)
 	}
 	c.beginClientWait()
 	return nil
+}
+
+// recordRefusal returns err, and counts it if it refuses an order. Gateway.placeOrder counts all later answers.
+func (c *callMemory) recordRefusal(err error) error {
+	if c.traffic != nil && (status.Code(err) == codes.ResourceExhausted || errors.Is(err, errHealthOnly)) {
+		c.traffic.results[resultRefused].Add(1)
+	}
+	return err
 }
 
 // reserveUnread precedes the read of a request of up to size bytes. It covers the decoded
@@ -56,7 +69,7 @@ func (c *callMemory) open(ctx context.Context, connection *limitedConnection, fi
 func (c *callMemory) reserveUnread(size int, windowSize int64) error {
 	err := c.resize(c, c.fixedCost+max(estimateUnreadRequestCost(size), windowSize), memoryTimeout)
 	c.beginClientWait()
-	return err
+	return c.recordRefusal(err)
 }
 
 // acceptRequest precedes decoding, and releases what reserveUnread took in excess.
@@ -65,7 +78,7 @@ func (c *callMemory) acceptRequest(size, fieldCount int) error {
 		return errTooManyFields
 	}
 	c.requestCost = estimateRequestCost(size, fieldCount)
-	return c.resize(c, c.fixedCost+c.requestCost, memoryTimeout)
+	return c.recordRefusal(c.resize(c, c.fixedCost+c.requestCost, memoryTimeout))
 }
 
 // beginWork reserves readCost more for the reply.
@@ -79,7 +92,7 @@ func (c *callMemory) beginWork(readCost int64) error {
 
 // detachWork returns the reservation of work that continues after the call has returned.
 func (c *callMemory) detachWork() *reservation {
-	work := &reservation{account: c.account}
+	work := &reservation{payer: c.payer, account: c.account}
 	work.forceGrowth(callCost)
 	c.transferTo(work)
 	return work

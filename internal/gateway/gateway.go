@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/jorvik-market/jorvik/internal/anonymous"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/meta"
@@ -88,6 +89,8 @@ type Gateway struct {
 
 	limits                 limits
 	memory                 *memoryPool
+	anonymous              *anonymous.Pool // Nil without tokens.
+	refusalBytes           atomic.Int64    // Of the refused HTTP requests whose responses are unfinished.
 	callCount, streamCount atomic.Int64
 	pageRows, writtenRows  *semaphore.Weighted
 	decoderSlots           *semaphore.Weighted
@@ -131,6 +134,8 @@ func Start(config Config) *Gateway {
 	g.grpcServer = g.newGRPCServer()
 	g.updateHealth()
 	listener := newLimitedListener(grpcListener{config.Listener}, g.memory, limits.connectionCount, true)
+	g.anonymous = g.newAnonymousPool()
+	listener.anonymous = g.anonymous
 	g.goroutines.Go(func() {
 		if err := g.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			config.Logger.Error("the gRPC listener failed", "error", err)
@@ -138,7 +143,8 @@ func Start(config Config) *Gateway {
 		}
 	})
 	g.httpListener = newLimitedListener(config.HTTPListener, g.memory, limits.connectionCount, false)
-	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, accountForRequests(g.newHTTPHandler()), config.Logger)
+	g.httpListener.anonymous = g.anonymous
+	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.accountForRequests(g.newHTTPHandler()), trackHTTPState, config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)
 	return g
@@ -159,6 +165,9 @@ func (g *Gateway) runPeriodicTasks() {
 		select {
 		case <-healthTicks:
 			g.updateHealth()
+			if g.anonymous != nil {
+				g.anonymous.Trim()
+			}
 		case now := <-sampleTicks:
 			g.traffic.closeSample(now)
 			g.memory.evictStalled()

@@ -58,7 +58,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 	if tlsConfig := g.config.Credentials.Public; tlsConfig != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
 	}
-	server := accountingServer{grpc.NewServer(options...), g.limits.windowSize, g.checkGRPCCluster}
+	server := accountingServer{grpc.NewServer(options...), g}
 	jorvikv1.RegisterOrderServiceServer(server, orderServer{Gateway: g})
 	jorvikv1.RegisterCatalogServiceServer(server, catalogServer{Gateway: g})
 	jorvikv1.RegisterAdminServiceServer(server, adminServer{Gateway: g})

@@ -12,18 +12,19 @@ import (
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/security"
 )
 
 // accountingServer registers services so that each of their calls runs on a grpcCall.
 // An interceptor would run only after a unary request has been read and decoded.
 type accountingServer struct {
 	*grpc.Server
-	windowSize   int64
-	checkCluster func(context.Context) error
+	gateway *Gateway
 }
 
 func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
@@ -31,14 +32,15 @@ func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementat
 	converted.Methods, converted.Streams = nil, nil
 	addMethod := func(method grpc.StreamDesc) {
 		handler, isHealthCheck := method.Handler, service.ServiceName == healthpb.Health_ServiceDesc.ServiceName
+		isPlacement := "/"+service.ServiceName+"/"+method.StreamName == jorvikv1.OrderService_PlaceOrder_FullMethodName
 		method.Handler = func(server any, stream grpc.ServerStream) error {
-			call := &grpcCall{ServerStream: stream, windowSize: s.windowSize, isClientStream: method.ClientStreams}
+			call := &grpcCall{ServerStream: stream, gateway: s.gateway, windowSize: s.gateway.limits.windowSize, isClientStream: method.ClientStreams, isWatch: method.ServerStreams && !method.ClientStreams}
 			call.memory.isHealthCheck = isHealthCheck
-			if err := call.open(); err != nil {
+			if err := call.open(isPlacement); err != nil {
 				return err
 			}
 			defer call.close()
-			if err := s.checkCluster(stream.Context()); err != nil {
+			if err := s.gateway.checkGRPCCluster(stream.Context()); err != nil {
 				return err
 			}
 			return handler(server, call)
@@ -61,36 +63,53 @@ func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementat
 }
 
 // transportStream is the part of grpc-go's server stream below RecvMsg, which offers no hook
-// between a message's size and its contents. Until Read, the client can send only a window.
+// between a message's size and its contents. Until the contents are read, the client can send only a window.
 // The methods are outside grpc-go's stable API; every gRPC test fails if they change.
 type transportStream interface {
-	ReadMessageHeader(header []byte) error
-	Read(size int) (mem.BufferSlice, error)
+	// ReadMessageHeader fills a buffer of any size. The stream's Read would keep every frame, however small, until the last.
+	ReadMessageHeader(buffer []byte) error
 	HeaderWireLength() int
 }
 
 // grpcCall is a grpc.ServerStream that accounts for its messages.
 type grpcCall struct {
 	grpc.ServerStream
+	gateway        *Gateway
+	connection     *limitedConnection
 	transport      transportStream
 	windowSize     int64
 	isClientStream bool
+	isWatch        bool
 	memory         callMemory
 	messageHeader  [5]byte
 	lastReply      *queuedReply
 }
 
-func (c *grpcCall) open() error {
+func (c *grpcCall) open(isPlacement bool) error {
 	const headerByteCost = 4
 	ctx := c.ServerStream.Context()
 	client, _ := peer.FromContext(ctx)
 	c.transport = grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	return c.memory.open(ctx, getConnection(client.LocalAddr), int64(callCost+headerByteCost*c.transport.HeaderWireLength()), c.windowSize)
+	c.connection = getConnection(client.LocalAddr)
+	if c.gateway.config.Authenticator.IsEnabled() {
+		c.memory.payer = c.connection.admitCaller(c.gateway.classifyCaller(metadata.ValueFromIncomingContext(ctx, authorizationKey)))
+	}
+	if isPlacement && c.memory.class == classWriter {
+		c.memory.traffic = c.gateway.traffic
+	}
+	fixedCost := int64(callCost + headerByteCost*c.transport.HeaderWireLength())
+	if c.memory.isHealthCheck {
+		return c.openHealthCall(ctx, fixedCost)
+	}
+	return c.memory.open(ctx, c.connection, fixedCost, c.windowSize)
 }
 
 // close leaves the call's memory to its last reply. gRPC keeps a stream, and the unread
 // input of a client stream, until that reply has been written.
 func (c *grpcCall) close() {
+	if c.memory.isHealthCheck {
+		c.closeHealthCall()
+	}
 	if c.lastReply == nil {
 		c.memory.release()
 		return
@@ -120,18 +139,46 @@ func (c *grpcCall) readMessageSize() (int, error) {
 
 // readMessage follows readMessageSize. The caller frees the buffer.
 func (c *grpcCall) readMessage(size int) (mem.Buffer, error) {
-	frames, err := c.transport.Read(size)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, status.Errorf(codes.Internal, "the stream ended within a message of %d bytes", size)
-	} else if err != nil {
-		return nil, err
+	message := allocateBuffer(size)
+	err := c.transport.ReadMessageHeader(message.ReadOnlyData())
+	if err == nil {
+		return message, nil
 	}
-	defer frames.Free()
-	return frames.MaterializeToBuffer(jorvikv1.GetBufferPool()), nil
+	message.Free()
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = status.Errorf(codes.Internal, "the stream ended within a message of %d bytes", size)
+	}
+	return nil, err
+}
+
+func allocateBuffer(size int) mem.Buffer {
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		return make(mem.SliceBuffer, size)
+	}
+	return mem.NewBuffer(jorvikv1.GetBufferPool().Get(size), jorvikv1.GetBufferPool())
+}
+
+// readRequestSize is readMessageSize, except that a revoked token ends a client stream. The only one that uses RecvMsg is reflection.
+func (c *grpcCall) readRequestSize() (int, error) {
+	if !c.isClientStream || !c.gateway.config.Authenticator.IsEnabled() {
+		return c.readMessageSize()
+	}
+	ctx, cancel := context.WithCancel(c.ServerStream.Context())
+	results := make(chan callResult[int], 1)
+	go func() {
+		defer cancel()
+		size, err := c.readMessageSize()
+		results <- callResult[int]{size, err}
+	}()
+	if err := cmp.Or(c.gateway.waitForRevocation(ctx, security.RoleRead), c.gateway.authorizeContext(ctx, security.RoleRead)); err != nil {
+		return 0, err
+	}
+	result := <-results
+	return result.value, result.err
 }
 
 func (c *grpcCall) RecvMsg(request any) error {
-	size, err := c.readMessageSize()
+	size, err := c.readRequestSize()
 	if errors.Is(err, io.EOF) && !c.isClientStream {
 		return status.Error(codes.Internal, "the call has no request message")
 	} else if err != nil {
@@ -140,7 +187,12 @@ func (c *grpcCall) RecvMsg(request any) error {
 	if c.isClientStream { // The window stays open after the message.
 		c.memory.fixedCost, c.windowSize = c.memory.fixedCost+c.windowSize, 0
 	}
-	if err := c.memory.reserveUnread(size, c.windowSize); err != nil {
+	if !c.memory.isHealthCheck {
+		err = c.memory.reserveUnread(size, c.windowSize)
+	} else if size > maxHealthRequestSize {
+		err = status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the maximum for a health check is %d", size, maxHealthRequestSize)
+	}
+	if err != nil {
 		return err
 	}
 	message, err := c.readMessage(size)
@@ -153,7 +205,9 @@ func (c *grpcCall) RecvMsg(request any) error {
 			return cmp.Or(err, status.Error(codes.Internal, "the call has more than one request message"))
 		}
 	}
-	if err := c.memory.acceptRequest(size, countProtobufFields(message.ReadOnlyData())); err != nil {
+	if c.memory.isHealthCheck {
+		c.memory.endClientWait() // A watch may be idle.
+	} else if err := c.memory.acceptRequest(size, countProtobufFields(message.ReadOnlyData())); err != nil {
 		return err
 	}
 	return convertDecodingError(jorvikv1.Codec{}.Unmarshal(mem.BufferSlice{message}, request))
@@ -174,10 +228,13 @@ func (c *grpcCall) SendMsg(response any) error {
 		return status.Errorf(codes.Internal, "encoding the reply: %v", err)
 	}
 	defer encoded.Free()
-	reply := &queuedReply{Buffer: encoded.MaterializeToBuffer(jorvikv1.GetBufferPool()), memory: reservation{account: c.memory.account}}
+	reply := &queuedReply{Buffer: encoded.MaterializeToBuffer(jorvikv1.GetBufferPool()), memory: reservation{payer: c.memory.payer, account: c.memory.account}}
 	reply.referenceCount.Store(1)
 	reply.memory.queueReply(int64(queueEntryCost + cap(reply.ReadOnlyData())))
 	c.lastReply = reply
+	if c.isWatch {
+		c.memory.endRead(&reply.memory)
+	}
 	// gRPC does not free a reply that it queues while the stream is being reset.
 	if err = c.ServerStream.SendMsg(reply); c.memory.Err() != nil {
 		reply.memory.release()

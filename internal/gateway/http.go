@@ -60,11 +60,23 @@ func (g *Gateway) requireRole(role security.Role, next http.Handler) http.Handle
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := g.authorize(r.Header["Authorization"], role); err != nil {
-			writeCallError(w, err)
+			writeAuthorizationError(w, r, status.Convert(err))
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// writeAuthorizationError lets a browser prompt for a token when it loads a page, and never for a script's request.
+func writeAuthorizationError(w http.ResponseWriter, r *http.Request, failure *status.Status) {
+	if _, _, isBasic := r.BasicAuth(); failure.Code() == codes.PermissionDenied && (!isBasic || !strings.Contains(r.Header.Get("Accept"), "text/html")) {
+		writeError(w, http.StatusForbidden, failure)
+		return
+	}
+	if r.Header["X-Requested-With"] != nil {
+		w.Header().Set("Www-Authenticate", bearerChallenge)
+	}
+	writeError(w, http.StatusUnauthorized, failure)
 }
 
 // refuseOtherOrigins keeps web pages from using a visitor's access to the
@@ -74,7 +86,8 @@ func (g *Gateway) refuseOtherOrigins(next http.Handler) http.Handler {
 	crossOrigin := http.NewCrossOriginProtection()
 	checksHost := security.IsLoopback(g.config.HTTPListener.Addr().String()) && !g.config.Authenticator.IsEnabled()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if checksHost && !security.IsLoopback(r.Host) {
+		// A browser always sends a Host. HAProxy's health check has none.
+		if isHostlessCheck := r.Host == "" && isHealthPath(r.URL.Path); checksHost && !isHostlessCheck && !security.IsLoopback(r.Host) {
 			writeError(w, http.StatusForbidden, status.Newf(codes.PermissionDenied, "Host %q is not a loopback address; other names need --token-file", r.Host))
 			return
 		}

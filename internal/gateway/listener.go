@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/anonymous"
 	"github.com/jorvik-market/jorvik/internal/process"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
@@ -19,18 +20,20 @@ const (
 	// After it has refused a gRPC call, it lasts only for refusalFlushTimeout.
 	refusalFlushTimeout = 100 * time.Millisecond
 
-	// net/http parses up to maxHTTPHeaderSize bytes before it calls a handler, into a map that
+	// net/http parses a whole header before it calls a handler, into a map that
 	// can take httpHeaderByteCost times as much while it grows. httpConnectionCost covers a usual header.
 	usualHTTPHeaderSize, usualHTTPHeaderCost = 512, 2 << 10
 	// The first read may be a health check or its TLS handshake. Without memory it makes the connection health-only.
 	firstHTTPReadSize  = 4 << 10
-	maxHTTPHeaderSize  = 68 << 10
+	maxHTTP2HeaderSize = process.MaxHeaderSize + 4<<10
 	httpHeaderByteCost = 40
 
 	// gRPC queues a status for each call that it reads while a write is blocked, without a bound.
 	// Reads therefore stop after maxBlockedInputSize bytes, which hold up to 2,000 calls.
 	maxBlockedInputSize = 64 << 10
 	blockedInputCost    = 2 << 20
+	// grpcConnectionCost covers usualBlockedInputSize.
+	usualBlockedInputSize = 512
 )
 
 // limitedListener gives each connection a memory account. A connection above the limit serves
@@ -41,7 +44,9 @@ type limitedListener struct {
 	memory *memoryPool
 	limit  int64
 	isGRPC bool
-	// openCount excludes the connections of healthOnly.
+	// anonymous is nil without tokens.
+	anonymous *anonymous.Pool
+	// openCount excludes the connections of healthOnly and of anonymous.
 	openCount  atomic.Int64
 	healthOnly process.RecentConnections
 }
@@ -58,14 +63,29 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	c := &limitedConnection{Conn: socket, listener: l, acceptedAt: time.Now()}
 	c.account = l.memory.openAccount(func() { _ = socket.Close() })
 	c.buffers, c.input = reservation{account: c.account}, reservation{account: c.account, needsFullMargin: true}
-	cost := int64(httpConnectionCost)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if l.anonymous == nil {
+		c.takeSlotLocked(classWriter)
+		return c, nil
+	}
+	c.class.Store(int32(classPublic))
+	c.anonymousEntry = l.anonymous.Add(socket.RemoteAddr(), anonymousConnectionCost, func() {
+		evictedAnonymousConnections.Inc()
+		c.account.evict()
+	})
+	c.input.anonymousEntry = c.anonymousEntry
+	return c, nil
+}
+
+func (c *limitedConnection) takeSlotLocked(class callerClass) {
+	l, cost := c.listener, int64(httpConnectionCost)
 	if l.isGRPC {
 		cost = grpcConnectionCost
 	}
-	if l.openCount.Add(1) > l.limit || !c.buffers.tryResize(cost) {
+	if l.openCount.Add(1) > class.scaleLimit(l.limit) || !c.buffers.tryResize(cost) {
 		c.restrictToHealthChecks()
 	}
-	return c, nil
 }
 
 // limitedConnection is charged until its server closes it. An eviction closes only the socket,
@@ -83,18 +103,25 @@ type limitedConnection struct {
 	input     reservation
 	inputSize atomic.Int64
 
-	httpRequestCount atomic.Int64
+	// class is a callerClass. While it is classPublic, anonymousEntry pays for the connection.
+	class              atomic.Int32
+	anonymousEntry     *anonymous.Entry
+	anonymousInputSize atomic.Int64
+
+	httpRequestCount, healthCallCount atomic.Int64
+	isHTTP2                           atomic.Bool
+	// unfinishedRequest is the HTTP/1 request that net/http still holds. Only the connection's goroutine uses it.
+	unfinishedRequest *httpRequest
 	// writeMutex is held during a write to a gRPC connection.
 	writeMutex sync.Mutex
 	isWriting  atomic.Bool
 
-	mutex    sync.Mutex
-	isClosed bool
+	mutex                     sync.Mutex
+	isClosed, hasBlockedInput bool
 }
 
+// restrictToHealthChecks needs c.mutex.
 func (c *limitedConnection) restrictToHealthChecks() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.isClosed || c.isHealthOnly.Load() {
 		return
 	}
@@ -119,6 +146,9 @@ func getConnection(localAddress net.Addr) *limitedConnection {
 
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if c.getAnonymousEntry() != nil {
+		c.chargeAnonymousInput(int64(count))
+	}
 	if c.listener.isGRPC {
 		c.waitForBlockedWrite(count)
 		return count, err
@@ -130,18 +160,23 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *limitedConnection) chargeHTTPHeader(readSize int) error {
-	if c.httpRequestCount.Load() > 0 {
+	if c.httpRequestCount.Load() > 0 || c.getAnonymousEntry() != nil {
 		return nil
 	}
 	size := c.inputSize.Add(int64(readSize))
 	if size <= usualHTTPHeaderSize {
 		return nil
 	}
-	if !c.input.tryResize(httpHeaderByteCost * min(size, maxHTTPHeaderSize)) {
+	if c.isHTTP2.Load() {
+		size = min(size, maxHTTP2HeaderSize)
+	}
+	if !c.input.tryResize(httpHeaderByteCost * size) {
 		if size > firstHTTPReadSize {
 			return errNoMemory
 		}
+		c.mutex.Lock()
 		c.restrictToHealthChecks() // Such connections are too few to need a charge.
+		c.mutex.Unlock()
 	}
 	c.input.beginClientWait()
 	return nil
@@ -157,14 +192,35 @@ func (c *limitedConnection) beginHTTPRequest() (requestCount int64) {
 }
 
 func (c *limitedConnection) waitForBlockedWrite(readSize int) {
-	if !c.isWriting.Load() || c.inputSize.Add(int64(readSize)) <= maxBlockedInputSize {
+	if !c.isWriting.Load() {
 		return
 	}
-	c.input.forceGrowth(blockedInputCost)
+	if size := c.inputSize.Add(int64(readSize)); size > usualBlockedInputSize && !c.chargeBlockedInput(size) {
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
+	}
+}
+
+// chargeBlockedInput reports whether gRPC may read more during the current write.
+func (c *limitedConnection) chargeBlockedInput(size int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isWriting.Load() {
+		return true
+	}
+	c.hasBlockedInput = true
 	c.input.beginClientWait()
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	c.input.release()
+	return c.input.tryResize(min(size, maxBlockedInputSize)*(blockedInputCost/maxBlockedInputSize)) && size <= maxBlockedInputSize
+}
+
+func (c *limitedConnection) endWrite() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriting.Store(false)
+	if c.hasBlockedInput {
+		c.hasBlockedInput = false
+		c.input.release()
+	}
 }
 
 func (c *limitedConnection) Write(data []byte) (int, error) {
@@ -173,7 +229,7 @@ func (c *limitedConnection) Write(data []byte) (int, error) {
 		defer c.writeMutex.Unlock()
 		c.inputSize.Store(0)
 		c.isWriting.Store(true)
-		defer c.isWriting.Store(false)
+		defer c.endWrite()
 	}
 	return c.Conn.Write(data)
 }
@@ -186,7 +242,9 @@ func (c *limitedConnection) Close() error {
 		c.account.close()
 		c.buffers.release()
 		c.input.release()
-		if c.isHealthOnly.Load() {
+		if entry := c.getAnonymousEntry(); entry != nil {
+			entry.Remove()
+		} else if c.isHealthOnly.Load() {
 			c.expiry.Stop()
 			c.listener.healthOnly.Remove(c.Conn)
 		} else {

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/anonymous"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	marginFactor, marginShare = 32, 8
 	// Health checks may exceed the capacity by 1/healthShare.
 	healthShare = 32
+	// The calls of classPublic may hold 1/publicShare of the capacity.
+	publicShare = 16
 
 	minRetryDelay, maxRetryDelay = time.Millisecond, 32 * time.Millisecond
 )
@@ -36,9 +40,12 @@ var errNoMemory = status.Error(codes.ResourceExhausted, "the gateway has no memo
 type memoryPool struct {
 	capacity  int64
 	usedBytes atomic.Int64
+	// classBytes has the parts of usedBytes, except that of classWriter.
+	classBytes [classCount]atomic.Int64
 	// overdraft is the one reservation that may grow without being charged. It admits a
 	// request that exceeds every share, and breaks a deadlock of partly granted requests.
-	overdraft atomic.Pointer[reservation]
+	overdraft      atomic.Pointer[reservation]
+	overdraftQueue overdraftQueue
 	// isExhausted is set by a denied request, and hasClosedDenial by the end of its connection. evictStalled clears both.
 	isExhausted, hasClosedDenial atomic.Bool
 	tickCount                    atomic.Int64
@@ -140,14 +147,24 @@ func (a *account) countWaitingBytes(lastStart int64) (size int64) {
 	return min(size, a.heldBytes)
 }
 
+// payer selects the limits that apply to a reservation.
+type payer struct {
+	class callerClass
+	// anonymousEntry, unless it is nil, is charged in place of the account and the pool.
+	anonymousEntry *anonymous.Entry
+}
+
 // reservation is the memory of one connection, call, message or reply. It starts empty.
 type reservation struct {
+	payer
 	account       *account
 	isHealthCheck bool
 	// needsFullMargin is for memory that grows in small steps, which could otherwise take the room of small requests.
 	needsFullMargin bool
 	isQueuedReply   bool
 	size            int64
+	// openCount, unless it is nil, is decremented by the release.
+	openCount *atomic.Int64
 }
 
 // tryResize always succeeds if size is no larger than before.
@@ -166,22 +183,40 @@ func (r *reservation) tryResize(size int64) bool {
 	if pool.overdraft.Load() == r {
 		return true
 	}
-	margin := pool.capacity / marginShare
-	if r.isHealthCheck {
-		margin = growth - pool.capacity/healthShare
-	} else if !r.needsFullMargin {
-		margin = min(marginFactor*growth, margin)
+	if r.anonymousEntry != nil {
+		r.addLocked(growth)
+		return true
 	}
-	maxUsedBytes := pool.capacity - a.heldBytes - 2*growth - margin
+	// Such a denial evicts nobody.
+	if r.class == classPublic && pool.classBytes[classPublic].Load()+growth > pool.capacity/publicShare {
+		return false
+	}
+	maxUsedBytes := r.computeMaxUsedBytes(growth)
 	for usedBytes := pool.usedBytes.Load(); usedBytes <= maxUsedBytes; usedBytes = pool.usedBytes.Load() {
 		if pool.usedBytes.CompareAndSwap(usedBytes, usedBytes+growth) {
 			r.size, a.heldBytes = size, a.heldBytes+growth
+			pool.addClassBytes(r.class, growth)
 			return true
 		}
 	}
 	a.wasDenied = true
 	pool.isExhausted.Store(true)
 	return false
+}
+
+// computeMaxUsedBytes returns the pool's use up to which r may grow by growth. It needs the account's mutex.
+func (r *reservation) computeMaxUsedBytes(growth int64) int64 {
+	a, pool := r.account, r.account.pool
+	margin := pool.capacity / marginShare
+	if r.isHealthCheck {
+		margin = growth - pool.capacity/healthShare
+	} else if !r.needsFullMargin {
+		margin = min(marginFactor*growth, margin)
+	}
+	if r.class == classReader && !r.isHealthCheck {
+		margin += min(pool.classBytes[classReader].Load(), pool.capacity/writerShare)
+	}
+	return pool.capacity - a.heldBytes - 2*growth - margin
 }
 
 // resize waits for memory, or for the overdraft. A timeout of 0 means none. If it had to
@@ -198,9 +233,15 @@ func (r *reservation) resize(ctx context.Context, size int64, timeout time.Durat
 	}
 	if r.account.retryTurn.Acquire(ctx, 1) == nil {
 		defer r.account.retryTurn.Release(1)
+		defer r.account.pool.overdraftQueue.addWaiter(r)()
 		for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-			if r.tryResize(size) || r.account.pool.overdraft.CompareAndSwap(nil, r) {
+			if r.tryResize(size) {
 				return nil
+			}
+			if isGranted, isNext := r.tryOverdraft(); isGranted {
+				return nil
+			} else if isNext {
+				delay = minRetryDelay
 			}
 			time.Sleep(delay)
 		}
@@ -217,6 +258,16 @@ func (r *reservation) forceGrowth(growth int64) {
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
 	r.addLocked(growth)
+}
+
+// changePayer moves what r holds to next.
+func (r *reservation) changePayer(next payer) {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	size := r.size
+	r.addLocked(-size)
+	r.payer = next
+	r.addLocked(size)
 }
 
 // queueReply charges an encoded reply, which waits for the client until it is released.
@@ -266,7 +317,21 @@ func (r *reservation) release() {
 	r.releaseLocked()
 }
 
+// decrementOnRelease returns false, and does nothing, if r is empty.
+func (r *reservation) decrementOnRelease(count *atomic.Int64) bool {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	if r.size > 0 {
+		r.openCount = count
+	}
+	return r.size > 0
+}
+
 func (r *reservation) releaseLocked() {
+	if r.openCount != nil {
+		r.openCount.Add(-1)
+		r.openCount = nil
+	}
 	r.addLocked(-r.size)
 	delete(r.account.waitStarts, r)
 	if overdraft := &r.account.pool.overdraft; overdraft.Load() == r {
@@ -275,9 +340,21 @@ func (r *reservation) releaseLocked() {
 }
 
 func (r *reservation) addLocked(growth int64) {
-	if growth != 0 {
-		r.size += growth
-		r.account.heldBytes += growth
-		r.account.pool.usedBytes.Add(growth)
+	if growth == 0 {
+		return
+	}
+	r.size += growth
+	if r.anonymousEntry != nil {
+		r.anonymousEntry.Charge(growth)
+		return
+	}
+	r.account.heldBytes += growth
+	r.account.pool.usedBytes.Add(growth)
+	r.account.pool.addClassBytes(r.class, growth)
+}
+
+func (p *memoryPool) addClassBytes(class callerClass, growth int64) {
+	if class != classWriter {
+		p.classBytes[class].Add(growth)
 	}
 }

@@ -23,6 +23,11 @@ var evictedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Help: "Connections closed because their clients had stalled while other requests needed their memory.",
 })
 
+var evictedAnonymousConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_evicted_anonymous_connections_total",
+	Help: "Connections that had presented no valid token, and were closed because such connections exceeded their memory.",
+})
+
 var reservedBytes = metrics.Gateway.NewGauge(prometheus.GaugeOpts{
 	Name: "jorvik_gateway_reserved_bytes",
 	Help: "Memory reserved for connections, requests and replies. The limit is half of the memory budget.",

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -75,6 +76,9 @@ type orderStream struct {
 	gateway *Gateway
 	stream  messageStream
 	account *account
+	// isReading is set while the receiver waits for the client, and isLate after a drain's grace period.
+	isReading, isLate atomic.Bool
+	lateInputSize     atomic.Int64
 
 	// mutex guards the fields below it.
 	mutex               sync.Mutex
@@ -85,9 +89,9 @@ type orderStream struct {
 	acceptedCount, sentCount uint64
 	// Once isEnding is set no order is accepted, and the call returns endError
 	// after the last result.
-	isEnding         bool
-	endError         error
-	needsDrainNotice bool
+	isEnding                     bool
+	endError                     error
+	isDraining, needsDrainNotice bool
 }
 
 func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
@@ -101,6 +105,13 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 	defer context.AfterFunc(s.draining, orders.startDrain)()
 	if s.config.MaxConnectionAge > 0 {
 		defer time.AfterFunc(s.getStreamLifetime(stream.Context()), orders.startDrain).Stop()
+	}
+	if s.config.Authenticator.IsEnabled() {
+		go func() {
+			if err := s.waitForRevocation(stream.Context(), security.RoleOrder); err != nil {
+				orders.stopAccepting(err)
+			}
+		}()
 	}
 	return orders.serve()
 }
@@ -119,11 +130,16 @@ func (s *orderStream) serve() error {
 func (s *orderStream) receiveOrders() error {
 	memory := &reservation{account: s.account}
 	for {
+		s.isReading.Store(true)
 		size, err := s.stream.readMessageSize()
+		s.isReading.Store(false)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if s.isLate.Load() {
+			s.lateInputSize.Add(int64(size))
 		}
 		err = s.receiveMessage(size, memory)
 		memory.release()
@@ -141,7 +157,9 @@ func (s *orderStream) receiveMessage(size int, memory *reservation) error {
 		return err
 	}
 	memory.beginClientWait()
+	s.isReading.Store(true)
 	buffer, err := s.stream.readMessage(size)
+	s.isReading.Store(false)
 	if err != nil {
 		return err
 	}
@@ -202,7 +220,7 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 }
 
 func (s *orderStream) placeBatch(batch *orderBatch) {
-	if err := s.gateway.phase.admitWrite(s.stream.Context()); err != nil {
+	if err := s.admitBatch(); err != nil {
 		for index := range batch.orders {
 			batch.FinishPlacement(index, order.Outcome{}, err)
 		}
@@ -235,16 +253,6 @@ func (s *orderStream) acceptBatch(batch *orderBatch) bool {
 	batch.firstSequence = s.acceptedCount
 	s.acceptedCount += uint64(len(batch.orders))
 	return true
-}
-
-// startDrain asks the client to close its side. Ending the stream at once would
-// leave the orders that are on the wire without a result.
-func (s *orderStream) startDrain() {
-	time.AfterFunc(s.gateway.gracePeriod, func() { s.stopAccepting(errDraining) })
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.needsDrainNotice = true
-	s.canSend.Signal()
 }
 
 func (s *orderStream) stopAccepting(err error) {

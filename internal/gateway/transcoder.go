@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -28,6 +29,11 @@ var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{})
 // outcomesPath is the route whose only field is in the path, so that its generated handler never calls the query parser.
 const outcomesPath = "/v1/outcomes/"
 
+// watchItemsPath is the only route with a repeated field in its query string.
+const watchItemsPath = "/v1/items:watch"
+
+const bearerChallenge = `Bearer realm="jorvik"`
+
 var responseFormat = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
 
 // newTranscoder returns the HTTP/JSON API, which calls the services in process.
@@ -45,8 +51,9 @@ func (g *Gateway) newTranscoder() http.Handler {
 	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, orderServer{Gateway: g})
 	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
 	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
-	registerHTTPWatch(mux, "/v1/orders:watch", g.watchOrders)
-	registerHTTPWatch(mux, "/v1/items:watch", g.watchItems)
+	registerHTTPWatch(mux, http.MethodGet, "/v1/orders:watch", g.watchOrders)
+	registerHTTPWatch(mux, http.MethodGet, watchItemsPath, g.watchItems)
+	registerHTTPWatch(mux, http.MethodPost, watchItemsPath, g.watchItems)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:
@@ -66,6 +73,8 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, transcoder h
 	switch body, err := readBody(w, r); {
 	case err != nil:
 		writeCallError(w, err)
+	case r.Method == http.MethodGet && len(bytes.Trim(body, "{} \t\r\n")) > 0:
+		writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a GET takes its fields in the query string, not in the body"))
 	case isSmallPlacement(r):
 		g.servePlacement(w, r, body)
 	default:
@@ -140,7 +149,9 @@ func writeError(w http.ResponseWriter, httpStatus int, failure *status.Status) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
-		w.Header()["Www-Authenticate"] = []string{`Bearer realm="jorvik"`, `Basic realm="jorvik"`}
+		if w.Header()["Www-Authenticate"] == nil {
+			w.Header()["Www-Authenticate"] = []string{bearerChallenge, `Basic realm="jorvik"`}
+		}
 	}
 	w.WriteHeader(httpStatus)
 	// A failed write means that the client has gone.

@@ -54,6 +54,11 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if err := cmp.Or(g.phase.checkCursor(ctx, cursor), g.phase.checkCursor(ctx, response.ResolvedTs)); err != nil {
 			return err
 		}
+		memory := getCallMemory(ctx)
+		if memory.retainedCost = 0; watch.HasUnsentRows() {
+			memory.retainedCost = scanCost
+		}
+		cursor = response.ResolvedTs // The response is garbage once send has encoded it.
 		if err := send(response); err != nil {
 			return err
 		}
@@ -61,7 +66,6 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if err := cmp.Or(g.pauseWatch(ctx, watch.GetDelay()), g.authorizeContext(ctx, security.RoleRead)); err != nil {
 			return err
 		}
-		cursor = response.ResolvedTs
 	}
 }
 
@@ -70,8 +74,15 @@ func (g *Gateway) admitStream(ctx context.Context, role security.Role) error {
 	if err := g.authorizeContext(ctx, role); err != nil {
 		return err
 	}
-	if !admitCall(&g.streamCount, g.limits.streamCount) {
-		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", g.limits.streamCount)
+	// A stream keeps its request's memory without end, so the overdraft cannot pay for it.
+	memory := getCallMemory(ctx)
+	memory.returnOverdraft()
+	if memory.requestCost > 0 && !memory.tryResize(memory.fixedCost+memory.requestCost) {
+		refusedCalls.Inc()
+		return errNoMemory
+	}
+	if limit := memory.class.scaleLimit(g.limits.streamCount); !admitCall(&g.streamCount, limit) {
+		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", limit)
 	}
 	return nil
 }
@@ -102,19 +113,21 @@ func registerHTTPWatch[Request, Response any, RequestMessage interface {
 }, ResponseMessage interface {
 	*Response
 	proto.Message
-}](mux *runtime.ServeMux, path string, method watchMethod[Request, Response]) {
+}](mux *runtime.ServeMux, httpMethod, path string, method watchMethod[Request, Response]) {
 	// It fails only for a malformed path.
-	_ = mux.HandlePath(http.MethodGet, path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
+	_ = mux.HandlePath(httpMethod, path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
 		request := new(Request)
 		ctx, err := runtime.AnnotateIncomingContext(r.Context(), mux, r, path)
-		if err == nil {
+		if err == nil && httpMethod == http.MethodPost {
+			err = new(strictJSON).NewDecoder(r.Body).Decode(RequestMessage(request))
+		} else if err == nil {
 			err = cmp.Or(r.ParseForm(), runtime.PopulateQueryParameters(RequestMessage(request), r.Form, utilities.NewDoubleArray(nil)))
 		}
 		if err != nil {
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, status.Convert(err).Message()))
 			return
 		}
-		stream := httpStream{ResponseWriter: w}
+		stream := httpStream{ResponseWriter: w, memory: getCallMemory(ctx)}
 		err = method(ctx, request, func(response *Response) error {
 			return stream.writeLine("result", responseFormat, ResponseMessage(response))
 		})
@@ -129,6 +142,7 @@ func registerHTTPWatch[Request, Response any, RequestMessage interface {
 
 type httpStream struct {
 	http.ResponseWriter
+	memory   *callMemory
 	hasBegun bool
 }
 
@@ -137,8 +151,13 @@ func (s *httpStream) writeLine(name string, format protojson.MarshalOptions, mes
 	if err != nil {
 		return err
 	}
+	reply := &reservation{payer: s.memory.payer, account: s.memory.account}
+	reply.queueReply(int64(cap(encoded) + len(encoded))) // Fprintf copies it.
+	defer reply.release()
+	s.memory.endRead(reply)
 	if !s.hasBegun {
 		s.hasBegun = true
+		s.Header().Set("X-Accel-Buffering", "no") // nginx otherwise holds the lines until its buffer is full.
 		s.Header().Set("Content-Type", "application/x-ndjson")
 	}
 	controller := http.NewResponseController(s.ResponseWriter)
@@ -146,5 +165,6 @@ func (s *httpStream) writeLine(name string, format protojson.MarshalOptions, mes
 		return err
 	}
 	_, err = fmt.Fprintf(s, "{%q:%s}\n", name, encoded)
-	return cmp.Or(err, controller.Flush())
+	// Over HTTP/2, a deadline resets the stream even without a write in progress.
+	return cmp.Or(err, controller.Flush(), controller.SetWriteDeadline(time.Time{}))
 }

@@ -67,6 +67,9 @@ func (s *Service) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch
 	}, nil
 }
 
+// HasUnsentRows reports whether the watch keeps pages of a scan for its next responses.
+func (w *OrderWatch) HasUnsentRows() bool { return len(w.unsentRows) > 0 }
+
 // GetDelay returns how long the caller should wait before ReadNext.
 func (w *OrderWatch) GetDelay() time.Duration {
 	if len(w.unsentRows) > 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -22,6 +23,10 @@ import (
 const (
 	// HTTP2WindowSize bounds the unread request bodies of one HTTP/2 connection.
 	HTTP2WindowSize = 256 << 10
+	// MaxHeaderSize bounds the header of an HTTP/2 request, which compression lets a client send in a few bytes.
+	MaxHeaderSize = 64 << 10
+	// maxHTTP1HeaderSize holds a query string of 10,000 escaped identifiers of the maximum size.
+	maxHTTP1HeaderSize = 4 << 20
 	// maxScrapeRate keeps /metrics to about a tenth of a core.
 	maxScrapeRate = 50
 	// monitoringConnectionCost is the most that a header or an unread scrape holds.
@@ -107,9 +112,19 @@ func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
 }
 
 // ServeHTTP serves handler in the background until the returned server is shut
-// down or listener is closed. A nil tlsConfig means plaintext.
-func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
-	return startServer(newServer(tlsConfig, handler, logger), listener, logger)
+// down or listener is closed. A nil tlsConfig means plaintext. listener must bound the memory of unfinished headers.
+func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, onState func(net.Conn, http.ConnState), logger *slog.Logger) *http.Server {
+	server, http2Settings := newServer(tlsConfig, handler, logger), newServer(tlsConfig, handler, logger)
+	server.MaxHeaderBytes, server.ConnState, http2Settings.ConnState = maxHTTP1HeaderSize, onState, onState
+	if tlsConfig != nil {
+		// It fails only for a list of cipher suites, which no configuration has.
+		_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // net/http has one MaxHeaderBytes for both protocols.
+		serveHTTP2 := server.TLSNextProto[http2.NextProtoTLS]
+		server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, connection *tls.Conn, handler http.Handler) {
+			serveHTTP2(http2Settings, connection, handler)
+		}
+	}
+	return startServer(server, listener, logger)
 }
 
 // ServeMonitoringHTTP is ServeHTTP for the routes of NewMux alone, within a sixteenth of budget.
@@ -134,15 +149,16 @@ func ServeMonitoringHTTP(listener net.Listener, tlsConfig *tls.Config, handler h
 
 func newServer(tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler:           handler,
-		TLSConfig:         tlsConfig.Clone(),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      2 * time.Minute,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: HTTP2WindowSize},
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		Handler:                      handler,
+		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" outside the handler's limits.
+		TLSConfig:                    tlsConfig.Clone(),
+		ReadHeaderTimeout:            10 * time.Second,
+		ReadTimeout:                  time.Minute,
+		WriteTimeout:                 2 * time.Minute,
+		IdleTimeout:                  2 * time.Minute,
+		MaxHeaderBytes:               MaxHeaderSize,
+		HTTP2:                        &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: HTTP2WindowSize},
+		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 }
 

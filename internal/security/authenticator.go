@@ -60,15 +60,30 @@ func (a *Authenticator) Authorize(header string, required Role) error {
 	if !a.IsEnabled() {
 		return nil
 	}
-	token := parseAuthorization(header)
-	record, isKnown := a.source.getTokens()[sha256.Sum256([]byte(token))]
-	if !isKnown || token == "" {
+	record := a.findToken(header)
+	if record.role == 0 {
 		return ErrUnauthenticated
 	}
 	if record.role < required {
 		return fmt.Errorf("%w: token %q has role %s, the call needs role %s", ErrPermissionDenied, record.name, record.role, required)
 	}
 	return nil
+}
+
+// GetRole returns the role of the token in an Authorization header, or 0 if it has no valid one.
+func (a *Authenticator) GetRole(header string) Role {
+	if !a.IsEnabled() {
+		return RoleAdmin
+	}
+	return a.findToken(header).role
+}
+
+func (a *Authenticator) findToken(header string) tokenRecord {
+	table, token := a.source.getTokens(), parseAuthorization(header)
+	if token == "" {
+		return tokenRecord{}
+	}
+	return table[sha256.Sum256([]byte(token))]
 }
 
 func parseAuthorization(header string) (token string) {

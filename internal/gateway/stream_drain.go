@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// maxLateInputSize is what a client may have sent, and the gateway not read, at the end of the grace
+// period: the message in progress, a window, and a message that waits for the window in the client.
+const maxLateInputSize = 2*jorvikv1.MaxMessageSize + 2*maxWindowSize
+
+var (
+	errLateOrder     = status.Error(codes.ResourceExhausted, "the gateway is shutting down, and had not started this order; nothing was changed")
+	errConnectionAge = status.Error(codes.Unavailable, "the connection has reached --max-connection-age; open another stream")
+)
+
+// startDrain asks the client to close its side. Ending the stream at once would
+// leave the orders that are on the wire without a result.
+func (s *orderStream) startDrain() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isDraining {
+		s.isDraining, s.needsDrainNotice = true, true
+		s.canSend.Signal()
+		go s.enforceGracePeriod()
+	}
+}
+
+// enforceGracePeriod ends the stream of a client that does not close its side. The close is visible only
+// after all earlier input has been read, so the period is extended while the gateway is behind.
+func (s *orderStream) enforceGracePeriod() {
+	gracePeriod := s.gateway.gracePeriod
+	graceEnd := time.Now().Add(gracePeriod)
+	for deadline := graceEnd; time.Now().Before(deadline) && s.lateInputSize.Load() <= maxLateInputSize; {
+		select {
+		case <-time.After(pollInterval):
+		case <-s.stream.Context().Done():
+			return
+		}
+		s.isLate.Store(!time.Now().Before(graceEnd))
+		if extended := time.Now().Add(gracePeriod / 2); !s.isReading.Load() && extended.After(deadline) {
+			deadline = extended
+		}
+	}
+	if s.gateway.draining.Err() != nil {
+		s.stopAccepting(errDraining)
+	} else {
+		s.stopAccepting(errConnectionAge)
+	}
+}
+
+// admitBatch refuses the orders that a closing gateway might not have the time to finish.
+func (s *orderStream) admitBatch() error {
+	if s.isLate.Load() && s.gateway.draining.Err() != nil {
+		return errLateOrder
+	}
+	return s.gateway.phase.admitWrite(s.stream.Context())
+}
