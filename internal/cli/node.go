@@ -77,6 +77,9 @@ func formatDecommissionProgress(address keyspace.Address, progress meta.Decommis
 	} else {
 		text = fmt.Sprintf("%s holds no replicas, but do not erase it yet: other servers may hold obsolete replicas that list it\n", address)
 	}
+	for _, wait := range progress.Waits {
+		text += fmt.Sprintf("  %s\n", wait)
+	}
 	if len(progress.Outdated) > 0 {
 		text += fmt.Sprintf("  waiting for %s to catch up\n", formatAddresses(progress.Outdated))
 	}

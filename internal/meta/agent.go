@@ -195,6 +195,7 @@ func (a *agent) buildReport() nodeReport {
 	host := a.server.host
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
+	report.SilentPeers = append([]keyspace.Address{}, host.ListSilentPeers()...)
 	report.Seeds = a.server.client.config.Seeds
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {

@@ -16,6 +16,8 @@ const decommissionPollInterval = time.Second
 type DecommissionProgress struct {
 	// ReplicaCount is the number of groups that list the node.
 	ReplicaCount int
+	// Waits says why those groups still list it.
+	Waits []string
 	// Silent holds the other servers that do not answer, and Outdated those that have
 	// yet to store their groups' memberships. Neither holds a decommissioned server.
 	Silent, Outdated []keyspace.Address
@@ -58,7 +60,7 @@ func (w *decommissionWait) poll() {
 				w.done(DecommissionProgress{}, fmt.Errorf("%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk", ErrRefused, w.address))
 				return
 			case node.Address == w.address:
-				progress.IsLive = node.IsLive
+				progress.IsLive, progress.Waits = node.IsLive, node.DecommissionWaits
 			case node.IsDecommissioning || w.isConfirmed[node.ID]:
 			case progress.ReplicaCount == 0:
 				unconfirmed = append(unconfirmed, node)

@@ -28,6 +28,7 @@ type executor struct {
 	isPlanning, isRequested bool
 	sent                    map[keyspace.ShardID]sentStep
 	nextShardID             keyspace.ShardID
+	stalls                  stallDetector
 }
 
 type sentStep struct {
@@ -60,14 +61,8 @@ func (l *leader) requestPlan() {
 func (l *leader) describeCluster() placement.Cluster {
 	now := l.runtime.Now()
 	cluster := placement.Cluster{
-		Nodes: make([]placement.Node, len(l.state.Nodes)), Shards: make([]placement.Shard, len(l.state.Shards)),
-		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes,
-	}
-	for i, node := range l.state.Nodes {
-		cluster.Nodes[i] = node.toPlacement()
-		cluster.Nodes[i].Health = l.getHealth(node)
-		cluster.Nodes[i].IsOnProbation = l.isOnProbation(node.Address)
-		cluster.Nodes[i].IsRateLimited = now < l.getSession(node.Address).nextBalancingAt
+		Nodes: l.describeNodes(), Shards: make([]placement.Shard, len(l.state.Shards)),
+		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes, NeedsDemotions: l.state.Versions.Cluster < keyspace.ClusterVersion2,
 	}
 	for i := range l.state.Shards {
 		record, shard := &l.state.Shards[i], &cluster.Shards[i]
@@ -80,6 +75,7 @@ func (l *leader) describeCluster() placement.Cluster {
 				now-sent.sentAt < stepTimeoutHeartbeats*l.config.HeartbeatInterval
 		}
 	}
+	l.executor.stalls.markStalls(now, l.config.HeartbeatInterval, cluster)
 	updateLeaderMetrics(cluster, l.state.SafePoint)
 	return cluster
 }
@@ -102,6 +98,9 @@ func (l *leader) executeSteps(steps []placement.Step) {
 		previous := e.sent[step.ShardID]
 		if previous.Kind != step.Kind || previous.Epoch != step.Epoch || previous.Address != step.Address {
 			l.logger.Info("placement step", "kind", stepNames[step.Kind], "shard", step.ShardID, "epoch", step.Epoch, "target", step.Address)
+		}
+		if e.stalls.recordStep(now, l.config.HeartbeatInterval, step.Change) {
+			l.logger.Warn("a shard's leader does not add a replica; preferring other targets", "shard", step.ShardID, "leader", step.Leader, "target", step.Address)
 		}
 		e.sent[step.ShardID] = sentStep{Step: *step, sentAt: now}
 	}

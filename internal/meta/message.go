@@ -138,6 +138,8 @@ type nodeReport struct {
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`
+	// SilentPeers is the result of replica.Host.ListSilentPeers. It is nil only from a server below version 3.
+	SilentPeers []keyspace.Address `json:",omitzero"`
 }
 
 // healthReport is a node's part of its health.View.

@@ -16,6 +16,7 @@ type session struct {
 	// proposedNode is the registration that this leadership has proposed or found.
 	proposedNode     nodeRecord
 	heardAt          time.Duration
+	liveSince        time.Duration
 	isConnected      bool
 	isDeclaredDead   bool
 	reportVersion    uint64
@@ -47,6 +48,9 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 		*s = session{challenge: l.runtime.Uint64() | 1, incarnation: beat.Incarnation, proposedNode: s.proposedNode}
 	}
 	if !beat.IsUnanswered {
+		if !l.isLive(s) {
+			s.liveSince = l.runtime.Now()
+		}
 		s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
 	}
 	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: version}); node != s.proposedNode {

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
@@ -43,6 +44,8 @@ type NodeStatus struct {
 	CorruptShards []keyspace.ShardID `json:",omitzero"`
 	// HasDiskFault reports a disk that is slow, stalled, full or failing.
 	HasDiskFault bool `json:",omitzero"`
+	// DecommissionWaits says why a decommissioning node still has replicas.
+	DecommissionWaits []string `json:",omitzero"`
 }
 
 // ShardStatus describes one data shard. Its Leader is empty while that is not live.
@@ -93,11 +96,15 @@ func (l *leader) getStatus() Status {
 		status.Shards = append(status.Shards, shard)
 	}
 	slices.SortFunc(status.Shards, func(a, b ShardStatus) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	getNodes := sync.OnceValue(func() nodeIndex { return indexNodes(l.describeNodes()) })
 	for _, record := range l.state.Nodes {
 		s := l.getSession(record.Address)
 		node := NodeStatus{
 			ID: record.ID, Address: record.Address, Zone: record.Zone, IsLive: l.isLive(s), IsDecommissioning: record.IsDecommissioning,
 			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
+		}
+		if node.IsDecommissioning && !l.hasLeft(record) {
+			node.DecommissionWaits = l.listDecommissionWaits(record.Address, getNodes())
 		}
 		if node.IsLive {
 			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects

@@ -1,10 +1,12 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
@@ -71,13 +73,23 @@ func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 	// A stopping learner counts too, since it may be promoted before it stops.
 	isAffected := func(d keyspace.Descriptor) bool { return slices.ContainsFunc(d.Replicas, c.isStopping) }
 	if !isAffected(led.Descriptor) && !slices.ContainsFunc(unapplied, isAffected) {
-		return nil
+		return c.checkDecommissions(led.Descriptor)
 	}
 	if len(unapplied) > 0 {
 		// An uncommitted demotion needs both other voters (S26).
 		reasons = append(reasons, fmt.Sprintf("the leader at %s is changing the members", address))
 	}
-	return append(reasons, c.checkVoters(led)...)
+	return slices.Concat(reasons, c.checkVoters(led), c.checkDecommissions(led.Descriptor))
+}
+
+// checkDecommissions refuses to stop several servers before a move that is due, since it may end on any of them.
+func (c stopCheck) checkDecommissions(shard keyspace.Descriptor) (reasons []string) {
+	for _, voter := range shard.ListVoters() {
+		if len(c.stopping) > 1 && c.survey.Directory != nil && slices.Contains(c.survey.Directory.Decommissioning, voter.NodeID) {
+			reasons = append(reasons, fmt.Sprintf("the voter at %s is being decommissioned", voter.Address))
+		}
+	}
+	return reasons
 }
 
 func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
@@ -89,14 +101,38 @@ func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
 			reason += fmt.Sprintf(", and the replicas at %v do not vote yet", keyspace.ListAddresses(learners))
 		}
 		reasons = append(reasons, reason)
+	} else if stopping := slices.DeleteFunc(slices.Clone(led.Descriptor.Replicas), func(r keyspace.Replica) bool { return !c.isStopping(r) }); len(stopping) >= len(remaining) {
+		reasons = append(reasons, fmt.Sprintf("a move is unfinished, during which the replicas at %v may be %d of %d voters",
+			keyspace.ListAddresses(stopping), len(stopping), len(stopping)+len(remaining)))
 	}
 	// A majority is not enough, because a restarted voter waits for every other one (S15).
+	nodes := c.describeNodes(voters)
 	for _, voter := range remaining {
-		if fault := c.findFault(voter, led); fault != "" {
+		if fault := cmp.Or(c.findFault(voter, led), nodes.findFault(voter.Address, voters)); fault != "" {
 			reasons = append(reasons, fmt.Sprintf("the voter at %s %s", voter.Address, fault))
 		}
 	}
 	return reasons
+}
+
+// describeNodes leaves out the voters' servers that do not answer.
+func (c stopCheck) describeNodes(voters []keyspace.Replica) nodeIndex {
+	nodes := nodeIndex{}
+	for _, voter := range voters {
+		inspected, isInspected := c.inspections[voter.Address]
+		if !isInspected {
+			continue
+		}
+		silentPeers := inspected.Report.SilentPeers
+		if silentPeers == nil {
+			// An older server reports only suspects. One that is merely distant does not suspect the others in turn.
+			silentPeers = slices.DeleteFunc(slices.Clone(inspected.Report.Health.Suspects), func(suspect keyspace.Address) bool {
+				return !slices.Contains(c.inspections[suspect].Report.Health.Suspects, voter.Address)
+			})
+		}
+		nodes[voter.Address] = &placement.Node{Address: voter.Address, Health: placement.Live, HasDiskFault: inspected.Report.HasDiskFault, SilentPeers: silentPeers}
+	}
+	return nodes
 }
 
 // findLeader returns the replica whose leadership a quorum has confirmed in the newest term, or nil.

@@ -60,6 +60,14 @@ func (f *stopFixture) editInspection(address keyspace.Address, edit func(*inspec
 	f.inspections[address] = inspected
 }
 
+func (f *stopFixture) silenceLink(observer, peer keyspace.Address) {
+	f.editInspection(observer, func(i *inspection) { i.Report.SilentPeers = []keyspace.Address{peer} })
+}
+
+func (f *stopFixture) addSuspect(observer, suspect keyspace.Address) {
+	f.editInspection(observer, func(i *inspection) { i.Report.Health.Suspects = []keyspace.Address{suspect} })
+}
+
 func TestListStopObstacles(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		voterCount, learnerCount int
@@ -125,6 +133,33 @@ func TestListStopObstacles(t *testing.T) {
 			},
 			expected: []string{"the voter at s3 is not ready: shutting down"},
 		},
+		"both ends of a move": {
+			voterCount: 3, learnerCount: 1, stopping: []int{3, 4},
+			expected: []string{"a move is unfinished, during which the replicas at [s3 s4] may be 2 of 4 voters"},
+		},
+		"two servers before a move": {
+			voterCount: 3, stopping: []int{3, 9}, injectFault: func(f *stopFixture) { f.survey.Directory.Decommissioning = []keyspace.NodeID{2} },
+			expected: []string{"the voter at s2 is being decommissioned"},
+		},
+		"one server before a move": {
+			voterCount: 3, stopping: []int{3}, injectFault: func(f *stopFixture) { f.survey.Directory.Decommissioning = []keyspace.NodeID{2} },
+		},
+		"beside a broken link": {
+			voterCount: 3, stopping: []int{1}, injectFault: func(f *stopFixture) { f.silenceLink("s2", "s3") },
+			expected: []string{"the voter at s2 has no working link to s3", "the voter at s3 has no working link to s2"},
+		},
+		"an end of a broken link, which could not rejoin": {
+			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.silenceLink("s2", "s3") },
+			expected: []string{"the voter at s3 has no working link to s2"},
+		},
+		"beside older servers that suspect each other": {
+			voterCount: 3, stopping: []int{1}, injectFault: func(f *stopFixture) {
+				f.addSuspect("s2", "s3")
+				f.addSuspect("s3", "s2")
+			},
+			expected: []string{"the voter at s2 has no working link to s3", "the voter at s3 has no working link to s2"},
+		},
+		"beside a distant server": {voterCount: 3, stopping: []int{1}, injectFault: func(f *stopFixture) { f.addSuspect("s2", "s3") }},
 		"during an uncommitted change": {
 			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.leader.Pending = []keyspace.Descriptor{{Epoch: 5}} },
 			expected: []string{"the leader at s1 is changing the members"},

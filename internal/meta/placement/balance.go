@@ -58,10 +58,23 @@ func (p *planner) planMove(shard *shardState) {
 	}) {
 		return
 	}
+	p.beginMove(shard, (*nodeState).canBalance)
+}
+
+// planMetaSpread moves a voter of the metadata group out of a zone that has too many. Every order needs that
+// group, so it does not wait for a node that is degraded, or that takes part in other balancing.
+func (p *planner) planMetaSpread(shard *shardState) {
+	if shard.ID == keyspace.MetaShardID && len(shard.voters) == shard.expectedVoterCount && len(shard.learners) == 0 &&
+		!slices.ContainsFunc(shard.voters, func(m member) bool { return !shard.canUse(m.node) }) {
+		p.beginMove(shard, func(*nodeState) bool { return true })
+	}
+}
+
+func (p *planner) beginMove(shard *shardState, isAvailable func(*nodeState) bool) {
 	source := chooseRemoval(shard, shard.voters)
 	others := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.ID == source.ID })
 	target := p.chooseTarget(shard, others, func(node *nodeState) bool {
-		return node.canBalance() && p.isUsefulTarget(shard, node)
+		return isAvailable(node) && shard.canMoveTo(node) && p.isUsefulTarget(shard, node)
 	})
 	if target != nil {
 		p.addLearner(shard, target).IsBalancing = true
@@ -91,6 +104,10 @@ func (p *planner) planTransfer(shard *shardState) {
 	// The other voters share the leaderships that a degraded one has lost.
 	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsOnProbation })
 	if !canBalanceOn(candidates) {
+		return
+	}
+	// The leader would refuse a voter that cannot reach another, in every round.
+	if candidates = slices.DeleteFunc(candidates, func(m member) bool { return !shard.canUse(m.node) }); len(candidates) == 0 {
 		return
 	}
 	target := slices.MinFunc(candidates, func(a, b member) int {

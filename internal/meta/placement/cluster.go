@@ -10,6 +10,7 @@ package placement
 
 import (
 	"math"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replica"
@@ -80,6 +81,11 @@ type Node struct {
 	IsRateLimited bool
 	// IsOnProbation excludes a node from balancing because it is degraded, or recently was.
 	IsOnProbation bool
+	HasDiskFault  bool
+	// SilentPeers share a shard with the node, and their heartbeats do not reach it.
+	SilentPeers []keyspace.Address
+	// StalledAt is when a new replica on the node last made no progress, or zero if that was not recently.
+	StalledAt time.Duration
 }
 
 // Shard is a descriptor with its leader's report.
@@ -90,6 +96,8 @@ type Shard struct {
 	SizeBytes int64
 	// Lost members never return. Lagging members are unreachable or behind.
 	Lost, Lagging []keyspace.ReplicaID
+	// Stalled are the lagging learners that are not expected to catch up.
+	Stalled []keyspace.ReplicaID
 	// IsChanging reports a step that has been sent and has not shown its effect.
 	IsChanging bool
 }
@@ -101,6 +109,8 @@ type Cluster struct {
 	Tables []TableSpec
 	// SplitSizeBytes is the size above which a shard splits.
 	SplitSizeBytes int64
+	// NeedsDemotions reports that a shard's leader may have version 1, which demotes a voter only on request.
+	NeedsDemotions bool
 }
 
 // Step is a change and the node that must run it. The ChildID of a split is left

@@ -13,7 +13,7 @@ import (
 // leadership transfers, which would otherwise wait behind minutes of moves.
 func Plan(cluster Cluster) []Step {
 	p := newPlanner(cluster)
-	for _, plan := range []func(*shardState){p.planRepair, p.planTransfer, p.planSplit, p.planMove} {
+	for _, plan := range []func(*shardState){p.planRepair, p.planMetaSpread, p.planTransfer, p.planSplit, p.planMove} {
 		for _, shard := range p.shards {
 			if shard.Leader != "" && !shard.IsChanging {
 				plan(shard)
@@ -47,6 +47,8 @@ type shardState struct {
 	Shard
 	voters, learners, lost []member
 	expectedVoterCount     int
+	// voterNodes are the nodes of voters.
+	voterNodes []*Node
 }
 
 type member struct {
@@ -95,8 +97,7 @@ func (s *shardState) hasMemberOn(node *nodeState) bool {
 	return slices.ContainsFunc(s.Replicas, func(r keyspace.Replica) bool { return r.Address == node.Address })
 }
 
-func (n *nodeState) canReceiveReplica() bool { return n.Health >= Live && !n.IsDecommissioning }
-func (n *nodeState) mustBeReplaced() bool    { return n.Health == Dead || n.IsDecommissioning }
+func (n *nodeState) mustBeReplaced() bool { return n.Health == Dead || n.IsDecommissioning }
 
 func (n *nodeState) canBalance() bool {
 	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.IsOnProbation && !n.isBusy
@@ -152,7 +153,7 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 			m.node.learnerCount++
 			isMoving = isMoving || m.node.Health >= Live
 		default:
-			state.voters = append(state.voters, m)
+			state.voters, state.voterNodes = append(state.voters, m), append(state.voterNodes, &m.node.Node)
 		}
 	}
 	isMoving = isMoving || len(state.voters) > state.expectedVoterCount
@@ -220,6 +221,7 @@ func (p *planner) chooseTarget(shard *shardState, members []member, isEligible f
 			continue
 		}
 		if best == nil || cmp.Or(
+			cmp.Compare(node.StalledAt, best.StalledAt),
 			cmp.Compare(countInZone(members, node.Zone), countInZone(members, best.Zone)),
 			compareLoads(&node.replicas, &best.replicas, shard, 0),
 			cmp.Compare(countPeers(best), countPeers(node)),

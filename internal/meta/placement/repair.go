@@ -20,7 +20,7 @@ func (p *planner) planRepair(shard *shardState) {
 	var spare *nodeState
 	isUnderReplicated := len(retained) < shard.expectedVoterCount
 	if isUnderReplicated {
-		spare = p.chooseTarget(shard, retained, (*nodeState).canReceiveReplica)
+		spare = p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && shard.canUse(node) })
 	}
 	if p.planLearners(shard, spare != nil || !isUnderReplicated) {
 		return
@@ -33,22 +33,28 @@ func (p *planner) planRepair(shard *shardState) {
 		if spare.learnerCount < maxLearnersPerNode {
 			p.addLearner(shard, spare)
 		}
+	case p.NeedsDemotions && len(shard.voters) >= ReplicationFactor:
+		// Every restart waits for a dead voter (S15), but not for a dead learner.
+		demoted := chooseRemoval(shard, shard.voters)
+		if demoted.node.Health == Dead && !slices.ContainsFunc(retained, func(m member) bool { return m.isLagging }) {
+			p.addStep(shard, replica.Demote, demoted.NodeID, demoted.Address)
+		}
 	}
 }
 
 // planLearners promotes or removes a learner, and reports whether the shard must
-// wait for one. A dead learner stays unless canReplace, since it may return with
-// most of the data.
+// wait for one. A dead or stalled learner stays unless canReplace, since it may
+// continue with most of the data.
 func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait bool) {
 	for _, learner := range shard.learners {
-		switch {
-		case learner.node.IsDecommissioning || learner.node.Health == Dead && canReplace:
+		switch hasFailed := learner.node.Health == Dead || slices.Contains(shard.Stalled, learner.ID); {
+		case learner.node.IsDecommissioning || hasFailed && canReplace:
 			p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
 			return true
 		case learner.node.Health >= Live && !learner.isLagging:
 			p.addStep(shard, replica.Promote, learner.NodeID, learner.Address)
 			return true
-		case learner.node.Health != Dead:
+		case !hasFailed:
 			mustWait = true
 		}
 	}
