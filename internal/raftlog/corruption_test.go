@@ -16,8 +16,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
-const sectorSize = 512
-
 func (n *testNode) readFile(path string) []byte {
 	content, err := durable.ReadFile(n.host.Disk().FS(), path)
 	require.NoError(n.t, err)

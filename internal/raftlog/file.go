@@ -27,6 +27,8 @@ type segmentFile struct {
 	handle vfs.File
 	// size is the length of the file. It belongs to the writer.
 	size int64
+	// syncedSize is a size that this process has made durable.
+	syncedSize int64
 	// readerCount, guarded by Log.mutex, delays reuse of the file.
 	readerCount int
 	// isFaulty, guarded by Log.mutex, means that a read or write has failed. The
@@ -69,6 +71,7 @@ func (l *Log) createSegmentFile(number uint64, targetSize int64) (*segmentFile, 
 	if targetSize <= maxZeroedSize {
 		file.size = max(file.size, targetSize)
 		err = file.writeAndSync(growAligned(nil, int(targetSize))[:targetSize], 0)
+		file.syncedSize = targetSize
 	}
 	if err == nil {
 		err = durable.SyncDirectory(l.config.FS, l.config.Directory)

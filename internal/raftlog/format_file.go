@@ -13,7 +13,7 @@ import (
 
 const (
 	// formatVersion changes with every incompatible change to the files.
-	formatVersion    = 2
+	formatVersion    = 3
 	formatFileName   = "FORMAT"
 	formatFileLayout = "jorvik raft log %d %x\n"
 )
@@ -79,7 +79,7 @@ func (l *Log) loadFormatFile(hasSegmentFiles bool, frameIDs []uint64) (formatFil
 	return formatFile{}, fmt.Errorf("%w: %s is missing, damaged or misplaced, and the segment files hold %d log IDs, expected 1", ErrCorrupt, path, len(frameIDs))
 }
 
-// saveFormatFile must precede the first write of a frame, which version 1 cannot read.
+// saveFormatFile must precede the first write of a frame, which older versions cannot read.
 func (l *Log) saveFormatFile() error {
 	path := l.getFormatFilePath()
 	if err := durable.ReplaceFile(l.config.FS, path, []byte(encodeFormatFile(formatVersion, l.logID))); err != nil {

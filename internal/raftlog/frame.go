@@ -51,11 +51,16 @@ func encodeFrame(buffer []byte, header frameHeader) []byte {
 	} {
 		encoded = wire.AppendUint64(encoded, field)
 	}
-	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(payload, castagnoli))
-	binary.LittleEndian.PutUint32(buffer[len(encoded):], crc32.Checksum(encoded, castagnoli))
+	setChecksums(buffer, crc32.Checksum(payload, castagnoli))
 	frame := buffer[:alignUp(int64(len(buffer)))]
 	clear(frame[len(buffer):])
 	return frame
+}
+
+// setChecksums completes a header whose other fields are encoded.
+func setChecksums(header []byte, payloadChecksum uint32) {
+	binary.LittleEndian.PutUint32(header[frameHeaderSize-8:], payloadChecksum)
+	binary.LittleEndian.PutUint32(header[frameHeaderSize-4:], crc32.Checksum(header[:frameHeaderSize-4], castagnoli))
 }
 
 // decodeFrameHeader reports whether block starts with a header that some log wrote at offset.

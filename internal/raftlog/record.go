@@ -19,9 +19,10 @@ const (
 	recordReset                               // index, term
 	recordMetadata                            // data
 	recordDrop
-	recordEntry   // the previous entry's term, index, term, type, data
-	recordSummary // see appendSummary; the IDs are zero
-	recordSeal    // the only record of the frame after a segment; the IDs are zero
+	recordEntry    // the previous entry's term, index, term, type, data
+	recordSummary  // see appendSummary; the IDs are zero
+	recordSeal     // the only record of the frame after a segment; the IDs are zero
+	recordFileSize // the size of the file before the segment, in 8 bytes; it ends the first frame, and the IDs are zero
 )
 
 const (

@@ -186,6 +186,7 @@ func (r *recovery) replayLinkedSegment(current *segment, size int64) error {
 
 // replayUnlinkedSegment replays a segment whose last frame may be a torn write.
 func (r *recovery) replayUnlinkedSegment(current *segment) error {
+	r.replayer.minFileSize = 0
 	tail, err := r.replayFrames(current, current.file.size)
 	mayStartFrame := tail.frameSize > 0 || r.scanner.unreadable[current.file][tail.offset]
 	switch {
@@ -193,6 +194,10 @@ func (r *recovery) replayUnlinkedSegment(current *segment) error {
 		return err
 	case tail.isSeal:
 		r.addGap("the segment that follows %s is missing or unreadable", current.file.path)
+	case current.file.size < r.replayer.minFileSize:
+		r.addGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)
+	case tail.isDamaged:
+		r.addFrameGap(current.file, tail.offset)
 	case mayStartFrame && r.scanner.hasUnreadableBlock(current.file, tail.offset+max(tail.frameSize, blockSize)):
 		// More than the last frame may be hidden.
 		r.addFrameGap(current.file, tail.offset)
@@ -206,6 +211,8 @@ type segmentTail struct {
 	// frameSize is zero if the header is invalid too.
 	frameSize int64
 	isSeal    bool
+	// isDamaged means that no torn write explains the frame, and that it may have held records.
+	isDamaged bool
 }
 
 // replayFrames replays the frames that start before end. A valid header proves that
@@ -222,9 +229,15 @@ func (r *recovery) replayFrames(current *segment, end int64) (tail segmentTail, 
 		if tail.offset < offset {
 			r.addFrameGap(current.file, tail.offset)
 		}
+		if header.isMarker() {
+			tail = segmentTail{offset: offset}
+			offset += blockSize
+			continue
+		}
 		frame, payload := r.scanner.readFrame(current.file, header)
 		if frame == nil {
 			tail = segmentTail{offset: offset, frameSize: alignUp(frameHeaderSize + min(header.payloadSize, end))}
+			tail.isDamaged = header.isUntearable() && !r.replayer.isRepeatedSummary(header)
 			offset += tail.frameSize
 			continue
 		}

@@ -22,8 +22,11 @@ type replayer struct {
 	openGap    error
 	frameCount int
 	// hasSummary is false for a log of version 1, which has no owner either.
-	hasSummary bool
-	owner      keyspace.NodeID
+	hasSummary  bool
+	owner       keyspace.NodeID
+	lastSummary summaryFingerprint
+	// minFileSize is the last file size record. No write or crash shortens a file.
+	minFileSize int64
 }
 
 // replayedGroup is a group with what the replay has proven about it.
@@ -72,9 +75,15 @@ func (r *replayer) replayFrame(payload []byte, start position, startsSegment boo
 	r.frameCount++
 	reader := wire.NewReader(payload)
 	for reader.Len() > 0 {
+		record := payload[len(payload)-reader.Len():]
 		kind, id := recordKind(reader.Byte()), readGroupID(&reader)
 		if kind == recordSummary {
 			r.replaySummary(&reader)
+			r.recordSummary(record[:len(record)-reader.Len()])
+			continue
+		}
+		if kind == recordFileSize {
+			r.minFileSize = int64(reader.Uint64())
 			continue
 		}
 		switch g := r.openGroup(id); kind {

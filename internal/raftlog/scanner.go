@@ -177,7 +177,7 @@ func (s *scanner) countValidFrames(candidate *segment) (count int) {
 // isStarted reports whether the first frame of candidate is valid or was once synced.
 func (s *scanner) isStarted(candidate *segment) bool {
 	if header, isValid := s.readHeader(candidate.file, 0); isValid {
-		if frame, _ := s.readFrame(candidate.file, header); frame != nil {
+		if frame, _ := s.readFrame(candidate.file, header); frame != nil || header.isUntearable() {
 			return true
 		}
 	}

@@ -29,6 +29,9 @@ type writer struct {
 	failureCount uint64
 	errorSeries  writeErrorSeries
 	spareBuffer  []byte
+	// needsMarker is true while nothing follows a last frame that has records.
+	needsMarker  bool
+	markerBuffer []byte
 	isPreparing  bool
 	isRelocating bool
 }
@@ -69,6 +72,9 @@ func (l *Log) flush() {
 	defer l.mutex.Unlock()
 	l.isScheduled = false
 	l.schedule(false, nil)
+	if l.writer.needsMarker && !l.pending.needsSync {
+		l.loop.Post(l.markLastFrame)
+	}
 }
 
 // round is one frame on its way to the disk.
@@ -138,6 +144,9 @@ func (l *Log) beginRound(forceSync bool) round {
 	if r.startsSegment && !hasSummary {
 		l.appendSummary(&r.batch, now)
 	}
+	if r.startsSegment {
+		r.appendFileSize()
+	}
 	l.pending = batch{buffer: resetFrameBuffer(l.writer.spareBuffer), start: l.writing.getEnd()}
 	l.writer.spareBuffer = nil
 	return r
@@ -151,6 +160,7 @@ func (l *Log) writeFrame(r round) (*segment, error) {
 	w := &l.writer
 	target := &segment{file: l.takeFreeFile(), link: r.link, start: r.start, targetSize: w.targetSize}
 	if target.file != nil {
+		r.setFileSize(target.file)
 		err := l.appendFrame(target, r.buffer)
 		if err != nil {
 			l.addFreeFile(target.file)
@@ -162,6 +172,7 @@ func (l *Log) writeFrame(r round) (*segment, error) {
 	if target.file, err = l.createSegmentFile(number, w.targetSize); err != nil {
 		return nil, err
 	}
+	r.setFileSize(target.file)
 	if err := l.appendFrame(target, r.buffer); err != nil {
 		return nil, errors.Join(err, l.removeSegmentFile(target.file))
 	}
@@ -177,6 +188,7 @@ func (l *Log) appendFrame(target *segment, buffer []byte) error {
 		return err
 	}
 	target.file.size = max(target.file.size, target.size+int64(len(frame)))
+	target.file.syncedSize = max(target.file.syncedSize, target.size+int64(len(frame)))
 	return nil
 }
 
@@ -193,6 +205,7 @@ func (l *Log) finishRound(r round, target *segment, now time.Duration) {
 	l.mutex.Unlock()
 
 	l.writer.active, l.writer.spareBuffer, l.writer.failureCount, l.writer.errorSeries = target, r.buffer, 0, writeErrorSeries{}
+	l.writer.needsMarker = r.recordsEnd > frameHeaderSize
 	if hasRecovered {
 		l.config.Logger.Info("raft log writes succeed again")
 	}
