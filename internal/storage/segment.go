@@ -239,6 +239,10 @@ func (p *partition) verifyIndexPage(page *indexPage) error {
 			return p.segment.newCorruptionError("malformed index page", p.pageOffset)
 		}
 	}
+	// The page of another version 1 segment can pass the checksum, and its filter would hide this one's keys.
+	if lastPosition, _ := page.getBlock(int(p.blockCount) - 1); lastPosition != keyspace.GetPosition(p.lastKey) {
+		return p.segment.newCorruptionError("index page that contradicts the footer", p.pageOffset)
+	}
 	return nil
 }
 

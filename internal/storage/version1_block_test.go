@@ -55,3 +55,24 @@ func TestForeignVersion1BlockIsCorrupt(t *testing.T) {
 		})
 	}
 }
+
+// A lookup that trusted the filter of such a page would read no block.
+func TestForeignVersion1IndexPageIsCorrupt(t *testing.T) {
+	directory := copyFixture(t, "version1")
+	store := openTestStore(t, NewEngine(Config{IsSynchronous: true}), directory)
+	first := &store.(*runStore).view.runs[0].partitions[0]
+	var page indexPage
+	require.NoError(t, first.readIndexPage(&page))
+	for index := range int(first.blockCount) {
+		lastPosition, offset := page.getBlock(index)
+		page.setBlock(index, lastPosition+1, offset)
+	}
+	appendChecksum(page[:indexPageSize-checksumSize], 0, first.segment.getChecksumSeed(first.pageOffset))
+	path := filepath.Join(directory, getSegmentName(first.segment.number))
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copy(file[first.pageOffset:], page[:])
+	require.NoError(t, os.WriteFile(path, file, 0o600))
+
+	require.ErrorContains(t, first.readIndexPage(&page), "contradicts the footer")
+}
