@@ -144,7 +144,8 @@ func Start(config Config) *Gateway {
 	})
 	g.httpListener = newLimitedListener(config.HTTPListener, g.memory, limits.connectionCount, false)
 	g.httpListener.anonymous = g.anonymous
-	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.accountForRequests(g.newHTTPHandler()), trackHTTPState, config.Logger)
+	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.accountForRequests(g.newHTTPHandler()),
+		process.HTTPHooks{OnState: finishHTTP1Request, WrapHTTP2: g.newHTTP2Input}, config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
 	g.goroutines.Go(g.probeCluster)
 	return g

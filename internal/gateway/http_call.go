@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"bytes"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"time"
 
-	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -39,7 +37,7 @@ func (g *Gateway) accountForRequests(next http.Handler) http.Handler {
 		connection := getConnection(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
 		request := &httpRequest{gateway: g, connection: connection}
 		request.account = connection.account
-		if !connection.isHTTP2.Load() {
+		if !connection.isHTTP2.Load() { // r.Proto is whatever the client has written.
 			connection.unfinishedRequest = request
 			request.serveWith(next, w, r)
 			return
@@ -50,13 +48,8 @@ func (g *Gateway) accountForRequests(next http.Handler) http.Handler {
 	})
 }
 
-// trackHTTPState is the server's ConnState. A request's own Proto is whatever its client has written.
-func trackHTTPState(socket net.Conn, state http.ConnState) {
-	c := getConnection(socket.LocalAddr())
-	if secured, isTLS := socket.(*tls.Conn); isTLS && state == http.StateActive && secured.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-		c.isHTTP2.Store(true)
-	}
-	if c.unfinishedRequest != nil && (state == http.StateIdle || state == http.StateClosed) {
+func finishHTTP1Request(socket net.Conn, state http.ConnState) {
+	if c := getConnection(socket.LocalAddr()); c.unfinishedRequest != nil && (state == http.StateIdle || state == http.StateClosed) {
 		c.unfinishedRequest.releaseAll()
 		c.unfinishedRequest = nil
 	}
@@ -90,7 +83,7 @@ func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *htt
 	}
 	if err := h.open(r.Context(), connection, fixedCost, getHTTPWindowSize(r)); err != nil {
 		if !isPrepaid {
-			h.limitRefusal(w, estimateHTTPHeaderCost(r))
+			h.limitRefusal(w, r)
 		}
 		writeCallError(w, err)
 		return
@@ -103,9 +96,14 @@ func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *htt
 	next.ServeHTTP(w, r.WithContext(&h.callMemory))
 }
 
-func (h *httpRequest) limitRefusal(w http.ResponseWriter, cost int64) {
-	h.refusalCost = cost
-	if h.gateway.refusalBytes.Add(cost) > h.gateway.memory.capacity/refusalShare {
+func (h *httpRequest) limitRefusal(w http.ResponseWriter, r *http.Request) {
+	// As in chargeHTTPHeader, which sees only the compressed size. Orders in progress keep their connection.
+	if measureHTTPHeader(r) > firstHTTPReadSize && callerClass(h.connection.class.Load()) != classWriter {
+		h.account.evict()
+		panic(http.ErrAbortHandler)
+	}
+	h.refusalCost = estimateHTTPHeaderCost(r)
+	if h.gateway.refusalBytes.Add(h.refusalCost) > h.gateway.memory.capacity/refusalShare {
 		panic(http.ErrAbortHandler)
 	}
 	controller, deadline := http.NewResponseController(w), time.Now().Add(refusalTimeout)

@@ -61,7 +61,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &limitedConnection{Conn: socket, listener: l, acceptedAt: time.Now()}
-	c.account = l.memory.openAccount(func() { _ = socket.Close() })
+	c.account = l.memory.openAccount(func() {
+		c.isEvicted.Store(true)
+		_ = socket.Close()
+	})
 	c.buffers, c.input = reservation{account: c.account}, reservation{account: c.account, needsFullMargin: true}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -109,7 +112,7 @@ type limitedConnection struct {
 	anonymousInputSize atomic.Int64
 
 	httpRequestCount, healthCallCount atomic.Int64
-	isHTTP2                           atomic.Bool
+	isHTTP2, isEvicted                atomic.Bool
 	// unfinishedRequest is the HTTP/1 request that net/http still holds. Only the connection's goroutine uses it.
 	unfinishedRequest *httpRequest
 	// writeMutex is held during a write to a gRPC connection.

@@ -111,20 +111,32 @@ func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+// HTTPHooks let the caller of ServeHTTP account for its connections.
+type HTTPHooks struct {
+	// OnState is http.Server.ConnState for HTTP/1. It may be nil.
+	OnState func(net.Conn, http.ConnState)
+	// WrapHTTP2 returns the connection from which HTTP/2 frames are read, one at a time.
+	WrapHTTP2 func(*tls.Conn) net.Conn
+}
+
 // ServeHTTP serves handler in the background until the returned server is shut
 // down or listener is closed. A nil tlsConfig means plaintext. listener must bound the memory of unfinished headers.
-func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, onState func(net.Conn, http.ConnState), logger *slog.Logger) *http.Server {
+func ServeHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, hooks HTTPHooks, logger *slog.Logger) *http.Server {
 	server, http2Settings := newServer(tlsConfig, handler, logger), newServer(tlsConfig, handler, logger)
-	server.MaxHeaderBytes, server.ConnState, http2Settings.ConnState = maxHTTP1HeaderSize, onState, onState
+	server.MaxHeaderBytes, server.ConnState = maxHTTP1HeaderSize, hooks.OnState
 	if tlsConfig != nil {
-		// It fails only for a list of cipher suites, which no configuration has.
-		_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // net/http has one MaxHeaderBytes for both protocols.
-		serveHTTP2 := server.TLSNextProto[http2.NextProtoTLS]
-		server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, connection *tls.Conn, handler http.Handler) {
-			serveHTTP2(http2Settings, connection, handler)
-		}
+		configureHTTP2(server, http2Settings, hooks.WrapHTTP2)
 	}
 	return startServer(server, listener, logger)
+}
+
+//nolint:staticcheck // net/http has one MaxHeaderBytes for both protocols, and no hook above TLS.
+func configureHTTP2(server, settings *http.Server, wrap func(*tls.Conn) net.Conn) {
+	http2Server := new(http2.Server)
+	_ = http2.ConfigureServer(server, http2Server) // It fails only for a list of cipher suites, which no configuration has.
+	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, connection *tls.Conn, handler http.Handler) {
+		http2Server.ServeConn(wrap(connection), &http2.ServeConnOpts{BaseConfig: settings, Handler: handler})
+	}
 }
 
 // ServeMonitoringHTTP is ServeHTTP for the routes of NewMux alone, within a sixteenth of budget.

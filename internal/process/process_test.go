@@ -78,7 +78,7 @@ func TestMetricsOverTLSIncludeRarePaths(t *testing.T) {
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry, nil), nil, slog.Default()).Close()
+	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry, nil), HTTPHooks{}, slog.Default()).Close()
 
 	pathTest.Record()
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
