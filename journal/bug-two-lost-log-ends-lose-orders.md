@@ -13,6 +13,7 @@ replaced by old copies. Every server became ready, and the orders resolved as "a
   log format 3. A truncation of unused space counts too, and costs the server its replicas.
 - A zeroed last frame is a gap if [its marker](bug-two-damaged-last-frames-change-outcome.md) remains.
 - A running gateway knows each shard's last acknowledged entry, and the shard waits if no replica has it (`internal/router/commit_report.go`).
+  A new gateway can still get a wrong answer if it asks a new leader before that report arrives. That happened on real processes.
 
 **What no fix can cover.** Let history A end with a crash of every process before the six orders. In history B the orders commit, every
 process crashes, and two disks return to their contents of A. The third disk never changed. All state is then equal, so every deterministic or

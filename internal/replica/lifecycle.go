@@ -264,7 +264,7 @@ func (r *replica) remove() {
 		if !r.tombstone.isCorrupt {
 			write.Reset = &entryID{}
 		}
-		r.awaitLog(write, func(isDurable bool) {
+		r.awaitTombstone(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {
 					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.tombstone)

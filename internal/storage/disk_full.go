@@ -7,7 +7,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is a lack of space or quota.
+func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
@@ -16,7 +17,7 @@ func isDiskFull(err error) bool {
 func (m *directoryManager) retryWhileFull(directory string, write func() error) error {
 	for {
 		freeCount := m.freeCount.Load()
-		if err := write(); !isDiskFull(err) || !m.freeSpace(directory, freeCount) {
+		if err := write(); !IsDiskFull(err) || !m.freeSpace(directory, freeCount) {
 			return err
 		}
 	}
@@ -35,6 +36,17 @@ func (m *directoryManager) freeSpace(directory string, formerFreeCount uint64) b
 		m.freeCount.Add(1)
 	}
 	return isFreed
+}
+
+func (m *directoryManager) DeleteCells(directory string) error {
+	names, err := listDirectory(m.fs, directory)
+	for _, name := range names {
+		if name != manifestName {
+			err = errors.Join(err, m.fs.Remove(m.fs.PathJoin(directory, name)))
+		}
+	}
+	m.reclaimer.closeQueuedFiles()
+	return err
 }
 
 // replaceFile atomically replaces a file of the store in directory.

@@ -106,6 +106,9 @@ type Engine interface {
 	Import(directory string, owner Owner) (Importer, error)
 	// Destroy atomically deletes the closed store in directory.
 	Destroy(directory string) error
+	// DeleteCells frees the space of the closed store in directory at once, and needs none itself.
+	// A store that had cells then fails to open with ErrCorrupt.
+	DeleteCells(directory string) error
 	// Retire atomically and durably moves the closed store in directory aside,
 	// if there is one, without reading it. Its files remain until DestroyRetired,
 	// or until a checkpoint, clone or import beside it finds the disk full.

@@ -210,7 +210,7 @@ func (w *runWriter) runWrite(write func() error) error {
 func (w *runWriter) runSync(syncFile func() error) error {
 	engine := w.directory.engine
 	freeCount, err := engine.freeCount.Load(), syncFile()
-	if w.mayEvictRetired && isDiskFull(err) {
+	if w.mayEvictRetired && IsDiskFull(err) {
 		engine.freeSpace(w.directory.path, freeCount)
 	}
 	return err
