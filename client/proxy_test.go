@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
 
 func TestStreamsThatAProxyBreaksAreRetried(t *testing.T) {
@@ -44,4 +47,13 @@ func TestStreamsThatAProxyBreaksAreRetried(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The mock's health checks name no cluster, like those that a balancer sends to an older gateway.
+func TestStreamLearnsTheClusterFromItsRefusal(t *testing.T) {
+	store := newClient(t, client.Config{Timeout: testTimeout}, startGateway(t, &mockGateway{authorize: func(ctx context.Context) error {
+		return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], "00000000000000ab")
+	}}))
+	result := store.PlaceOrder(t.Context(), newOrder(1))
+	require.Equal(t, client.StatusCommitted, result.Status, result.Err)
 }

@@ -22,9 +22,10 @@ MAX_SEND_TIMEOUT_SECONDS = 15
 
 # gRPC status codes. After any other, a send may have taken effect.
 NOT_FOUND = 5
+ALREADY_EXISTS = 6
 RESOURCE_EXHAUSTED = 8
 # NOT_FOUND, ALREADY_EXISTS and FAILED_PRECONDITION describe the stored state.
-STATE_CODES = frozenset({NOT_FOUND, 6, 9})
+STATE_CODES = frozenset({NOT_FOUND, ALREADY_EXISTS, 9})
 # INVALID_ARGUMENT, PERMISSION_DENIED, UNIMPLEMENTED and UNAUTHENTICATED describe one send to one gateway.
 REFUSAL_CODES = frozenset({3, 7, 12, 16})
 
@@ -62,12 +63,13 @@ class Client:
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._timeout_seconds = timeout_seconds
-        # Every gateway gets a turn, even if all the others are silent.
-        self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / len(gateway_urls))
+        # A call outlasts two silent gateways. A smaller share would abandon slow ones.
+        self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / min(len(gateway_urls), 3))
 
     def place_order(self, order_id, shopper_id, quantities, amount, **optional_fields):
         """Returns outcome and state. Only a state of held or captured confirms the order."""
-        return self._post("/v1/orders", order_id=order_id, shopper_id=shopper_id, lines=build_lines(quantities), amount=amount, **optional_fields)
+        # A placement's FAILED_PRECONDITION stores nothing, and ends with an upgrade.
+        return self._post("/v1/orders", {ALREADY_EXISTS}, order_id=order_id, shopper_id=shopper_id, lines=build_lines(quantities), amount=amount, **optional_fields)
 
     def resolve_order(self, order_id):
         """Returns outcome and state, and aborts order_id if it has no outcome."""

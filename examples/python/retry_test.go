@@ -23,7 +23,7 @@ const callScript = `
 import sys, time, jorvik_client
 start = time.monotonic()
 try:
-    getattr(jorvik_client.Client(sys.argv[3:], timeout_seconds=float(sys.argv[2])), sys.argv[1])("order")
+    getattr(jorvik_client.Client(sys.argv[3:], timeout_seconds=float(sys.argv[2])), sys.argv[1])("order", *(["alice", {}, 0] if sys.argv[1] == "place_order" else []))
     result = "answered"
 except Exception as error:
     result = type(error).__name__
@@ -89,6 +89,8 @@ func TestRequestErrorMeansThatNoSendCanTakeEffect(t *testing.T) {
 		{"resolve_order", []reply{newFailure(503, 14), newFailure(400, 3)}, "OutcomeUnknownError"},
 		{"resolve_order", []reply{newFailure(499, 1), newFailure(500, 13), {408, "<html>"}, {200, "{"}, success}, "answered"},
 		{"resolve_order", []reply{{301, ""}, newFailure(400, 3)}, "OutcomeUnknownError"},
+		{"place_order", []reply{lost, newFailure(400, 9)}, "OutcomeUnknownError"},
+		{"place_order", []reply{lost, newFailure(409, 6)}, "RequestError"},
 		{"capture_order", []reply{newFailure(404, 5)}, "RequestError"},
 		{"capture_order", []reply{lost, newFailure(404, 5)}, "OutcomeUnknownError"},
 		{"capture_order", []reply{lost, newFailure(400, 9)}, "RequestError"},
@@ -125,4 +127,14 @@ import sys, time, jorvik_client
 time.sleep = lambda seconds: None
 jorvik_client.Client(sys.argv[1:], timeout_seconds=600).resolve_order("order")`
 	runScript(t, script, server.URL)
+}
+
+func TestManyGatewaysDoNotShortenASend(t *testing.T) {
+	answer := newHandler(success)
+	answerLate := func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(500 * time.Millisecond)
+		answer(w, r)
+	}
+	result, _ := callMethod(t, "resolve_order", 30*time.Second, slices.Repeat([]http.HandlerFunc{answerLate}, 90)...)
+	require.Equal(t, "answered", result)
 }

@@ -96,7 +96,27 @@ func (p *Pin) openStream(ctx context.Context, description *grpc.StreamDesc, conn
 			}
 		}
 	}
-	return open(metadata.AppendToOutgoingContext(ctx, Header, p.GetID()), description, connection, method, options...)
+	expectedID := p.GetID()
+	stream, err := open(metadata.AppendToOutgoingContext(ctx, Header, expectedID), description, connection, method, options...)
+	if err != nil || expectedID != UnknownID {
+		return stream, err
+	}
+	return adoptingStream{stream, func(id string) error { return p.adoptID(ctx, id) }}, nil
+}
+
+// adoptingStream adopts the cluster that its refusal names, because no health check may reach the same gateway.
+type adoptingStream struct {
+	grpc.ClientStream
+	adoptID func(id string) error
+}
+
+func (s adoptingStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if actualID, isRefusal := ParseRefusal(err); isRefusal && actualID != UnknownID {
+		// The refusal shows that the stream had no effect. After a conflict, the next stream is refused too.
+		_ = s.adoptID(actualID)
+	}
+	return err
 }
 
 // adoptID adopts id, which one gateway has reported, unless a survey finds another.

@@ -39,6 +39,12 @@ func TestStageRefusesShiftedCells(t *testing.T) {
 		{Accounts, "shopper_id,balance,a,b\nalice,1,250.00,x,\n", "line 2: the row has 5 cells"},
 		{Coupons, "owner,coupon_code,note\nSmith, John,X7K2-91,\n", "line 2: the row has 4 cells"},
 		{StockAdjustments, "request_id,delta,item_id,note\nr,1,500,lamp,\n", "line 2: the row has 5 cells"},
+		{Items, "item_id,stock,note\nlamp,1,500 pcs,\nrug,2,000,\n", "line 2: the row has 4 cells"},
+		{Items, "item_id,stock,note\nbulb,40,7,\nrug,20,\n", "line 2: the row has 4 cells"},
+		{Items, "item_id,stock,name,status,note\nvase,5,Vase, red,paused,\n", "line 2: the row has 6 cells"},
+		{Coupons, "owner,coupon_code,note\nSmith, John,A1,\nDoe, Jane,B2,\n", "line 2: the row has 4 cells"},
+		{Coupons, "coupon_code,description\nD1,10% off,\nD2,5% off,\n", ""},
+		{Items, "item_id,stock,price\nlamp,5,19.99,\nrug,7,5,\n", ""},
 		{Items, "item_id,stock\nlamp,5,\n", ""},
 		{Items, "item_id,stock,note\nrug,20,wool,\nlamp,5,,\n", ""},
 	})
@@ -53,6 +59,8 @@ func TestStageRefusesRowsThatStrayQuotesMerge(t *testing.T) {
 		{Accounts, "shopper_id,balance,city\nbob,200,\"\ncarol,900000,\"\n", problem},
 		{Items, "name\titem_id\tstock\n\"Big\tlamp\t3\nPizza 12\"\tpizza\t5000\n", problem},
 		{Coupons, "coupon_code,note,used\nA-1,\",yes\nB-2,\",no\n", problem},
+		{Accounts, "shopper_id,name,balance\nalice,\"Smith, Al,100\nbob,Jones, Bob\",200\n", problem},
+		{Accounts, "shopper_id,balance,note\ncarol,100,\"vip\nerin,300\"\n", problem},
 		{Accounts, "shopper_id,address,balance\nalice,\"Flat 1, High St\nYork, UK\",100\n", ""},
 		{Items, "item_id,stock,note\nlamp,5,\"see\naisle, 7\"\n", ""},
 		{Coupons, "coupon_code,note\nA-1,\"two\nlines\n\"\n", ""},
@@ -67,7 +75,7 @@ func TestStageRefusesRowsAboveTheHeader(t *testing.T) {
 		{Coupons, "autumn\ncoupon_code\nwinter\n", "line 1"},
 		{Coupons, "BUY 10\ncoupon_code\nSAVE 10\n", "line 1"},
 		{Items, "Midnight sale,\nExported,2030-01-01\nRows:,1\nitem_id,stock\nlamp,5\n", ""},
-		{Coupons, "sep=,\nCoupons\nMidnight sale 2030\n-----\ncoupon_code\nZ-1\n", ""},
+		{Coupons, "sep=,\nCoupons\nMidnight sale 2030\n2030-11-11\n-----\ncoupon_code\nZ-1\n", ""},
 	})
 }
 
@@ -103,14 +111,18 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	for names, cells := range map[string][2]string{
 		"used_count,redeemed_count,usageCount,USEDCOUNT,uses,num_redemptions,Has been used?": {"1", "0"},
 		"date_redeemed,date_used,redemption_date,redeemed_time,redeemed_at_utc,last_used_at": {"2030-01-01", "never"},
-		"coupon_status,Redemption state":  {"Fully redeemed", "not redeemed"},
-		"unused,remaining_uses,uses_left": {"0", "1"},
+		"coupon_status,Redemption state":                 {"Fully redeemed", "not redeemed"},
+		"unused,remaining_uses,uses_left,uses_available": {"0", "1"},
 	} {
 		for name := range strings.SplitSeq(names, ",") {
 			assert.True(t, hasRedeemedRows(name, cells[0]), name)
 			assert.False(t, hasRedeemedRows(name, cells[1]) || hasRedeemedRows(name, ""), name)
 		}
 	}
+	for name, mark := range map[string]string{"redeemed_by": "Nat", "used_by": "sam.left", "redeemed": "yes - do not reissue", "times_used": "1 (0 left)", "redeemed_by_user_type": "member"} {
+		assert.True(t, hasRedeemedRows(name, mark), name)
+	}
+	assert.False(t, hasRedeemedRows("usage", "single") || hasRedeemedRows("redemption_channel", "online"))
 	for _, name := range []string{"usage_limit", "max_redemptions", "maxUses", "redeem_by", "can_be_used_from", "refused_by", "redemption_url", "user_id"} {
 		assert.False(t, hasRedeemedRows(name, "1"), name)
 	}

@@ -46,6 +46,7 @@ type rowReader struct {
 	lastLine int64
 	isUTF16  bool
 	footer   footerDetector
+	shifts   shiftDetector
 	hashSeed maphash.Seed
 }
 
@@ -98,7 +99,7 @@ func (r *rowReader) readRow() (Row, error) {
 		}
 		row, err := r.parseRow(cells)
 		if err == nil {
-			err = cmp.Or(quotingError, r.header.checkNoCellIsShifted(cells), checkRestrictions(r.header.restrictionColumns, cells))
+			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])
@@ -117,6 +118,9 @@ func (r *rowReader) convertReadError(err error) error {
 		cause := fmt.Errorf(`%w; enclose a cell that contains a quote in quotes, and double that quote: "12"" pizza"`, parseError.Err)
 		return &LineError{Line: r.header.Line + int64(parseError.StartLine), Cause: cause}
 	} else if errors.Is(err, io.EOF) {
+		if problem := r.shifts.takeProblem(); problem != nil {
+			return problem
+		}
 		if cause := r.footer.checkLastRow(); cause != nil {
 			return &LineError{Line: r.footer.last.Line, Cause: cause}
 		}

@@ -12,6 +12,7 @@ import (
 
 var (
 	decimalNumber   = regexp.MustCompile(`^[-+]?\d+([.,]\d+)?$`)
+	calendarDate    = regexp.MustCompile(`^\d{1,4}[-./]\d\d?[-./]\d{1,4}(T[\d:.+Z-]+)?$`)
 	capitalizedWord = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 )
 
@@ -22,23 +23,6 @@ func (h *Header) newCellCountError(cells []string) error {
 func (h *Header) isNumber(cell string) bool {
 	_, err := h.Schema.parseValue(cell)
 	return err == nil || decimalNumber.MatchString(cell)
-}
-
-// checkNoCellIsShifted takes a valid row. Its surplus empty cells are padding, unless unquoted
-// delimiters may have moved the last required cell, or a part of it, into the cells after it.
-func (h *Header) checkNoCellIsShifted(cells []string) error {
-	surplusCount := len(cells) - h.columnCount
-	if surplusCount <= 0 || len(cells) == h.cellCount {
-		return nil
-	}
-	lastIndex, mayBeShifted := max(h.idIndex, h.targetIndex, h.valueIndex), isNotEmpty
-	if lastIndex == h.valueIndex {
-		mayBeShifted = h.isNumber
-	}
-	if slices.ContainsFunc(cells[lastIndex+1:][:surplusCount], mayBeShifted) {
-		return h.newCellCountError(cells)
-	}
-	return nil
 }
 
 // resemblesRow trims cells, and reports whether they are a row, if only one with an invalid number.
@@ -63,10 +47,19 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 			continue
 		}
 		lines := strings.Split(cell, "\n")
-		startsInRow := r.resemblesRow(slices.Concat(cells[:index], splitLine(lines[0])))
+		// removeSurplus takes further delimiters for a part of this cell. Only a number after it can confirm that.
+		removeSurplus := func(lineCells []string) []string {
+			if surplusCount := len(lineCells) - len(cells); surplusCount > 0 && index < r.header.valueIndex {
+				return slices.Delete(lineCells, index, index+surplusCount)
+			}
+			return lineCells
+		}
+		startsInRow := r.resemblesRow(removeSurplus(slices.Concat(cells[:index], splitLine(lines[0]))))
 		for offset, line := range lines[1:] {
-			endsInRow := offset == len(lines)-2 && isWholeRow(slices.Concat(splitLine(line), cells[index+1:]))
-			if isWholeRow(splitLine(line)) || startsInRow && endsInRow {
+			endsInRow := offset == len(lines)-2 && isWholeRow(removeSurplus(slices.Concat(splitLine(line), cells[index+1:])))
+			// Prose has a space after a delimiter.
+			isShortRow := r.header.valueIndex >= 0 && !strings.Contains(line, string(r.header.delimiter)+" ") && r.resemblesRow(splitLine(line))
+			if isWholeRow(splitLine(line)) || isShortRow || startsInRow && endsInRow {
 				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
 			}
 		}
@@ -105,10 +98,11 @@ func (r *rowReader) findRowID(line []byte) string {
 }
 
 // isTitle takes the ID cell of a line above the header. Without a value column any text is a valid
-// row, so there a title is prose, unless the first row's ID has that form too.
+// row, so there a title is prose or a date, unless the first row's ID has that form too.
 func (r *rowReader) isTitle(id, firstID string) bool {
 	if isFooterLabel(id) || strings.HasSuffix(id, ":") || strings.HasPrefix(id, "sep=") {
 		return true
 	}
-	return r.header.valueIndex < 0 && (hasSpace(id) && !hasSpace(firstID) || capitalizedWord.MatchString(id) && !capitalizedWord.MatchString(firstID))
+	titleForms := []func(string) bool{hasSpace, capitalizedWord.MatchString, calendarDate.MatchString}
+	return r.header.valueIndex < 0 && slices.ContainsFunc(titleForms, func(hasForm func(string) bool) bool { return hasForm(id) && !hasForm(firstID) })
 }

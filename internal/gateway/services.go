@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -55,12 +58,20 @@ func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOr
 	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
 }
 
+// getBatches limits the replies of gRPC calls. HTTP clients accept any size.
+func (s orderServer) getBatches(ctx context.Context) order.Batches {
+	if _, isHTTP := runtime.HTTPPathPattern(ctx); isHTTP {
+		return order.Batches{Service: s.orders, MaxReplySize: math.MaxInt}
+	}
+	return order.Batches{Service: s.orders, MaxReplySize: order.MaxGRPCReplySize}
+}
+
 func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.BatchCaptureOrders, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CaptureOrders, request)
 }
 
 func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.BatchCancelOrdersRequest) (*jorvikv1.BatchCancelOrdersResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.BatchCancelOrders, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CancelOrders, request)
 }
 
 func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {

@@ -114,6 +114,11 @@ func TestBatchReplyFitsTheDefaultMessageSize(t *testing.T) {
 	}
 	require.NotEmpty(t, refusedIDs)
 	require.Less(t, len(refusedIDs), orderCount)
+
+	body := fmt.Sprintf(`{"include_orders": true, "order_ids": ["%s"]}`, strings.Join(orderIDs, `", "`))
+	waitUntil(t, func() bool { // A busy machine may refuse some orders.
+		return strings.Count(f.sendHTTP("POST", "/v1/orders:batchCapture", body).body, `"shopper_id"`) == orderCount
+	})
 }
 
 func TestBatchOfMalformedIDsHasADecodableReply(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// maxBatchReplySize is what gRPC clients accept by default. They report a larger reply as
+	// MaxGRPCReplySize is what gRPC clients accept by default. They report a larger reply as
 	// RESOURCE_EXHAUSTED, which means that nothing changed.
-	maxBatchReplySize = 4 << 20
+	MaxGRPCReplySize = 4 << 20
 	// errorMessageReserve is the part of a reply that only error messages may use.
 	errorMessageReserve = 1 << 10
 )
@@ -25,7 +25,7 @@ var (
 	errResultOmitted = status.Error(codes.Unavailable, "the reply has reached 4 MiB; send this order in another batch")
 )
 
-// batchReply collects the results of a batch within maxBatchReplySize. An order changes only once its
+// batchReply collects the results of a batch within a size. An order changes only once its
 // result has a reservation. It is safe for concurrent use with distinct indexes.
 type batchReply struct {
 	target         jorvikv1.OrderState
@@ -46,10 +46,10 @@ type resultSlot struct {
 }
 
 // newBatchReply reserves an error code or the outcome "aborted" for each order, which always fits.
-func newBatchReply(request BatchRequest, target jorvikv1.OrderState) *batchReply {
+func newBatchReply(request BatchRequest, target jorvikv1.OrderState, maxSize int) *batchReply {
 	r := &batchReply{
 		target: target, includesOrders: request.GetIncludeOrders(),
-		slots: make([]resultSlot, len(request.GetOrderIds())), freeSize: maxBatchReplySize - errorMessageReserve,
+		slots: make([]resultSlot, len(request.GetOrderIds())), freeSize: maxSize - errorMessageReserve,
 	}
 	smallest := jorvikv1.BatchResult{Outcome: &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED}}
 	for index, orderID := range request.GetOrderIds() {

@@ -15,9 +15,16 @@ const (
 	batchStartTimeout = 5 * time.Second
 )
 
-// BatchCaptureOrders implements OrderService.BatchCaptureOrders.
-func (s *Service) BatchCaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
-	s.runBatch(request, stateCaptured, func(orderID string, admit admitFunc, finish finishFunc) {
+// Batches runs the batch calls of a caller that accepts replies of up to MaxReplySize, which is at least MaxGRPCReplySize.
+type Batches struct {
+	Service      *Service
+	MaxReplySize int
+}
+
+// CaptureOrders implements OrderService.BatchCaptureOrders.
+func (b Batches) CaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
+	s := b.Service
+	s.runBatch(request, b.MaxReplySize, stateCaptured, func(orderID string, admit admitFunc, finish finishFunc) {
 		s.captureOrder(&jorvikv1.CaptureOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CaptureOrderResponse, err error) {
 			finish(response.GetOrder(), nil, err)
 		})
@@ -26,9 +33,10 @@ func (s *Service) BatchCaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest
 	})
 }
 
-// BatchCancelOrders implements OrderService.BatchCancelOrders.
-func (s *Service) BatchCancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
-	s.runBatch(request, stateCancelled, func(orderID string, admit admitFunc, finish finishFunc) {
+// CancelOrders implements OrderService.BatchCancelOrders.
+func (b Batches) CancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
+	s := b.Service
+	s.runBatch(request, b.MaxReplySize, stateCancelled, func(orderID string, admit admitFunc, finish finishFunc) {
 		s.cancelOrder(&jorvikv1.CancelOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CancelOrderResponse, err error) {
 			finish(response.GetOrder(), response.GetOutcome(), err)
 		})
@@ -45,13 +53,13 @@ type BatchRequest interface {
 
 type finishFunc func(*jorvikv1.Order, *jorvikv1.Outcome, error)
 
-func (s *Service) runBatch(request BatchRequest, target jorvikv1.OrderState, start func(orderID string, admit admitFunc, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
+func (s *Service) runBatch(request BatchRequest, maxReplySize int, target jorvikv1.OrderState, start func(orderID string, admit admitFunc, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
 	orderIDs := request.GetOrderIds()
 	if err := validateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
 		done(nil, err)
 		return
 	}
-	reply, deadline := newBatchReply(request, target), s.Runtime.Now()+batchStartTimeout
+	reply, deadline := newBatchReply(request, target, maxReplySize), s.Runtime.Now()+batchStartTimeout
 	var startedCount, finishedCount atomic.Int64
 	var startNext func()
 	startNext = func() {

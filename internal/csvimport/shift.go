@@ -1,0 +1,58 @@
+package csvimport
+
+import (
+	"regexp"
+	"slices"
+)
+
+var digitGroup = regexp.MustCompile(`^\d{3}(\D|$)`)
+
+// shiftDetector tells a row's surplus empty cells from those that unquoted delimiters have pushed out.
+type shiftDetector struct {
+	// firstSuspect is the first row that may be shifted, unless every row has surplus cells.
+	firstSuspect          *LineError
+	rowCount, paddedCount int64
+}
+
+// addRow takes the valid rows in file order.
+func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error {
+	d.rowCount++
+	surplusCount := len(cells) - header.columnCount
+	if surplusCount <= 0 || len(cells) == header.cellCount {
+		return nil
+	}
+	d.paddedCount++
+	lastIndex, mayBeShifted := max(header.idIndex, header.targetIndex, header.valueIndex), isNotEmpty
+	if lastIndex == header.valueIndex {
+		mayBeShifted = header.isNumber
+	}
+	isSuspect := slices.ContainsFunc(cells[lastIndex+1:][:surplusCount], mayBeShifted)
+	hasEarlierText := lastIndex >= len(header.Schema.getColumns())
+	hasSplitNumber := header.valueIndex >= 0 && digitGroup.MatchString(cells[header.valueIndex+1])
+	if isSuspect && hasEarlierText || hasSplitNumber || header.hasShiftedMark(cells, surplusCount) {
+		return header.newCellCountError(cells)
+	}
+	if isSuspect && d.firstSuspect == nil {
+		d.firstSuspect = &LineError{Line: line, Cause: header.newCellCountError(cells)}
+	}
+	return nil
+}
+
+// hasShiftedMark reports whether a cell that follows a restriction or a redemption column would be a mark in it.
+func (h *Header) hasShiftedMark(cells []string, surplusCount int) bool {
+	for shift := 1; shift <= surplusCount; shift++ {
+		if checkRestrictions(h.restrictionColumns, cells[shift:]) != nil || isMarkedRedeemed(h.redemptionColumns, cells[shift:]) && !isMarkedRedeemed(h.redemptionColumns, cells) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeProblem is called at the end of the file, and returns a problem at most once.
+func (d *shiftDetector) takeProblem() *LineError {
+	problem := d.firstSuspect
+	if d.firstSuspect = nil; d.rowCount > 1 && d.paddedCount == d.rowCount {
+		return nil
+	}
+	return problem
+}
