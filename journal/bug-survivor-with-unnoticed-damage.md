@@ -11,6 +11,8 @@ retired, and the snapshot then met the bad block. Repairing the retired store ha
 makes it damaged, so the shard has no survivor, retires nothing, and any repaired store brings it back. The read may outlast the
 stop, or a command's next round may replace the stop, so its result counts for a minute.
 
+The first version read the open store. In seed 31004038 the survivor's directory had been deleted, and its open files passed. It now opens the store anew.
+
 **Cost.** Such a recovery takes one read of the store longer. A survivor of release 838b2c3 ignores the request.
 
 **Test.** `TestSurvivorWithUnnoticedDamageRetiresNoStore`.

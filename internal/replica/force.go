@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
 // verificationLifetime lets the next attempt use a read of the store that has outlasted its stop.
@@ -72,7 +73,10 @@ func (r *replica) advanceForce() {
 // verifySurvivor runs within an operation, and reads the whole store. A failure ends the stop. Otherwise
 // a store with unnoticed damage would replace the others, whose repair would then have no effect.
 func (r *replica) verifySurvivor(done func()) {
-	r.runInBackground(func() error { return verifyStore(r.store) }, func(err error) {
+	// An open store does not notice a deleted file or a damaged manifest. The end of the stop opens the machine again.
+	r.closeMachine()
+	checkpointIndex := r.checkpoint.index
+	r.runInBackground(func() error { return r.verifyFiles(checkpointIndex) }, func(err error) {
 		if err != nil {
 			r.handleStoreFailure(fmt.Errorf("verify the survivor's store: %w", err))
 		} else {
@@ -80,6 +84,26 @@ func (r *replica) verifySurvivor(done func()) {
 		}
 		done()
 	})
+}
+
+// verifyFiles blocks on the disk. It opens the store anew, which must have the checkpoint at checkpointIndex or a later one.
+func (r *replica) verifyFiles(checkpointIndex uint64) error {
+	r.closeStore()
+	directory := r.host.getStoreDirectory(r.shard, r.id)
+	store, err := r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id))
+	if err != nil {
+		return err
+	}
+	r.store = store
+	loaded, err := loadStore(store)
+	if err != nil {
+		return err
+	}
+	loaded.view.Release()
+	if index := loaded.record.applied.Index; index < checkpointIndex {
+		return fmt.Errorf("%w: %s has the checkpoint at index %d, expected %d", storage.ErrCorrupt, directory, index, checkpointIndex)
+	}
+	return verifyStore(store)
 }
 
 // receiveLogRequest serves the log of a damaged replica that a recovery has stopped.

@@ -221,8 +221,13 @@ func (r *faultRun) recoverSkippedSplits() {
 				continue
 			}
 			waitingCount++
-			shard, lostCount := status.Descriptor.ID, 0
-			for _, voter := range status.Descriptor.ListVoters() {
+			shard, newest, lostCount := status.Descriptor.ID, status.Descriptor, 0
+			for _, other := range r.nodes {
+				if member := other.host.replicas[shard]; member != nil && member.membership.Epoch > newest.Epoch {
+					newest = member.membership.Descriptor
+				}
+			}
+			for _, voter := range newest.ListVoters() {
 				isIntact := slices.ContainsFunc(r.nodes, func(other *testNode) bool {
 					return other.getStatus(shard).ReplicaID == voter.ID && !other.getStatus(shard).IsCorrupt
 				})
