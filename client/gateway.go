@@ -70,6 +70,8 @@ func newGateway(client *Client, address string) (*gateway, error) {
 func (c Config) GetDialOptions() []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(jorvikv1.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		// gRPC would silently resend a call that ends with REFUSED_STREAM, which HAProxy also gives after it has forwarded one.
+		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
 		grpc.WithStaticConnWindowSize(receiveWindowBytes),
 		grpc.WithWriteBufferSize(256 << 10),

@@ -62,6 +62,7 @@ func openOrderStream(gateway *gateway) (*orderStream, error) {
 		cancel()
 		return nil, err
 	}
+	_ = stream.Context() // It disables gRPC's own retry, which could otherwise race with the first send.
 	s := &orderStream{client: gateway.client, gateway: gateway, stream: stream, cancel: cancel}
 	s.client.goroutines.Go(s.receiveResults)
 	return s, nil

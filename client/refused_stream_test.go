@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+)
+
+// refuseStreams resets each stream as unprocessed once its message has arrived, as HAProxy does when
+// a gateway dies before its reply. It returns when the connection ends.
+func refuseStreams(connection net.Conn, sendCount *atomic.Int64) {
+	defer connection.Close()
+	framer, isWrite := http2.NewFramer(connection, connection), map[uint32]bool{}
+	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	_, err := io.CopyN(io.Discard, connection, int64(len(http2.ClientPreface)))
+	if err == nil {
+		err = framer.WriteSettings()
+	}
+	for err == nil {
+		var frame http2.Frame
+		frame, err = framer.ReadFrame()
+		switch frame := frame.(type) {
+		case *http2.MetaHeadersFrame:
+			isWrite[frame.StreamID] = strings.HasPrefix(frame.PseudoValue("path"), "/jorvik.")
+		case *http2.DataFrame:
+			if isWrite[frame.StreamID] {
+				sendCount.Add(1)
+			}
+			err = framer.WriteRSTStream(frame.StreamID, http2.ErrCodeRefusedStream)
+		}
+	}
+}
+
+func TestGRPCDoesNotResendAStreamThatAProxyRefuses(t *testing.T) {
+	listener := freeporttest.Listen(t)
+	defer listener.Close()
+	var sendCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go refuseStreams(connection, &sendCount)
+		}
+	}()
+	store := newClient(t, client.Config{Addresses: []string{listener.Addr().String()}, DisableRetries: true})
+	require.Equal(t, client.StatusUnknown, store.PlaceOrder(t.Context(), newOrder(1)).Status)
+	require.ErrorIs(t, getError(store.CaptureOrder(t.Context(), "order")), client.ErrUnknown)
+	require.EqualValues(t, 2, sendCount.Load())
+}
