@@ -19,10 +19,13 @@ Demanding `--accept-loss` in both runs would demand it after every power loss wi
 - A reply also carries the entry from which its leader continued. A router drops the replies of a new leader that lacks its last write, and its gateway exits.
 - The command says to keep the declared directory, since it can never show that disk to be redundant.
 
+The first version also counted the commits of secondaries, which follow the answer and are repeated after a restart. A rollback that had lost no order
+then stopped shards in 3 of 3 runs. Only the writes that an answer depends on count now.
+
 **What remains.** If every gateway that saw the commits has restarted, they are lost without notice, by the argument above. A gateway that misses the first
 leader after the loss may not notice it either, because later logs have grown past its entry.
 
-**Cost.** 10 to 20 bytes and one map update for each reply message, which were not measured. No version gate is needed: older routers ignore that field of a leader's
+**Cost.** After a deliberate rollback of all disks, a shard needs `--accept-loss` if a running gateway has confirmed later orders. 10 to 20 bytes and one map update for each reply message, which were not measured. No version gate is needed: older routers ignore that field of a leader's
 reply, and an older server takes a report for a probe.
 
 **Tests.** `TestGatewayReportsCommitsThatOnlyTheDeclaredDiskHas` in the simulation, which also requires every order once the declared disk is back,

@@ -98,6 +98,7 @@ func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
 			if queued.isSampled = command.Op.IsPrewrite() && r.sampler.Sample(); queued.isSampled {
 				flushWait.Observe((r.now - queued.sentAt).Seconds())
 			}
+			queued.decidesAnswer = queued.window != nil && !command.Op.IsBackground() || command.Op == kv.OpFence
 			queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
 			prefetch.Bytes(command.Key)
 			prefetch.Bytes(command.Primary)

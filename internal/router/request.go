@@ -25,6 +25,8 @@ type request struct {
 	// listedCount is the number of further commands in a commitList, which window counts too.
 	listedCount                   int32
 	wasSent, isWaiting, isSampled bool
+	// decidesAnswer marks a sent write whose reply a client's answer depends on.
+	decidesAnswer bool
 	// expiresOnSilence is set by ExpireOnSilence.
 	expiresOnSilence bool
 	// sheddingWeight is set by AllowShedding.

@@ -174,7 +174,7 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		r.requests.prefetch(ids[:count])
 		for i, id := range ids[:count] {
 			answered := r.requests.find(id)
-			if answered != nil && answered.window != nil && !hasWrite {
+			if answered != nil && answered.decidesAnswer && !hasWrite {
 				hasWrite = true
 				r.recordCommit(header)
 			}
