@@ -49,9 +49,6 @@ http:
       body: "*"
     - selector: jorvik.v1.CatalogService.WatchItems
       get: /v1/items:watch
-      additional_bindings:
-        - post: /v1/items:watch
-          body: "*"
     - selector: jorvik.v1.CatalogService.AdjustStock
       post: /v1/items:adjust
       body: "*"

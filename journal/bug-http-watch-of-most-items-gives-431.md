@@ -6,9 +6,9 @@
 
 **Cause.** The IDs are in the query string, and a header was limited to 64 KiB.
 
-**Fix.** Over HTTP/1.1 that query string may have 4 MiB, charged as it is read. HTTP/2 clients and balancers have lower limits of their own, so the route also takes its request as the body of a POST.
+**Fix.** Over HTTP/1.1 that query string may have 4 MiB, charged as it is read. HTTP/2 clients and balancers have lower limits of their own.
 
-**Rejected.** The same limit for HTTP/2: header compression would let 1 KB on the wire hold 4 MiB.
+**Rejected.** The same limit for HTTP/2: header compression would let 1 KB on the wire hold 4 MiB. A POST form of the route worked, but is a new endpoint, and was removed.
 
 **Cost.** The gateway serves HTTP/2 through `golang.org/x/net/http2`, because net/http has one header limit for both protocols.
 

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
@@ -141,21 +140,15 @@ func TestHTTPWatchOfTheMostItemsWorksAndIsReserved(t *testing.T) {
 	for index := range jorvikv1.MaxBatchSize - 1 {
 		request.ItemIds = append(request.ItemIds, fmt.Sprintf("%0*d", jorvikv1.MaxIdentifierSize, index))
 	}
-	body := protojson.Format(request)
-	for _, text := range []string{
-		"GET /v1/items:watch?item_ids=" + strings.Join(request.ItemIds, "&item_ids=") + " HTTP/1.1\r\nHost: localhost\r\n\r\n",
-		fmt.Sprintf("POST /v1/items:watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body),
-	} {
-		connection := f.sendRawHTTP(text)
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		require.NoError(t, err)
-		line, err := bufio.NewReader(response.Body).ReadString('\n')
-		require.NoError(t, err)
-		require.Contains(t, line, `"lamp"`)
-		require.Greater(t, f.gateway.memory.usedBytes.Load(), int64(rowCost*jorvikv1.MaxBatchSize))
-		require.NoError(t, connection.Close())
-		_ = response.Body.Close() // It fails, because the stream has no end.
-		f.waitUntilOnlyConnectionsAreReserved()
-	}
+	connection := f.sendRawHTTP("GET /v1/items:watch?item_ids=" + strings.Join(request.ItemIds, "&item_ids=") + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	line, err := bufio.NewReader(response.Body).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, `"lamp"`)
+	require.Greater(t, f.gateway.memory.usedBytes.Load(), int64(rowCost*jorvikv1.MaxBatchSize))
+	require.NoError(t, connection.Close())
+	_ = response.Body.Close() // It fails, because the stream has no end.
+	f.waitUntilOnlyConnectionsAreReserved()
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, f.sendHTTP("GET", "/v1/items/lamp", "", "Padding", strings.Repeat("a", 70<<10)).statusCode)
 }

@@ -51,9 +51,8 @@ func (g *Gateway) newTranscoder() http.Handler {
 	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, orderServer{Gateway: g})
 	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
 	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
-	registerHTTPWatch(mux, http.MethodGet, "/v1/orders:watch", g.watchOrders)
-	registerHTTPWatch(mux, http.MethodGet, watchItemsPath, g.watchItems)
-	registerHTTPWatch(mux, http.MethodPost, watchItemsPath, g.watchItems)
+	registerHTTPWatch(mux, "/v1/orders:watch", g.watchOrders)
+	registerHTTPWatch(mux, watchItemsPath, g.watchItems)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:

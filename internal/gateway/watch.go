@@ -113,14 +113,12 @@ func registerHTTPWatch[Request, Response any, RequestMessage interface {
 }, ResponseMessage interface {
 	*Response
 	proto.Message
-}](mux *runtime.ServeMux, httpMethod, path string, method watchMethod[Request, Response]) {
+}](mux *runtime.ServeMux, path string, method watchMethod[Request, Response]) {
 	// It fails only for a malformed path.
-	_ = mux.HandlePath(httpMethod, path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
+	_ = mux.HandlePath(http.MethodGet, path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
 		request := new(Request)
 		ctx, err := runtime.AnnotateIncomingContext(r.Context(), mux, r, path)
-		if err == nil && httpMethod == http.MethodPost {
-			err = new(strictJSON).NewDecoder(r.Body).Decode(RequestMessage(request))
-		} else if err == nil {
+		if err == nil {
 			err = cmp.Or(r.ParseForm(), runtime.PopulateQueryParameters(RequestMessage(request), r.Form, utilities.NewDoubleArray(nil)))
 		}
 		if err != nil {

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// Each test passes only while its bug exists. README.md lists them under "Known issues".
+
+func TestKnownBugCursorOfAnotherClusterIsAcceptedWithoutTheClusterID(t *testing.T) {
+	other := startFixture(t)
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	f.createCatalog(1, 1)
+	cursor := other.getFreshTS()
+	waitUntil(t, func() bool { return f.getFreshTS() > cursor })
+	f.requireCursorCode(codes.OK, cursor)
+}
+
+func TestKnownBugRestoreCallFinishesWithoutAllRows(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(1, 1)
+	backup := source.readBackup(new(jorvikv1.BackupRequest))
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows[1:], Finish: true})
+	require.Len(t, f.readBackup(new(jorvikv1.BackupRequest)).Rows, len(backup.Rows)-1)
+}
