@@ -40,6 +40,8 @@ type phaseGuard struct {
 	orders    *order.Service
 	openState atomic.Pointer[order.ClusterState] // Nil until the cluster is open.
 	retryAt   atomic.Pointer[time.Time]
+	// openTS is a timestamp that was requested after the cluster had opened, or zero.
+	openTS atomic.Uint64
 }
 
 // admitWrite also excludes any later restore.
@@ -81,34 +83,46 @@ func (p *phaseGuard) queryPhase(ctx context.Context, query func(done func(order.
 	return state.Phase, nil
 }
 
-// completeState completes the state of an open cluster. Only calls with a timestamp wait for that, because it
-// needs one certain shard.
-func (p *phaseGuard) completeState(ctx context.Context) error {
-	state := p.openState.Load()
-	if state == nil || !state.IsIncomplete {
+// completeState completes the state of an open cluster, if a restore may have followed timestamp. No other
+// call waits for that, because it needs one certain shard.
+func (p *phaseGuard) completeState(ctx context.Context, timestamp uint64) error {
+	state, openTS := p.openState.Load(), p.openTS.Load()
+	if state == nil || !state.IsIncomplete || timestamp == 0 || openTS != 0 && timestamp >= openTS {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	completed, err := awaitResult(ctx, func(done func(order.ClusterState, error)) { p.orders.CompleteClusterState(*state, done) })
 	if err != nil {
-		return errPhaseUnknown
+		return status.Errorf(codes.ResourceExhausted, "the adjustment shard must show whether a restore followed the timestamp %d, and did not answer", timestamp)
 	}
 	p.openState.Store(&completed)
 	return nil
 }
 
+// getSnapshotTS returns zero for a message without that field.
+func getSnapshotTS(message any) uint64 {
+	if snapshot, hasField := message.(interface{ GetSnapshotTs() uint64 }); hasField {
+		return snapshot.GetSnapshotTs()
+	}
+	return 0
+}
+
 // hasSnapshot reports whether a read request names its snapshot, itself or through a page token.
 func hasSnapshot(request any) bool {
-	snapshot, hasField := request.(interface{ GetSnapshotTs() uint64 })
 	page, isPaged := request.(interface{ GetPageToken() string })
-	return hasField && snapshot.GetSnapshotTs() != 0 || isPaged && page.GetPageToken() != ""
+	return getSnapshotTS(request) != 0 || isPaged && page.GetPageToken() != ""
 }
 
 // checkRead returns the error of a read that has ended with response and readError.
 func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readError error) error {
-	if changes, _ := request.(*jorvikv1.ListOrdersRequest); hasSnapshot(request) || changes.GetChangedAfterTs() != 0 {
-		if err := p.completeState(ctx); err != nil {
+	changes, _ := request.(*jorvikv1.ListOrdersRequest)
+	timestamps := []uint64{changes.GetChangedAfterTs()}
+	if hasSnapshot(request) {
+		timestamps = append(timestamps, getSnapshotTS(request), getSnapshotTS(response))
+	}
+	for _, timestamp := range timestamps {
+		if err := p.completeState(ctx, timestamp); err != nil {
 			return err
 		}
 	}
@@ -145,7 +159,7 @@ func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
 	case phase == order.PhaseRestoring:
 		return errReadDuringRestore
 	}
-	if err := p.completeState(ctx); err != nil {
+	if err := p.completeState(ctx, cursor); err != nil {
 		return err
 	}
 	return p.openState.Load().CheckCursor(keyspace.Timestamp(cursor))

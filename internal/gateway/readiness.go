@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
@@ -50,11 +51,16 @@ func (g *Gateway) probeCluster() {
 func (g *Gateway) sendProbe() error {
 	ctx, cancel := context.WithTimeout(g.draining, unreachableTimeout)
 	defer cancel()
-	if _, err := g.phase.getPhase(ctx); err != nil {
+	phase, err := g.phase.getPhase(ctx)
+	if err != nil {
 		return err
 	}
-	_, err := awaitResult(ctx, func(done func(txn.ReadResult, error)) {
+	fresh, err := awaitResult(ctx, func(done func(txn.ReadResult, error)) {
 		g.coordinator.Read(0, nil, func(result txn.ReadResult) { done(result, result.Err) })
 	})
+	if err == nil && phase == order.PhaseOpen && g.phase.openTS.CompareAndSwap(0, uint64(fresh.SnapshotTS)) {
+		// After a failure, the first call with an earlier timestamp tries again.
+		go func() { _ = g.phase.completeState(g.draining, 1) }()
+	}
 	return err
 }
