@@ -16,6 +16,9 @@ import (
 // ErrDetached reports that a path no longer names the file or directory that the process opened.
 var ErrDetached = errors.New("was deleted, moved, replaced or hidden by a mount while it was in use")
 
+// ErrNoProcFS reports that paths cannot be resolved through a descriptor.
+var ErrNoProcFS = errors.New("/proc is not mounted")
+
 // PinnedFS is the operating system's file system, except that a path below a pinned
 // directory is resolved from that directory's descriptor. A later mount, rename or
 // deletion therefore cannot redirect an operation to another directory's files.
@@ -59,6 +62,9 @@ func (p *PinnedFS) pinDirectory(path string) error {
 		return err
 	}
 	info, err := handle.Stat()
+	if err == nil {
+		err = checkDescriptorPath(getDescriptorPath(handle), info)
+	}
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
@@ -70,6 +76,14 @@ func (p *PinnedFS) pinDirectory(path string) error {
 	p.directories = append(p.directories, pinnedDirectory{path, getDescriptorPath(handle), handle})
 	p.openPaths = append(p.openPaths, &openPath{path, info})
 	return nil
+}
+
+func checkDescriptorPath(path string, expected fs.FileInfo) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, expected) {
+		return fmt.Errorf("%w: %s does not name the open directory", ErrNoProcFS, path)
+	}
+	return err
 }
 
 // resolvePath returns a path that leads through the nearest pinned directory, if there is one.

@@ -36,6 +36,8 @@ func getRemedy(err error) string {
 	switch {
 	case isAny(durable.ErrDetached):
 		return "put it back or finish the mount, and start the server again. If it is gone, " + rebuildRemedy
+	case isAny(durable.ErrNoProcFS):
+		return "mount procfs at /proc"
 	case isAny(errNoHardLinks):
 		return "move the directory to a file system with hard links, such as ext4 or XFS"
 	case isAny(errInUse):

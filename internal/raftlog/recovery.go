@@ -194,7 +194,8 @@ func (r *recovery) replayUnlinkedSegment(current *segment) error {
 		return err
 	case tail.isSeal:
 		r.addGap("the segment that follows %s is missing or unreadable", current.file.path)
-	case current.file.size < r.replayer.minFileSize:
+	case current.file.size < r.replayer.minFileSize && current.file.size < tail.offset+tail.frameSize+blockSize:
+		// No unused block is left to show that the cut lies after the last frame.
 		r.addGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)
 	case tail.isDamaged:
 		r.addFrameGap(current.file, tail.offset)

@@ -45,3 +45,11 @@ func TestTruncatedNewestSegmentIsDamage(t *testing.T) {
 		n.requireCorrupt()
 	}
 }
+
+func TestTruncationAfterTheEndOfTheLogIsNoDamage(t *testing.T) {
+	n := newNodeWithEntries(t, 4)
+	n.host.Kill()
+	n.host.Disk().Truncate(n.listFrames()[0].path, 5*blockSize)
+	require.NoError(t, n.open())
+	require.Len(t, readAllEntries(t, n.log.OpenGroup(newGroupID(1))), 4)
+}

@@ -170,6 +170,10 @@ func loadStore(store storage.Store) (loadedStore, error) {
 		view.Release()
 		return loadedStore{}, fmt.Errorf("%w: state record: %w", storage.ErrCorrupt, err)
 	}
+	if err := store.CheckRange(loaded.record.membership.Range); err != nil {
+		view.Release()
+		return loadedStore{}, err
+	}
 	return loaded, nil
 }
 

@@ -82,6 +82,10 @@ func openRun(directory *segmentDirectory, record runRecord) (*run, error) {
 	for index, end := range partitionEnds {
 		whole.segments[index].slots, whole.segments[index].partitions, start = whole.slots[start:end], whole.partitions[start:end], end
 	}
+	if err := whole.checkVersion1Range(record.keys); err != nil {
+		whole.closeSegments()
+		return nil, err
+	}
 	opened := whole.restrictKeys(record.keys)
 	if opened == nil {
 		return nil, nil

@@ -49,6 +49,9 @@ type Store interface {
 	Commit(checkpoint Checkpoint) (View, error)
 	// Load returns the last committed state record, nil if none, and its view.
 	Load() (state []byte, view View, err error)
+	// CheckRange returns ErrCorrupt if a file that has no owner lies wholly outside
+	// keys, which must be the range of the last committed state record.
+	CheckRange(keys keyspace.Range) error
 	// Clone durably and atomically creates owner's store in directory with the
 	// given state record and this store's cells within keys. It shares files.
 	Clone(directory string, owner Owner, keys keyspace.Range, state []byte) error
