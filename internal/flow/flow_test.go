@@ -193,6 +193,19 @@ func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {
 	require.Zero(t, limiter.extraCount, "the next export starts with one scan")
 }
 
+func TestScanLimitDoesNotRiseWhileATenthOfTransactionsIsSlow(t *testing.T) {
+	now, limiter := time.Minute, ScanLimiter{}
+	require.True(t, limiter.Submit(func() {}))
+	for index := range 1000 {
+		latency := time.Millisecond
+		if index%10 == 0 {
+			latency = slowLatency
+		}
+		limiter.RecordTransaction(now+time.Duration(index)*time.Millisecond, latency)
+	}
+	require.Zero(t, limiter.extraCount)
+}
+
 func TestOneSlowReplyBarelyRaisesTheGatherTime(t *testing.T) {
 	const usual = 5 * time.Millisecond
 	require.Less(t, GetFanOutGatherTime(UpdateReplyLatency(usual, stallTimeout), wideFanOut), usual+usual/10)

@@ -64,7 +64,7 @@ func (s *ScanLimiter) RecordTransaction(now, latency time.Duration) {
 	switch {
 	case s.slowCount > s.finishedCount/8:
 		s.extraCount /= 2
-	case s.queue.count > 0:
+	case s.queue.count > 0 && s.slowCount <= s.finishedCount/100:
 		s.extraCount = min(s.extraCount+1, maxRunningScans)
 	default:
 		// A limit that is not in use has not been shown to be harmless.

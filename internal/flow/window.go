@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// Horizon is the backlog that a Window allows, beyond its floor.
@@ -19,6 +22,10 @@ const (
 	ShardFloor = 512
 	// KeyFloor counts the waiters of one key, and the transactions that follow them.
 	KeyFloor = 64
+	// KeyHorizon outlasts the pause between the bursts in which a sold-out key answers its waiters.
+	KeyHorizon = time.Second
+	// KeyAnswerWeight lets the window of a key reach its demand within a few such bursts.
+	KeyAnswerWeight = 2
 
 	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
 	// command weighs as much as its call has keys. More would hold memory that calls of other shards need.
@@ -58,7 +65,11 @@ const (
 // the last Horizon, plus Floor. By Little's law its backlog is then Horizon, however
 // many loops share it. While answers are faster, the limit doubles per round trip.
 type Window struct {
-	Floor        int
+	Floor int
+	// AnswerWeight, unless zero, is the number of units that each answer adds to the limit.
+	AnswerWeight int
+	// Horizon, unless zero, replaces the constant.
+	Horizon      time.Duration
 	isSuspect    bool
 	suspectedAt  time.Duration
 	isOverloaded bool
@@ -79,7 +90,7 @@ func (w *Window) Acquire() { w.openCount++ }
 func (w *Window) Release(now time.Duration, isAnswered bool) {
 	limit := w.getLimit(now)
 	if isAnswered {
-		w.answeredCount++
+		w.answeredCount += cmp.Or(w.AnswerWeight, 1)
 	}
 	w.openCount--
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
@@ -129,7 +140,7 @@ func (w *Window) GetState(now time.Duration, priority Priority) State {
 }
 
 func (w *Window) getLimit(now time.Duration) int {
-	for ; w.nextDecayAt <= now; w.nextDecayAt += Horizon / decaySteps {
+	for ; w.nextDecayAt <= now; w.nextDecayAt += cmp.Or(w.Horizon, Horizon) / decaySteps {
 		if w.answeredCount -= (w.answeredCount + decaySteps - 1) / decaySteps; w.answeredCount == 0 {
 			w.nextDecayAt = now
 		}

@@ -67,6 +67,12 @@ const (
 	OpCloseOldAttempts
 	// OpSetExpiryCursor raises the shard's expiry cursor to StartTS, and returns the end of its range.
 	OpSetExpiryCursor
+
+	// The operation below needs keyspace.ClusterVersion3.
+
+	// OpWithdraw closes attempt StartTS, removes its lock on Key and answers StatusRolledBack. It answers
+	// StatusConflict if a recovery may have closed the attempt. Only its coordinator may use it (S30).
+	OpWithdraw
 	opCount
 )
 
@@ -87,7 +93,9 @@ func (o Op) IsRollback() bool {
 }
 
 // IsSecondary reports whether the operation commits or rolls back a secondary.
-func (o Op) IsSecondary() bool { return o == OpCommitSecondary || o == OpRollbackSecondary }
+func (o Op) IsSecondary() bool {
+	return o == OpCommitSecondary || o == OpRollbackSecondary || o == OpWithdraw
+}
 
 // IsBackground reports whether the operation follows its transaction's answer.
 func (o Op) IsBackground() bool { return o.IsSecondary() || o == OpCommitAnswered }

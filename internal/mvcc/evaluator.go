@@ -150,7 +150,7 @@ func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) k
 	case kv.OpPrewrite, kv.OpPrewriteFirst, kv.OpPrewriteFast:
 		return e.prewrite(row, command, now)
 	case kv.OpCheck:
-		return e.checkCondition(row, command.Lock)
+		return e.checkCondition(row, command)
 	case kv.OpCommitPrimary, kv.OpCommitAnswered:
 		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpCommitSecondary:
@@ -164,6 +164,8 @@ func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) k
 		return e.rollbackPrimary(row, command.StartTS)
 	case kv.OpCloseAttempt:
 		return e.closeAttempt(row, command.StartTS)
+	case kv.OpWithdraw:
+		return e.withdrawAttempt(row, command.StartTS)
 	case kv.OpRollbackSecondary:
 		return e.rollbackSecondary(row, command.StartTS)
 	case kv.OpFence:

@@ -24,7 +24,8 @@ type Floors struct {
 	commitFloor, startFloor keyspace.Timestamp
 	// coversEarlierLeaders is set once startFloor is above all that they read or closed.
 	coversEarlierLeaders bool
-	closed               map[keyspace.Timestamp]struct{}
+	// closed tells, for each closed attempt, whether a withdrawal was the first to close it.
+	closed map[keyspace.Timestamp]bool
 	// closeOrder lists closed, oldest first.
 	closeOrder []keyspace.Timestamp
 	// wallTime is no floor. With synchronized clocks it is after the send of every pushed prewrite.
@@ -63,9 +64,9 @@ func (f *Floors) closeAttempt(startTS keyspace.Timestamp) {
 		return
 	}
 	if f.closed == nil {
-		f.closed = map[keyspace.Timestamp]struct{}{}
+		f.closed = map[keyspace.Timestamp]bool{}
 	}
-	f.closed[startTS], f.closeOrder = struct{}{}, append(f.closeOrder, startTS)
+	f.closed[startTS], f.closeOrder = false, append(f.closeOrder, startTS)
 	if oldest := f.closeOrder[0]; len(f.closeOrder) > maxClosedCount {
 		f.RaiseStartFloor(oldest)
 		delete(f.closed, oldest)

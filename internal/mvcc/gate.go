@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// NeedsPush is the status of a prewrite that has to be evaluated again with Command.IsPushed, once
+// NeedsPush is the status of a prewrite or a check that has to be evaluated again with Command.IsPushed, once
 // Floors.Push has been given a timestamp that was requested after its arrival. It is never sent.
 const NeedsPush kv.Status = 0x3f
 
@@ -21,6 +21,25 @@ var (
 	pathGatePush    = coverage.NewPath("gate_needed_push")
 	pathGateAwaited = coverage.NewPath("prewrite_behind_waiting_gate")
 )
+
+// applyGate returns the status of a command whose lock has lockStatus. A closed gate also ends a wait,
+// unless that is for a change of the gate.
+func (e *Evaluator) applyGate(row *Row, command *kv.Command, lockStatus kv.Status) kv.Status {
+	if row.counter.gate == nil || lockStatus != kv.StatusOK && lockStatus != MustWait || row.locks.first != nil && row.locks.first.Kind == kv.SetGate {
+		return lockStatus
+	}
+	if status := e.checkGate(row, command); status != kv.StatusOK {
+		return status
+	}
+	return lockStatus
+}
+
+// isNearClosing reports whether the command's order may have been sent after the gate closed.
+// A check that precedes its transaction's first attempt has no timestamp to tell.
+func isNearClosing(gate *kv.Gate, command *kv.Command) bool {
+	startTS := max(command.StartTS, command.Priority)
+	return startTS == 0 && !gate.ClosesAt.IsZero() || gate.HasClosed(startTS.Time().Add(closingMargin))
+}
 
 // checkGate decides at a timestamp that the attempt's commit_ts cannot be below. That may be older
 // than the order, so it must be renewed before it rejects as too early or accepts near the end.
@@ -35,7 +54,7 @@ func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
 	case gate.IsPaused || gate.HasClosed(now) || isEarly && command.IsPushed && gate.IsBeforeOpening(e.Floors.wallTime):
 		pathGateClosed.Record()
 		return kv.StatusClosed
-	case isEarly || gate.HasClosed(e.Floors.wallTime) || !command.IsPushed && gate.HasClosed(command.StartTS.Time().Add(closingMargin)):
+	case isEarly || gate.HasClosed(e.Floors.wallTime) || !command.IsPushed && isNearClosing(&gate, command):
 		pathGatePush.Record()
 		return NeedsPush
 	}

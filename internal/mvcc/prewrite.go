@@ -13,6 +13,9 @@ import (
 // of its row's locks settles. It is never sent.
 const MustWait kv.Status = 0
 
+// maxComparedLockCount bounds the work of fitsBesideOlderLocks.
+const maxComparedLockCount = 1024
+
 var (
 	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
 	pathIncrementDeferred     = coverage.NewPath("increment_deferred")
@@ -25,9 +28,7 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
 	}
 	reply := e.checkLock(row, &command.Lock)
-	if reply.Status == kv.StatusOK && row.counter.gate != nil {
-		reply.Status = e.checkGate(row, command)
-	}
+	reply.Status = e.applyGate(row, command, reply.Status)
 	if reply.Status == kv.StatusOK {
 		lock := e.allocateLock()
 		e.addLock(row, lock, &command.Lock, now)
@@ -36,17 +37,19 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 		}
 		e.effects.addLock(lock, command.EncodedLock)
 		reply.CommitTS = lock.MinCommitTS
-	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && hasOlderLock(row, &command.Lock) {
+	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && mustYield(row, command) {
 		pathBlockedByOlder.Record()
 		reply.Status = kv.StatusBlocked
 	}
 	return reply
 }
 
-// checkCondition evaluates request for an attempt that is newer than all others.
-func (e *Evaluator) checkCondition(row *Row, request kv.Lock) kv.Reply {
+// checkCondition evaluates command for an attempt that is newer than all others.
+func (e *Evaluator) checkCondition(row *Row, command *kv.Command) kv.Reply {
+	request := command.Lock
 	request.StartTS = math.MaxUint64
-	if reply := e.checkLock(row, &request); reply.Status != MustWait {
+	reply := e.checkLock(row, &request)
+	if reply.Status = e.applyGate(row, command, reply.Status); reply.Status != MustWait {
 		return reply
 	}
 	return kv.Reply{Status: kv.StatusBlocked}
@@ -109,7 +112,7 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return MustWait
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
-	case isGrantable && row.DefersIncrements && request.IsIncrement():
+	case isGrantable && row.IsDeferring(request):
 		pathIncrementDeferred.Record()
 		return MustWait
 	case isGrantable:
@@ -120,10 +123,39 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 	return kv.StatusOutOfBounds
 }
 
+// IsDeferring reports whether request is an increment that waits for the row's decrements.
+func (r *Row) IsDeferring(request *kv.Lock) bool {
+	return r.DefersIncrements && request.IsIncrement() && request.Priority > r.ExemptPriority
+}
+
+// mustYield reports whether command may wait only without other locks. A deferred increment
+// would otherwise keep the waiters of its cart's other items from being rejected.
+func mustYield(row *Row, command *kv.Command) bool {
+	request := &command.Lock
+	return row.IsDeferring(request) || row.isBehindGateChange(request) ||
+		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
+}
+
 func hasOlderLock(row *Row, request *kv.Lock) bool {
 	lock := row.locks.first
 	for lock != nil && lock.Priority >= request.Priority {
 		lock = lock.NextInRow()
 	}
-	return lock != nil || row.isBehindGateChange(request)
+	return lock != nil
+}
+
+// fitsBesideOlderLocks reports whether request is a decrement that needs only younger locks to settle.
+// If it yielded, only the oldest of all carts that compete for scarce units could complete its locks.
+func fitsBesideOlderLocks(row *Row, request *kv.Lock) bool {
+	if !request.Kind.IsEscrow() || request.Delta >= 0 || !row.locks.first.Kind.IsEscrow() || row.sharedCount > maxComparedLockCount {
+		return false
+	}
+	var older reservation
+	for lock := row.locks.first; lock != nil; lock = lock.NextInRow() {
+		if lock.Priority < request.Priority {
+			older.add(&lock.Mutation)
+		}
+	}
+	isGrantable, _ := older.check(row.counter.value, &request.Mutation)
+	return isGrantable
 }

@@ -19,9 +19,11 @@ type Row struct {
 	isLoaded bool
 	// IsLoadQueued belongs to the caller, which reads the row once for all the commands that wait for it.
 	IsLoadQueued bool
-	// These three belong to the caller, which keeps the row's wait queue.
+	// These four belong to the caller, which keeps the row's wait queue.
 	DefersIncrements bool
 	WaiterCount      int32
+	// DefersIncrements applies only to priorities above ExemptPriority.
+	ExemptPriority keyspace.Timestamp
 	// GateChangePriority is that of the oldest waiting SetGate, or zero.
 	GateChangePriority keyspace.Timestamp
 

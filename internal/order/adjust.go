@@ -87,7 +87,7 @@ func (s *Service) startAdjustment(a *adjustment) {
 				a.done(0, err)
 				return
 			}
-			s.Coordinator.Submit([]txn.Transaction{{Mutations: a.buildMutations(primary, initial), Handler: a}})
+			s.Coordinator.Submit([]txn.Transaction{{Mutations: a.buildMutations(primary, initial), LocksPrimaryFirst: true, Handler: a}})
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (s *Service) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done
 	hash := sha256.Sum256(contents)
 	change.record = append([]byte{byte(adjustmentApplied), 0}, hash[:]...)
 	mutations[0] = kv.Mutation{Kind: kv.Insert, Key: keys.buildKey(TableAdjustment, request.RequestId), Value: change.record}
-	s.Coordinator.Submit([]txn.Transaction{{Mutations: mutations, Handler: change}})
+	s.Coordinator.Submit([]txn.Transaction{{Mutations: mutations, LocksPrimaryFirst: true, Handler: change}})
 }
 
 func parseAvailability(request *jorvikv1.SetAvailabilityRequest) (kv.Gate, error) {

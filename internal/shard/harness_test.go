@@ -61,6 +61,8 @@ type harness struct {
 	resolutions []resolution
 
 	maxMessageSize, maxEntrySize int
+	// valueTimeout, unless zero, is the time after which every value expires.
+	valueTimeout time.Duration
 }
 
 // resolution is a call of ResolveLock or RecoverAttempt.
@@ -82,7 +84,9 @@ func newHarness(t *testing.T, stock int64) *harness {
 	h.store = store
 	_, view, err := store.Load()
 	require.NoError(t, err)
-	h.service = shard.NewService(shard.Config{Runtime: process, Network: process, Resolver: h, Oracle: h})
+	h.service = shard.NewService(shard.Config{
+		Runtime: process, Network: process, Resolver: h, Oracle: h, GetExpiry: h.getExpiry, OnPendingExpiry: func(keyspace.Range, bool) {},
+	})
 	h.machine, err = h.service.OpenMachine(h, nil, view)
 	require.NoError(t, err)
 	h.machine.StartLeading()
@@ -94,6 +98,10 @@ func newHarness(t *testing.T, stock int64) *harness {
 func (h *harness) Loop() loop.Loop                    { return h.loop }
 func (h *harness) Leader() (keyspace.Address, uint64) { return "leader", 1 }
 func (h *harness) Fail(err error)                     { h.t.Error(err) }
+
+func (h *harness) getExpiry(_, _ []byte, commitTS keyspace.Timestamp) (keyspace.Timestamp, bool) {
+	return keyspace.NewTimestamp(commitTS.Time().Add(h.valueTimeout)), h.valueTimeout != 0
+}
 
 func (h *harness) Descriptor() keyspace.Descriptor {
 	return keyspace.Descriptor{ID: shardID, Range: h.keys}

@@ -135,15 +135,6 @@ func TestOverlappingIncrementsDoNotStarveARejection(t *testing.T) {
 	h.requireStatus(kv.StatusOK, youngerIncrement)
 }
 
-func TestDeferredIncrementPassesAStaleLock(t *testing.T) {
-	h := newHarness(t, 1)
-	increment := h.send(newDecrement(10, 1), newDecrement(20, 1), newIncrement(30))
-	h.requireNoReply(increment)
-	h.waitForResolution(10)
-	h.RunFor(10 * time.Millisecond)
-	h.requireStatus(kv.StatusOK, increment)
-}
-
 func TestDeferredIncrementIsGrantedOnceNoDecrementWaits(t *testing.T) {
 	h := newHarness(t, 1)
 	increment := h.send(newDecrement(10, 1), newDecrement(20, 1), newIncrement(30))

@@ -15,6 +15,8 @@ const (
 	// sweepInterval is how often all locks are compared with maxLockTimeout.
 	sweepInterval    = 250 * time.Millisecond
 	maxSettlingCount = 1 << 14
+	// minExpiredLockAge leaves an attempt with a very short expiry the time to commit by itself.
+	minExpiredLockAge = 500 * time.Millisecond
 )
 
 var (
@@ -71,7 +73,7 @@ func (l *leader) settleBlockers() {
 		for lock != nil && settleIfStale(lock) {
 			lock = lock.NextInRow()
 		}
-		l.updateDeferral(queue)
+		l.limitDeferral(queue)
 	}
 	for i := range l.blockedReads {
 		for lock := range l.getBlockers(&l.blockedReads[i]) {
@@ -83,10 +85,22 @@ func (l *leader) settleBlockers() {
 }
 
 func (l *leader) sweepLocks() {
-	for lock := l.evaluator.OldestLock(); lock != nil && l.now-lock.GrantedAt >= maxLockTimeout; lock = lock.NextInShard() {
-		pathSweep.Record()
-		l.settleLock(lock)
+	for lock := l.evaluator.OldestLock(); lock != nil && l.now-lock.GrantedAt >= minExpiredLockAge; lock = lock.NextInShard() {
+		if l.now-lock.GrantedAt >= maxLockTimeout || l.hasExpiredValue(lock) {
+			pathSweep.Record()
+			l.settleLock(lock)
+		}
 	}
+}
+
+// hasExpiredValue reports whether a fast primary lock may stand for a committed value that is due.
+// The expiry learns of a value only once its lock has settled.
+func (l *leader) hasExpiredValue(lock *mvcc.Lock) bool {
+	if !lock.IsFastPrimary() || l.machine.GetExpiry == nil {
+		return false
+	}
+	expiry, isPending := l.machine.GetExpiry(lock.Key, lock.Value, lock.MinCommitTS)
+	return isPending && l.now-lock.GrantedAt >= expiry.Time().Sub(lock.MinCommitTS.Time())
 }
 
 // settleLock asks the lock's primary once for all who wait, and then commits or

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -14,6 +15,9 @@ import (
 // repeating. Otherwise each waiter of a dead gateway would in turn hold the key
 // for a lock timeout.
 const waiterTimeout = flow.WaiterTimeout
+
+// maxIncrementDeferral lets returned units sell despite orphaned locks, and a hold expire within 2 s.
+const maxIncrementDeferral = time.Second
 
 // waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
 type waitQueues struct {
@@ -28,12 +32,15 @@ type waitQueue struct {
 	// waiters are in priority order. A fence has priority zero, so it goes first.
 	waiters   []*request
 	isSettled bool
+	// deferralStart is the last time at which no increment was deferred.
+	deferralStart time.Duration
 }
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue := l.queueByRow[row]
 	if queue == nil {
-		queue = &waitQueue{row: l.evaluator.Pin(row.Key())}
+		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}
+		exemptOverdueIncrements(row, r.Priority)
 		if l.queueByRow == nil {
 			l.queueByRow = map[*mvcc.Row]*waitQueue{}
 		}
@@ -51,7 +58,7 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
-	if added.isDecrement() || added.isGateChange() {
+	if added.isDecrement() && !row.DefersIncrements || added.isGateChange() {
 		l.updateDeferral(queue)
 	}
 }
@@ -66,19 +73,40 @@ func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind.IsEscr
 func (r *request) isGateChange() bool { return r.Op.IsPrewrite() && r.Kind == kv.SetGate }
 
 // updateDeferral makes new increments wait while decrements do. A waiter cannot be rejected while an
-// increment is locked, so overlapping restocks would keep it forever (journal/storms.md). Behind a
-// stale lock it cannot be rejected either, and needs the increments. A waiting SetGate defers all that is younger.
+// increment is locked, so overlapping restocks would keep it forever (journal/storms.md).
+// A waiting SetGate defers all that is younger.
 func (l *leader) updateDeferral(queue *waitQueue) {
-	row, oldest := queue.row, queue.row.OldestLock()
+	row := queue.row
 	wasDeferring, formerPriority := row.DefersIncrements, row.GateChangePriority
 	row.GateChangePriority = 0
 	if index := slices.IndexFunc(queue.waiters, (*request).isGateChange); index >= 0 {
 		row.GateChangePriority = queue.waiters[index].Priority
 	}
-	row.DefersIncrements = (oldest == nil || !oldest.IsSettling) && slices.ContainsFunc(queue.waiters, (*request).isDecrement)
+	row.DefersIncrements = slices.ContainsFunc(queue.waiters, (*request).isDecrement)
 	if (wasDeferring && !row.DefersIncrements || formerPriority != 0 && row.GateChangePriority != formerPriority) && len(queue.waiters) > 0 {
 		l.scheduleEvaluation(queue)
 	}
+}
+
+// limitDeferral grants all deferred increments once one of them is overdue. If each passed
+// by itself, one would always be locked, and no waiter could be rejected.
+func (l *leader) limitDeferral(queue *waitQueue) {
+	row, newestPriority := queue.row, queue.waiters[len(queue.waiters)-1].Priority
+	index := slices.IndexFunc(queue.waiters, func(w *request) bool { return row.IsDeferring(&w.Lock) })
+	exemptOverdueIncrements(row, newestPriority)
+	switch {
+	case index < 0:
+		queue.deferralStart = l.now
+	case queue.waiters[index].Priority <= row.ExemptPriority || l.now-queue.deferralStart >= maxIncrementDeferral:
+		row.ExemptPriority, queue.deferralStart = newestPriority, l.now
+		l.scheduleEvaluation(queue)
+	}
+}
+
+// exemptOverdueIncrements goes by the age of a transaction, so a cart waits maxIncrementDeferral in all and not for each item.
+func exemptOverdueIncrements(row *mvcc.Row, newestPriority keyspace.Timestamp) {
+	const maxAge = keyspace.Timestamp(maxIncrementDeferral/time.Millisecond) << keyspace.LogicalBits
+	row.ExemptPriority = max(row.ExemptPriority, newestPriority-min(newestPriority, maxAge))
 }
 
 // removePrewrites drops the queued prewrites of an attempt that was rolled back.

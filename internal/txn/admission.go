@@ -110,24 +110,27 @@ func (w *worker) admitQueued() {
 	}
 }
 
-// FindClosedWindow implements flow.Transaction.
-func (t *transaction) FindClosedWindow(priority flow.Priority) *flow.Window {
+// FindClosedWindow implements flow.Transaction. It prefers an overloaded window, or the
+// transaction would queue at another one only to be refused afterwards.
+func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Window) {
 	w := t.worker
+	examineWindow := func(window *flow.Window) {
+		if state := window.GetState(w.now, priority); state == flow.StateOverloaded || state != flow.StateOpen && closed == nil {
+			closed = window
+		}
+	}
 	t.keyWindow = nil
 	for i, position := range t.positions {
 		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() {
-			if t.keyWindow = window; window.GetState(w.now, priority) != flow.StateOpen {
-				return window
-			}
+			t.keyWindow = window
+			examineWindow(window)
 		}
-		if window := w.router.GetShardWindow(position); window.GetState(w.now, priority) != flow.StateOpen {
-			if window.IsSuspect() {
-				pathStalled.Record()
-			}
-			return window
-		}
+		examineWindow(w.router.GetShardWindow(position))
 	}
-	return nil
+	if closed != nil && closed.IsSuspect() {
+		pathStalled.Record()
+	}
+	return closed
 }
 
 // Start implements flow.Transaction.

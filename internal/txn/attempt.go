@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,6 +21,8 @@ type transaction struct {
 	Transaction
 	worker      *worker
 	submittedAt time.Duration
+	// waitDeadline, unless zero, ends the wait for a first key. A retry within that wait keeps it.
+	waitDeadline time.Duration
 	heldWindows
 	// priority is the start_ts of the first attempt.
 	priority    keyspace.Timestamp
@@ -78,6 +81,10 @@ type attempt struct {
 	retryCount        uint8
 	hasWaited         bool
 	hasClassicLock    bool
+	// hasYielded is set once a prewrite has been answered StatusBlocked.
+	hasYielded bool
+	// awaitsRollback is set once an attempt that can withdraw has sent its primary an abort or a fence.
+	awaitsRollback bool
 	// batch is set while a recovery may commit the attempt, which is then fast.
 	batch *batch
 	// firstKey, unless noKey, is prewritten alone, so that the attempt may wait for
@@ -98,6 +105,9 @@ const keyLocked kv.RequestID = math.MaxUint64
 func (t *transaction) start() {
 	a := &t.first
 	a.initialize(t, 0, noKey)
+	if t.LocksPrimaryFirst {
+		a.firstKey = 0
+	}
 	if !a.checkExhaustedKey() {
 		a.takeStartTS()
 	}
@@ -138,13 +148,13 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 		a.prewriteUnlockedKeys()
 		return
 	}
-	a.state = stateLockingFirst
-	a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.getWaitDeadline())
+	a.state, a.waitDeadline = stateLockingFirst, cmp.Or(a.waitDeadline, a.getWaitDeadline())
+	a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.waitDeadline)
 	a.worker.watchAttempt(a)
 }
 
 func (a *attempt) prewriteUnlockedKeys() {
-	a.state = stateLocking
+	a.state, a.waitDeadline = stateLocking, 0
 	op := kv.OpPrewrite
 	if a.isFast() {
 		op = kv.OpPrewriteFast
@@ -167,6 +177,7 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 		a.keys[index] = keyLocked
 		a.handlePrewriteTimeout(index)
 	case kv.StatusBlocked:
+		a.hasYielded = true
 		a.retry(index)
 	case kv.StatusConflict, kv.StatusRolledBack, kv.StatusCommitted:
 		a.retry(a.firstKey)
@@ -179,6 +190,9 @@ func (a *attempt) handlePrewriteTimeout(index int) {
 	switch {
 	case index == a.firstKey:
 		a.abort(Result{Err: errContended})
+	case a.worker.now < a.getDeadline() && !a.isFast():
+		// The primary is silent, so the next attempt waits for it without any other lock.
+		a.retry(0)
 	case a.worker.now < a.getDeadline():
 		// No one else can settle a fast attempt while one of its shards is silent.
 		pathSilentSecondary.Record()
@@ -189,7 +203,8 @@ func (a *attempt) handlePrewriteTimeout(index int) {
 }
 
 func (a *attempt) handleLock(index int, reply kv.Reply) {
-	a.keys[index], a.hasWaited = keyLocked, a.hasWaited || reply.HasWaited
+	// A wait for the first key lengthens the lifetime of no lock.
+	a.keys[index], a.hasWaited = keyLocked, a.hasWaited || reply.HasWaited && a.state != stateLockingFirst
 	a.commitTS, a.hasClassicLock = max(a.commitTS, reply.CommitTS), a.hasClassicLock || reply.CommitTS == 0
 	a.missingLocks--
 	switch {

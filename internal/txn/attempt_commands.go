@@ -29,10 +29,18 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 		return 0
 	}
 	id := a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
-	if op == kv.OpPrewriteFast && index > 0 {
+	if a.expiresOnSilence(op, index) {
 		a.worker.router.ExpireOnSilence(id)
 	}
 	return id
+}
+
+// expiresOnSilence reports whether the silence of a prewrite's shard keeps others from settling the attempt's locks.
+func (a *attempt) expiresOnSilence(op kv.Op, index int) bool {
+	if op == kv.OpPrewriteFast {
+		return index > 0 || a.canWithdraw()
+	}
+	return op == kv.OpPrewrite && index == 0 && len(a.keys) > 1
 }
 
 // FillCommand implements router.Handler.
@@ -71,6 +79,8 @@ func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 		}
 	case op.IsPrewrite():
 		a.handlePrewrite(tag>>opBits, reply)
+	case op == kv.OpWithdraw:
+		a.handleWithdrawal(reply)
 	case !op.IsSecondary():
 		a.handleDecision(reply)
 	}

@@ -60,6 +60,9 @@ func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
 		}
 	}
 	a.send(op, 0, deadline)
+	if a.awaitsRollback = !op.IsCommit() && a.canWithdraw(); a.awaitsRollback && !a.reviewRollback() {
+		a.worker.watchAttempt(a)
+	}
 }
 
 // handleDecision settles the other keys as the primary says (S2, S22).
@@ -103,11 +106,20 @@ func (a *attempt) retry(firstKey int) {
 		pathRetry.Record()
 		a.rollBack()
 		next := &attempt{}
-		next.initialize(a.transaction, max(a.retryCount, a.retryCount+1), firstKey)
+		next.initialize(a.transaction, a.getNextRetryCount(), firstKey)
 		if !next.checkOtherKeys() {
 			next.takeStartTS()
 		}
 	}
+}
+
+// getNextRetryCount counts only the first yield to an older transaction. Each count doubles the lock timeout,
+// and a cart may yield so often that its orphaned lock would hold a contended key for seconds.
+func (a *attempt) getNextRetryCount() uint8 {
+	if a.hasYielded {
+		return max(a.retryCount, 1)
+	}
+	return max(a.retryCount, a.retryCount+1)
 }
 
 // abort ends the transaction. The primary's commit was not sent, or was refused (S3). For

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/txn"
 )
 
 // holdCoupon locks the coupon with an attempt that cannot be settled until the interception ends.
@@ -53,6 +54,40 @@ func TestQueuedTransactionFailsOnceAnotherKeyRunsOut(t *testing.T) {
 
 	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 1}, c.countStatuses(submitTransaction(c.coordinator, "last unit", takeUnit)))
 	require.Equal(t, map[kv.Status]int{kv.StatusFenced: len(waiters)}, c.countStatuses(waiters...))
+}
+
+func TestOverloadedWindowRefusesBeforeAnotherOneQueues(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 1000)
+	c.holdCoupon(func(simenv.Message) {})
+	c.RunFor(200 * time.Millisecond)
+	submitMany(c.coordinator, 200, redeem)
+	c.RunFor(50 * time.Millisecond)
+	submitTransaction(c.coordinator, "queued", redeem)
+	c.RunFor(1200 * time.Millisecond) // The queue of the coupon's window times out.
+	c.Intercept(func(message simenv.Message) bool { return message.To != c.routes[0].Leader })
+	submitTransaction(c.coordinator, "unanswered", takeUnit)
+	c.RunFor(300 * time.Millisecond) // The window of the primaries' shard closes.
+	late := submitTransaction(c.coordinator, "late", redeem)
+	c.RunFor(10 * time.Millisecond)
+	require.ErrorIs(t, late.Err, txn.ErrOverloaded)
+}
+
+func TestYieldsDoNotLengthenTheLockTimeout(t *testing.T) {
+	const keyCount = 5
+	c := newStockedCluster(t, simenv.Config{}, 0)
+	var maxRetryCount uint8
+	c.Intercept(func(message simenv.Message) bool {
+		visitCommands(message, func(command *kv.Command) { maxRetryCount = max(maxRetryCount, command.RetryCount) })
+		return true
+	})
+	var carts []*outcome
+	for index := range 10 * keyCount {
+		carts = append(carts, submitTransaction(c.coordinator, fmt.Sprint(index),
+			kv.Mutation{Kind: kv.InsertDependent, Key: makeKey(valueTable, fmt.Sprint(index%keyCount))},
+			kv.Mutation{Kind: kv.InsertDependent, Key: makeKey(valueTable, fmt.Sprint((index+1)%keyCount))}))
+	}
+	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: len(carts)}, c.countStatuses(carts...))
+	require.LessOrEqual(t, maxRetryCount, uint8(2))
 }
 
 func TestExhaustedKeyIsCheckedWithoutAnyLock(t *testing.T) {

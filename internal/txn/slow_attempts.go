@@ -32,6 +32,9 @@ func (w *worker) reviewAttempts() {
 // reviewWait checks a queued attempt's conditions again. Otherwise each waiter whose
 // other keys have run out meanwhile would take the contended key in turn.
 func (a *attempt) reviewWait() (hasEnded bool) {
+	if a.awaitsRollback {
+		return a.reviewRollback()
+	}
 	if a.state != stateLockingFirst || a.isFinished {
 		return true
 	}

@@ -27,6 +27,8 @@ type Transaction struct {
 	// MayCommitFast lets the first attempt be answered once its locks are durable. The
 	// transaction must fit Config.FastLayout, and make no failed condition true again (S16).
 	MayCommitFast bool
+	// LocksPrimaryFirst costs a round trip, and locks no other key while the primary's shard is unavailable.
+	LocksPrimaryFirst bool
 	// CommitDeadline, if set, is the lowest commit_ts that gives ErrCommitDeadline. It excludes MayCommitFast.
 	CommitDeadline keyspace.Timestamp
 	Class          Class

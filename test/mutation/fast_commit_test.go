@@ -17,6 +17,7 @@ const (
 	answeredOrderTest  = "internal/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
 	failedPrewriteTest = "internal/txn/TestFenceAfterARecoveryReportsTheCommit"
 	collectionTest     = "internal/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
+	withdrawalTest     = "internal/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
 	expiryTest         = "internal/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
@@ -155,6 +156,16 @@ var fastCommitRules = []weakenedRule{
 	}},
 	{"S25 a lost batch record counts as expired", "internal/tso/TestLostRecordGetsANewTimestamp", []edit{
 		{"tso/batch_oracle.go", "query.id <= log.proposedExpiredID ||", "query.id <= log.proposedExpiredID || query.isRecovery && records.count > 0 && query.id < records.blocks[0].firstID ||"},
+	}},
+
+	{"S30 a withdrawal ignores a recovery's check", withdrawalTest, []edit{{"mvcc/withdrawal.go", " && !floors.isClosed(startTS)", ""}}},
+	{"S30 a withdrawal ignores the start floor", withdrawalTest, []edit{
+		{"mvcc/withdrawal.go", "startTS > floors.startFloor && ", ""},
+		{"mvcc/fast_lock.go", "startTS <= f.startFloor || f.isClosed(startTS)", "f.isClosed(startTS)"},
+	}},
+	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"mvcc/withdrawal.go", "floors.coversEarlierLeaders && ", ""}}},
+	{"S30 a refused withdrawal releases the secondaries", "internal/txn/TestWithdrawalAfterARecoveryKeepsTheCommit", []edit{
+		{"txn/attempt_withdrawal.go", "reply.Status != kv.StatusRolledBack", "reply.Status == 0"},
 	}},
 }
 

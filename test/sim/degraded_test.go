@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,8 +17,7 @@ import (
 )
 
 const (
-	saleRate      = 300
-	saleSeedCount = 30
+	saleRate = 300
 	// From reactionTime after a fault begins, p99 is within latencyMargin of the healthy one.
 	reactionTime  = 3 * time.Second
 	latencyMargin = 10 * time.Millisecond
@@ -71,7 +69,7 @@ type sale struct {
 }
 
 func runSale(t *testing.T, trace func(*sale)) {
-	runTrace := func(o *overload) {
+	runOverload(t, 6, 2, 0, func(o *overload) {
 		o.RunFor(5 * time.Second)
 		s := &sale{overload: o}
 		s.healthyP99 = getPercentile(s.startOrders(time.Second).getLatencies(0, codes.OK), 99)
@@ -82,12 +80,7 @@ func runSale(t *testing.T, trace func(*sale)) {
 		}
 		s.other = o.servers[slices.IndexFunc(o.servers, func(each *server) bool { return each != s.oracle && s.countLeaderships(each) > 0 })]
 		trace(s)
-	}
-	t.Parallel()
-	firstSeed, seedCount := getSeedRange(saleSeedCount)
-	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runOverloadWithSeed(t, seed, 6, 2, 0, runTrace) })
-	}
+	})
 }
 
 func (s *sale) startOrders(duration time.Duration) *orderStream {

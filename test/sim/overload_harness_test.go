@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 )
 
 const (
+	traceSeedCount = 30
 	// catalogSize is the number of items and of accounts.
 	catalogSize = 200
 	// scanCost is the service time of a scan, in commands.
@@ -33,11 +36,17 @@ type overload struct {
 	busyTimes              []time.Duration
 	streams                []*orderStream
 	orderCount, probeCount int
+	// holdTimeout is that of every order.
+	holdTimeout time.Duration
 }
 
 // runOverload runs trace, and then requires that no order is unknown and that only those answered "committed" exist.
 func runOverload(t *testing.T, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
-	runOverloadWithSeed(t, max(*firstSeedFlag, 1), serverCount, gatewayCount, serviceTime, trace)
+	t.Parallel()
+	firstSeed, seedCount := getSeedRange(traceSeedCount)
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runOverloadWithSeed(t, seed, serverCount, gatewayCount, serviceTime, trace) })
+	}
 }
 
 func runOverloadWithSeed(t *testing.T, seed uint64, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
@@ -162,8 +171,18 @@ func (s *orderStream) placeOrder(shape orderShape, sentAt time.Duration) {
 	s.orderCount++
 	request := &jorvikv1.PlaceOrderRequest{
 		OrderId: formatID("order", s.orderCount), ShopperId: formatID("shopper", s.Random().IntN(catalogSize)), Amount: 1, Lines: shape(s.overload),
+		HoldTimeoutMs: uint32(s.holdTimeout.Milliseconds()),
 	}
+	s.sendOrder(request, sentAt)
+}
+
+// sendOrder repeats an order whose attempt was abandoned, as a client does after a gateway's crash.
+func (s *orderStream) sendOrder(request *jorvikv1.PlaceOrderRequest, sentAt time.Duration) {
 	drawElement(s.Random(), s.gateways...).service.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
+		if status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "abandoned by fault injection") {
+			s.After(0, func() { s.sendOrder(request, sentAt) })
+			return
+		}
 		s.answers = append(s.answers, orderAnswer{sentAt, s.Now() - s.startTime - sentAt, status.Code(err)})
 		if response.GetOutcome().GetStatus() == jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 			s.committedCount++

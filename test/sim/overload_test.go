@@ -48,18 +48,18 @@ func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
 				capacity := o.measureCapacity(test.shape)
 				stream := o.startStream(test.shape, 4*capacity*seconds, seconds*time.Second)
 				answered, refused := stream.getLatencies(steadyStart, codes.OK), stream.getLatencies(steadyStart, codes.ResourceExhausted)
-				require.NotEmpty(t, answered, "orders with an outcome")
-				require.NotEmpty(t, refused, "refused orders")
+				require.NotEmpty(o.t, answered, "orders with an outcome")
+				require.NotEmpty(o.t, refused, "refused orders")
 				rate := stream.countOutcomes(steadyStart, seconds*time.Second) / steadySeconds
-				t.Logf("capacity %d/s, answered %d/s at p50 %v, p99 %v; refused at p50 %v", capacity, rate,
+				o.t.Logf("capacity %d/s, answered %d/s at p50 %v, p99 %v; refused at p50 %v", capacity, rate,
 					getPercentile(answered, 50), getPercentile(answered, 99), getPercentile(refused, 50))
-				require.Greater(t, rate, capacity*8/10, "orders a second with an outcome")
+				require.Greater(o.t, rate, capacity*8/10, "orders a second with an outcome")
 				for start := steadyStart + time.Second/2; start < seconds*time.Second; start += time.Second / 2 {
-					require.Greater(t, 2*stream.countOutcomes(start, start+time.Second/2), capacity/2, "orders a second with an outcome from %v", start)
+					require.Greater(o.t, 2*stream.countOutcomes(start, start+time.Second/2), capacity/2, "orders a second with an outcome from %v", start)
 				}
-				require.Less(t, o.probeCount, stream.totalCount/4, "probes")
-				require.Less(t, getPercentile(answered, 99), 3*time.Second, "the lock sweep would roll back live attempts")
-				require.Less(t, getPercentile(refused, 50), test.refusalLimit, "median time to a refusal")
+				require.Less(o.t, o.probeCount, stream.totalCount/4, "probes")
+				require.Less(o.t, getPercentile(answered, 99), 3*time.Second, "the lock sweep would roll back live attempts")
+				require.Less(o.t, getPercentile(refused, 50), test.refusalLimit, "median time to a refusal")
 			})
 		})
 	}
@@ -68,7 +68,7 @@ func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
 func TestBurstQueuesAlsoAfterAnOverload(t *testing.T) {
 	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
 		capacity := o.measureCapacity(oneLine)
-		require.NotEmpty(t, o.startStream(oneLine, 3*capacity, 0).getLatencies(0, codes.ResourceExhausted))
+		require.NotEmpty(o.t, o.startStream(oneLine, 3*capacity, 0).getLatencies(0, codes.ResourceExhausted))
 		o.RunFor(time.Second)
 		o.startStream(oneLine, capacity*3/4, 0).requireUnaffected(0, time.Second)
 	})
@@ -81,7 +81,7 @@ func TestOrdersAreRefusedOutsideALoopThatHasNoTime(t *testing.T) {
 		for range stream.totalCount {
 			stream.placeOrder(shape, 0)
 		}
-		require.NotEmpty(t, stream.answers, "refusals before any loop has run")
+		require.NotEmpty(o.t, stream.answers, "refusals before any loop has run")
 		stream.waitForAnswers()
 		o.RunFor(time.Second)
 		o.startStream(oneLine, 100, time.Second).requireUnaffected(0, latencyTarget)
@@ -139,10 +139,10 @@ func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
 				contenders, others := o.startStream(lastUnit, 12_000, duration), o.startStream(oneLine, 2000, duration)
 				others.requireUnaffected(0, latencyTarget)
 				refused := contenders.getLatencies(0, codes.ResourceExhausted)
-				require.Less(t, slices.Max(refused), 6*time.Second, "slowest refusal")
+				require.Less(o.t, slices.Max(refused), 6*time.Second, "slowest refusal")
 				// Only a waiter at the shard takes this long.
 				promptCount, _ := slices.BinarySearch(refused, 2500*time.Millisecond)
-				require.Less(t, len(refused)-promptCount, 10*flow.KeyFloor, "waiters")
+				require.Less(o.t, len(refused)-promptCount, 10*flow.KeyFloor, "waiters")
 				o.Intercept(nil)
 			})
 		})
@@ -182,7 +182,7 @@ func TestBulkReadsYieldToOrders(t *testing.T) {
 		var readPage func()
 		readPage = func() {
 			o.gateways[0].service.ListItems(&jorvikv1.ListItemsRequest{PageSize: 5000}, func(_ *jorvikv1.ListItemsResponse, err error) {
-				require.NoError(t, err)
+				require.NoError(o.t, err)
 				if pageCount++; isReading {
 					o.After(0, readPage)
 				}
@@ -192,12 +192,13 @@ func TestBulkReadsYieldToOrders(t *testing.T) {
 			readPage()
 		}
 		o.RunFor(duration / 2) // The readers start at the same shard, and finish their first pages together.
+		require.Greater(o.t, pageCount, 30, "pages in the first second")
 		pageCount = 0
 		o.RunFor(duration / 2)
 		idleCount := pageCount
-		require.Greater(t, idleCount, 80, "pages in a second without orders")
+		require.Greater(o.t, idleCount, 80, "pages in a second without orders")
 		o.startStream(oneLine, 4000, duration).requireUnaffected(duration/4, latencyTarget)
-		require.Greater(t, pageCount-idleCount, idleCount/2, "pages beside the orders")
+		require.Greater(o.t, pageCount-idleCount, idleCount/2, "pages beside the orders")
 		isReading = false
 	})
 }
@@ -205,12 +206,11 @@ func TestBulkReadsYieldToOrders(t *testing.T) {
 func TestCommandsShareMessagesAndEntriesUnderLoad(t *testing.T) {
 	runOverload(t, 3, 4, time.Microsecond, func(o *overload) {
 		const orderCount = 10_000
-		o.RunFor(5 * time.Second) // The trace is too short to include a new cluster's leadership transfers.
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 3 * time.Millisecond})
 		counts := o.countMessages()
 		o.startStream(oneLine, orderCount, time.Second/4).requireUnaffected(0, latencyTarget)
-		require.Less(t, counts[transport.ChannelShardRequest], orderCount/4, "messages to shards")
-		require.Less(t, counts[transport.ChannelRaft], orderCount*3/4, "Raft messages")
+		require.Less(o.t, counts[transport.ChannelShardRequest], orderCount/4, "messages to shards")
+		require.Less(o.t, counts[transport.ChannelRaft], orderCount*3/4, "Raft messages")
 	})
 }
 
@@ -220,6 +220,6 @@ func TestWideFanOutFlushesLessOften(t *testing.T) {
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 10 * time.Millisecond})
 		counts := o.countMessages()
 		o.startStream(newCartShape(20), orderCount, time.Second).requireUnaffected(0, 4*latencyTarget)
-		require.Less(t, counts[transport.ChannelShardRequest], 15*orderCount, "messages to shards")
+		require.Less(o.t, counts[transport.ChannelShardRequest], 15*orderCount, "messages to shards")
 	})
 }

@@ -34,6 +34,7 @@ var requiredPaths = []string{
 	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "check_failed", "exhausted_key_checked", "increment_deferred", "lock_swept",
 	"fast_commit", "fast_attempt_fell_back", "fast_attempt_met_silent_shard", "fast_attempt_recovered_as_committed", "fast_attempt_recovered_as_rolled_back",
 	"fast_lock_refused_by_floor", "fast_lock_refused_to_closed_attempt", "fast_lock_refused_by_last_commit",
+	"fast_attempt_withdrawn", "withdrawal_refused",
 	"attempt_abandoned_before_batch_request", "attempt_abandoned_after_answer", "fast_attempt_recovery_abandoned",
 	"batch_recorded_for_recovery", "batch_expired_before_request", "scan_blocked_by_fast_lock", "scan_skipped_fast_lock",
 	"sim_split_with_fast_primary", "sim_split_with_fast_secondary", "sim_upgrade_during_faults", "sim_old_gateway_read_after_upgrade",

@@ -5,11 +5,69 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
+
+func (o *overload) createScarceItems(itemCount int, stock int64) {
+	request := &jorvikv1.CreateItemsRequest{}
+	for index := range itemCount {
+		request.Items = append(request.Items, &jorvikv1.Item{ItemId: formatID("scarce", index), Stock: stock})
+	}
+	callService(o, (*order.Service).CreateItems, request)
+}
+
+func newScarceShape(itemCount, lineCount int) orderShape {
+	return func(o *overload) (lines []*jorvikv1.OrderLine) {
+		for _, index := range o.Random().Perm(itemCount)[:lineCount] {
+			lines = append(lines, &jorvikv1.OrderLine{ItemId: formatID("scarce", index), Quantity: 1})
+		}
+		return lines
+	}
+}
+
+func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
+	const seconds = 5
+	for name, test := range map[string]struct {
+		itemCount, maxLineCount, orderRate int
+		stock                              int64
+		maxDelay                           time.Duration
+	}{
+		"carts":    {20, 10, 1000, 100, 2 * time.Millisecond},
+		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
+				o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: test.maxDelay})
+				o.scenario.abandonRate, o.holdTimeout = 0.01, time.Second
+				o.gateways[0] = &gateway{Host: o.AddHost("abandoning")}
+				o.startGateway(o.gateways[0])
+				o.RunFor(time.Second)
+				_, err := waitForResult(o.simulation, o.gateways[0].service.OpenCluster) // Holds expire only in an open cluster.
+				require.NoError(o.t, err)
+				o.createScarceItems(test.itemCount, test.stock)
+				stream := o.startStream(func(o *overload) []*jorvikv1.OrderLine {
+					return newScarceShape(test.itemCount, 1+o.Random().IntN(test.maxLineCount))(o)
+				}, seconds*test.orderRate, seconds*time.Second)
+				answered, refusedCount := stream.getLatencies(0, codes.OK), len(stream.getLatencies(0, codes.ResourceExhausted))
+				o.RunFor(3 * time.Second)
+				var longestDelay time.Duration
+				for _, stored := range callService(o, concatenatePages((*order.Service).ListOrders), &jorvikv1.ListOrdersRequest{PageSize: 5000}).Orders {
+					require.NotZero(o.t, stored.StateCommitTs, "order {%v} has not expired", stored)
+					longestDelay = max(longestDelay, keyspace.Timestamp(stored.StateCommitTs).Time().Sub(stored.ExpiresAt.AsTime()))
+				}
+				o.t.Logf("%d commits, %d refusals, p50 %v, p99 %v, expiry delay %v", stream.committedCount, refusedCount,
+					getPercentile(answered, 50), getPercentile(answered, 99), longestDelay)
+				require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
+				require.Zero(o.t, refusedCount, "refused orders")
+			})
+		})
+	}
+}
 
 func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
 	const duration, orderCount, restockInterval = time.Second, 2000, 10 * time.Millisecond
@@ -17,11 +75,7 @@ func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
 				o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: time.Millisecond})
-				request := &jorvikv1.CreateItemsRequest{}
-				for index := range test.itemCount {
-					request.Items = append(request.Items, &jorvikv1.Item{ItemId: formatID("scarce", index)})
-				}
-				callService(o, (*order.Service).CreateItems, request)
+				o.createScarceItems(test.itemCount, 0)
 				restockCount := int(duration/restockInterval) * test.itemCount
 				for index := range restockCount {
 					o.After(duration*time.Duration(index)/time.Duration(restockCount), func() {
@@ -29,14 +83,9 @@ func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
 						o.gateways[0].service.AdjustStock(restock, func(_ *jorvikv1.AdjustStockResponse, err error) { require.NoError(o.t, err) })
 					})
 				}
-				contenders := o.startStream(func(o *overload) (lines []*jorvikv1.OrderLine) {
-					for _, index := range o.Random().Perm(test.itemCount)[:test.lineCount] {
-						lines = append(lines, &jorvikv1.OrderLine{ItemId: formatID("scarce", index), Quantity: 1})
-					}
-					return lines
-				}, orderCount, duration)
+				contenders := o.startStream(newScarceShape(test.itemCount, test.lineCount), orderCount, duration)
 				contenders.requireUnaffected(0, duration/2)
-				require.Greater(t, contenders.committedCount*test.lineCount, restockCount*3/4, "units sold")
+				require.Greater(o.t, contenders.committedCount*test.lineCount, restockCount*3/4, "units sold")
 			})
 		})
 	}

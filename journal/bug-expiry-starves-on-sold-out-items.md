@@ -1,0 +1,33 @@
+# Holds of carts did not expire while their items were sold out and in demand
+
+**Found by** an independent check of the order lifecycle.
+
+**Symptom.** Without any fault, holds expired up to 39 s late, and a quarter of the orders took over 5 s.
+
+**Causes.** A row deferred every increment for as long as any decrement waited, and an expiry needs all its items at once. A cart
+yielded to any older lock, so only the oldest cart could complete its locks. A simulated trace with 1% of abandoned attempts found a third: each
+yield doubled the lock timeout, so the orphan of a cart held its items for 3 s.
+
+**Fix.** Once a deferred increment's transaction is 1 s old, the row grants all its deferred increments (`limitDeferral`). A deferred
+increment holds no other lock. A decrement that fits beside the older locks waits for the younger ones. Only the first yield counts as a retry.
+All four change only who waits.
+
+| Simulated sale of carts, one seed each | Before | After |
+|---|---|---|
+| Yields do not count: longest expiry delay with orphans | 8.3 s | 0.8 s |
+| A deferred increment holds nothing: median order | 44 ms | 20 ms |
+| Waiting for younger locks: retries, and p99, at 5,000 carts/s with a round trip of 6 ms | 444,000; 16 s | 40,000; 4.2 s |
+
+The first two rows were measured with a limit of 500 ms.
+
+**Rejected.** Granting each increment at its own time limit, on paper: one would always be locked. Granting them in fixed periods
+[failed the opposite bug](bug-orphaned-locks-refuse-sold-out-item.md).
+
+**What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused.
+At 5,000 carts/s and a round trip of 6 ms that was 9% to 26% of the orders. With 10,000 carts/s and 2 ms it was none. With real processes on a machine
+loaded to three times its cores, holds were at most 1.8 s late, but 39% of 10,000 carts/s took over 5 s. A larger key window, more frequent checks
+and a longer lock timeout made no clear difference.
+
+**Cost.** A retried decrement on a contended counter examines up to 1,024 locks.
+
+**Tests.** `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered` in `test/sim`, `internal/shard/wait_queue_test.go`, and `TestYieldsDoNotLengthenTheLockTimeout`.

@@ -1,0 +1,23 @@
+# Orphaned locks got the orders for a sold-out item refused
+
+**Found by** an independent check of contention.
+
+**Symptom.** With 1% of abandoned attempts and 500 cancellations a second, 9% to 52% of the orders for one item were refused.
+
+**Causes.** Each stale lock ended the deferral of increments, so the locks seldom drained and few waiters could be rejected. The key's window
+forgot its answers after 150 ms, which is less than the pause between two bursts of rejections. And while every attempt had waited, none
+was a sample for the lock timeout, which fell to its minimum and rolled back live attempts.
+
+**Fix.** Only [a time limit](bug-expiry-starves-on-sold-out-items.md) ends a deferral. A key's window counts the answers of one second: in a simulated trace
+with a round trip of 12 ms, that alone took the refusals from 28% to none. Each answer counts twice, because with one of 30 seeds a new window grew too slowly.
+A wait for the first key no longer excludes an attempt from the samples.
+
+Longer waits made more waiters retry under S9, each with a new limit of 3 s, which failed `TestContendedKeySlowsOnlyItsOwnOrders`. Such a retry now keeps its limit.
+
+**Failed.** Granting the deferred increments at fixed times of the wall clock. With 500 ms, before the other two changes, 65% were refused on a busy machine. With 750 ms
+and those changes it was 10% to 41%, probably because a boundary can fall just after the row has granted them by itself.
+
+**Cost.** Behind a lock that cannot settle, a restock waits 1 s instead of one lock timeout. More orders wait at the shard instead of being refused.
+
+**Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.
+`TestIncrementWaitsOneSecondBehindAStaleLock` replaces a test that required the faulty rule.
