@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/transport"
@@ -11,11 +12,24 @@ import (
 // announcedToSeed is reply.AnnouncedTo for an address of a node's --join. Node IDs are odd.
 const announcedToSeed keyspace.NodeID = 2
 
+// claimExpiryHeartbeats is the lifetime of an expiringClaim, in heartbeat intervals.
+const claimExpiryHeartbeats = 5
+
 // addressClaim records that a cluster lists a server's address as one of its nodes, or an empty server's as
 // a seed, although the server's directory does not belong to it. It lasts until the process exits.
 type addressClaim struct {
 	ClusterID ClusterID
 	Sender    keyspace.Address
+}
+
+// expiringClaim is a claim that ends unless it is repeated.
+type expiringClaim struct {
+	addressClaim
+	expiresAt time.Duration
+}
+
+func (s *Server) newExpiringClaim(claim addressClaim) *expiringClaim {
+	return &expiringClaim{claim, s.config.Runtime.Now() + claimExpiryHeartbeats*s.config.HeartbeatInterval}
 }
 
 // handleAnnouncement runs on the client's loop.
@@ -29,8 +43,12 @@ func (s *Server) handleAnnouncement(from keyspace.Address, announcement reply) {
 	default:
 		s.client.selectCluster()
 	}
-	// Another cluster's node with a wrong --join exits by itself (verifyCluster).
-	if claiming == own || own != 0 && announcement.AnnouncedTo == announcedToSeed {
+	if claiming == own {
+		return
+	}
+	if own != 0 && announcement.AnnouncedTo == announcedToSeed {
+		// It expires, because another cluster's node with a wrong --join exits by itself (verifyCluster).
+		s.seedClaim.Store(s.newExpiringClaim(addressClaim{ClusterID: claiming, Sender: from}))
 		return
 	}
 	if own != 0 && s.getClaim().ClusterID == 0 {
@@ -61,10 +79,58 @@ func (s *Server) getClaim() addressClaim {
 	return addressClaim{}
 }
 
-// checkClaim fails for the only server of a cluster if another cluster claims its address. An
+// getProbedClaim is getClaim, or else the claim of a cluster whose nodes join through this server.
+func (s *Server) getProbedClaim() addressClaim {
+	claim := s.getClaim()
+	if seedClaim := s.seedClaim.Load(); claim.ClusterID == 0 && seedClaim != nil && s.config.Runtime.Now() < seedClaim.expiresAt {
+		return seedClaim.addressClaim
+	}
+	return claim
+}
+
+// findClusterClaim returns the claim of another cluster on most nodes, or zero.
+func (l *leader) findClusterClaim() addressClaim {
+	var nodes []probeReply
+	for _, node := range l.state.Nodes {
+		if node.IsDecommissioning {
+			continue
+		}
+		var report probeReply
+		if s := l.sessions[node.Address]; s != nil {
+			report.Claim = s.report.Claim
+		}
+		nodes = append(nodes, report)
+	}
+	claim, _ := findMajorityClaim(nodes)
+	return claim
+}
+
+// observeClusterClaim takes the leader's result of findClusterClaim. A new leader lacks the reports at first.
+func (s *Server) observeClusterClaim(claim addressClaim) {
+	former := s.clusterClaim.Load()
+	if claim.ClusterID != 0 {
+		if s.clusterClaim.Store(s.newExpiringClaim(claim)); former == nil {
+			s.config.Logger.Error("this server has stopped serving", "error", s.CheckClaim())
+		}
+	} else if former != nil && s.config.Runtime.Now() >= former.expiresAt {
+		s.clusterClaim.Store(nil)
+	}
+}
+
+// CheckClaim fails if another cluster claims the addresses of most nodes of this server's cluster. An
 // initialization on a replaced disk leaves that state if no other server could reach it at the
 // time, and the gateways that join through the address would then answer from the wrong cluster.
-func (s *Server) checkClaim() error {
+func (s *Server) CheckClaim() error {
+	if claim := s.clusterClaim.Load(); claim != nil {
+		return fmt.Errorf("%w: cluster %s serves nothing because %s lists most of its servers as nodes of cluster %s; "+
+			"if `jorvik init` was repeated on replaced disks, restart its servers on an empty --data-dir; otherwise decommission their addresses in cluster %[4]s, and restart them",
+			ErrWrongCluster, s.getMembership().ClusterID, claim.Sender, claim.ClusterID)
+	}
+	return s.checkOnlyServerClaim()
+}
+
+// checkOnlyServerClaim needs no heartbeat, because the server is its cluster's only node.
+func (s *Server) checkOnlyServerClaim() error {
 	claim := s.getClaim()
 	if claim.ClusterID == 0 {
 		return nil

@@ -54,7 +54,7 @@ func (s *Server) CheckReady() error {
 	case s.getMembership().ClusterID == 0:
 		return fmt.Errorf("the node has not joined a cluster; %w", cmp.Or(s.client.GetObstacle(), errors.New("check --join, and run `jorvik init` for a new cluster")))
 	}
-	if err := cmp.Or(s.checkClaim(), s.host.CheckReadiness()); err != nil {
+	if err := cmp.Or(s.CheckClaim(), s.host.CheckReadiness()); err != nil {
 		return err
 	}
 	if a.isRecovered.Load() || a.isLeaderUnreachable.Load() && len(s.host.GetReplicas()) > 0 {
@@ -166,6 +166,7 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 		return
 	}
 	s.recordVersions()
+	s.observeClusterClaim(answer.Claim)
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
 	if a.acknowledgedVersion > a.reportVersion {
 		// The process has been resumed from a machine image (S29).
@@ -196,7 +197,7 @@ func (a *agent) buildReport() nodeReport {
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
 	report.SilentPeers = append([]keyspace.Address{}, host.ListSilentPeers()...)
-	report.Seeds = a.server.client.config.Seeds
+	report.Seeds, report.Claim = a.server.client.config.Seeds, a.server.getClaim()
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}

@@ -24,6 +24,28 @@ type seedAnswers struct {
 	seeds       []keyspace.Address
 	joinEntries map[keyspace.Address]keyspace.Address
 	replies     map[keyspace.Address]reply
+	network     transport.Network
+}
+
+func (c *Client) newSeedAnswers(expandSeed func(keyspace.Address) []keyspace.Address) seedAnswers {
+	answers := seedAnswers{joinEntries: map[keyspace.Address]keyspace.Address{}, replies: map[keyspace.Address]reply{}, network: c.config.Network}
+	for _, entry := range c.config.Seeds {
+		for _, seed := range expandSeed(entry) {
+			answers.joinEntries[seed] = entry
+		}
+	}
+	answers.seeds = slices.Sorted(maps.Keys(answers.joinEntries))
+	return answers
+}
+
+func (c *Client) expandSeed(entry keyspace.Address) []keyspace.Address {
+	return transport.ExpandSeed(c.config.Network, entry)
+}
+
+// expandSeedInOneFamily keeps the IP family with more addresses, or else IPv4, so that each server has one.
+func (c *Client) expandSeedInOneFamily(entry keyspace.Address) []keyspace.Address {
+	families := groupByIPv6(c.expandSeed(entry))
+	return families[len(families[true]) > len(families[false])]
 }
 
 // selectCluster gives the locator the cluster that the seeds identify, or reports why they
@@ -33,13 +55,7 @@ func (c *Client) selectCluster() {
 		return
 	}
 	c.isSelectingCluster = true
-	answers := seedAnswers{joinEntries: map[keyspace.Address]keyspace.Address{}, replies: map[keyspace.Address]reply{}}
-	for _, entry := range c.config.Seeds {
-		for _, seed := range transport.ExpandSeed(c.config.Network, entry) {
-			answers.joinEntries[seed] = entry
-		}
-	}
-	answers.seeds = slices.Sorted(maps.Keys(answers.joinEntries))
+	answers := c.newSeedAnswers(c.expandSeed)
 	openCount := len(answers.seeds)
 	for _, seed := range answers.seeds {
 		c.startCall(seed, request{Probe: true}, selectionTimeout, func(r reply, err error) {
@@ -48,7 +64,12 @@ func (c *Client) selectCluster() {
 			}
 			switch {
 			case c.locator.getHint().ClusterID != 0:
-			case 2*len(answers.groupByCluster()[r.Probe.Membership.ClusterID]) > len(answers.seeds):
+			case !slices.Equal(answers.seeds, c.newSeedAnswers(c.expandSeed).seeds):
+				// The probes have resolved a name for several servers.
+				if openCount == 0 {
+					c.repeatSelection()
+				}
+			case answers.hasMajority(r.Probe.Membership.ClusterID):
 				c.finishSelection(r.Hint, nil)
 			case openCount == 0:
 				c.selectWithoutMajority(answers)
@@ -65,13 +86,31 @@ func (c *Client) selectWithoutMajority(answers seedAnswers) {
 		c.finishSelection(hint, err)
 		return
 	}
-	if err = answers.checkSilentSeeds(hint.ClusterID, nil); err == nil || hint.Leader == "" {
+	if delay := answers.getRemainingContactTime(hint.ClusterID); delay > 0 {
+		c.loop.After(delay, c.repeatSelection)
+		return
+	}
+	if err = answers.checkSeeds(hint.ClusterID, nil); err == nil || hint.Leader == "" {
 		c.finishSelection(hint, err)
 		return
 	}
 	c.startCall(hint.Leader, request{ClusterID: hint.ClusterID, Probe: true}, selectionTimeout, func(r reply, _ error) {
-		c.finishSelection(hint, answers.checkSilentSeeds(hint.ClusterID, r.Probe.Peers))
+		nodes := r.Probe.Peers
+		if err := answers.checkSeeds(hint.ClusterID, nodes); err == nil || len(answers.replies) == len(answers.seeds) {
+			c.finishSelection(hint, err)
+			return
+		}
+		// A silent seed may be another name of a node. The dials resolve the nodes' addresses.
+		for _, node := range nodes {
+			c.config.Network.SendToSeed(node, transport.ChannelMetaRequest, encode(request{Locate: &locateRequest{}}))
+		}
+		c.loop.After(selectionRetryDelay, func() { c.finishSelection(hint, answers.checkSeeds(hint.ClusterID, nodes)) })
 	})
+}
+
+func (c *Client) repeatSelection() {
+	c.isSelectingCluster = false
+	c.selectCluster()
 }
 
 func (c *Client) finishSelection(hint leaderHint, err error) {
@@ -121,37 +160,86 @@ func (a seedAnswers) findOnlyCluster() (newest leaderHint, err error) {
 	return newest, nil
 }
 
-// checkSilentSeeds fails if another cluster may have more of the seeds than cluster id, or as many
-// while another cluster claims one of them. A silent seed counts for id if it is one of its nodes.
-func (a seedAnswers) checkSilentSeeds(id ClusterID, nodes []keyspace.Address) error {
-	isClaimed := false
-	for seed, r := range a.replies {
-		server := r.Probe
-		isClaimed = isClaimed || server.Claim.ClusterID != 0 && server.Claim.ClusterID != id
-		if server.Membership.ClusterID != id {
-			continue
-		}
-		nodes = append(nodes, server.Peers...)
-		if a.joinEntries[seed] != server.Node.Address {
-			// The seeds are not advertised addresses, and a server knows other names only from its own --join.
-			nodes = append(nodes, server.Seeds...)
+// hasMajority reports whether most seeds belong to cluster id, with no claim of another cluster, made or pending.
+func (a seedAnswers) hasMajority(id ClusterID) bool {
+	return 2*len(a.listUnclaimedServers(id)) > len(a.seeds) && a.getRemainingContactTime(id) == 0
+}
+
+// getRemainingContactTime is positive if only one seed belongs to cluster id, and another cluster may have yet to claim it.
+func (a seedAnswers) getRemainingContactTime(id ClusterID) (remaining time.Duration) {
+	if len(a.groupByCluster()[id]) == 1 {
+		for _, r := range a.replies {
+			if r.Probe.Membership.ClusterID == id {
+				remaining = max(remaining, r.Probe.RemainingContactTime)
+			}
 		}
 	}
-	answering := a.groupByCluster()[id]
-	ownCount := len(answering)
-	var unknown []keyspace.Address
+	return remaining
+}
+
+// listClaimedServers returns the advertised addresses of the seeds that a cluster other than id claims, and one such claim.
+func (a seedAnswers) listClaimedServers(id ClusterID) (addresses []keyspace.Address, claim addressClaim) {
 	for _, seed := range a.seeds {
+		if server := a.replies[seed].Probe; server.Claim.ClusterID != 0 && server.Claim.ClusterID != id && !slices.Contains(addresses, server.Node.Address) {
+			addresses, claim = append(addresses, server.Node.Address), server.Claim
+		}
+	}
+	return addresses, claim
+}
+
+func (a seedAnswers) listUnclaimedServers(id ClusterID) []keyspace.Address {
+	claimed, _ := a.listClaimedServers(id)
+	return slices.DeleteFunc(a.groupByCluster()[id], func(address keyspace.Address) bool { return slices.Contains(claimed, address) })
+}
+
+// checkSeeds fails if another cluster may have more of the seeds than cluster id, or as many while it claims
+// one of them and another is silent. A claimed seed counts for the other cluster, and so does a silent one that is no node of id.
+func (a seedAnswers) checkSeeds(id ClusterID, nodes []keyspace.Address) error {
+	claimed, claim := a.listClaimedServers(id)
+	unknown := a.listUnknownSeeds(id, nodes)
+	ownCount := len(a.listUnclaimedServers(id)) + len(a.seeds) - len(a.replies) - len(unknown)
+	if otherCount := len(claimed) + len(unknown); ownCount > otherCount || ownCount == otherCount && (len(claimed) == 0 || len(unknown) == 0) {
+		return nil
+	}
+	var reasons []string
+	if len(claimed) > 0 {
+		reasons = append(reasons, fmt.Sprintf("%s claims %v for cluster %s; correct --join, or the --join and --data-dir of those servers, or decommission them in that cluster and restart them",
+			claim.Sender, claimed, claim.ClusterID))
+	}
+	if len(unknown) > 0 {
+		reasons = append(reasons, fmt.Sprintf("there is no answer from %v, which are not known as its nodes and may belong to another cluster; start them, or remove them from --join", unknown))
+	}
+	return fmt.Errorf("--join leads to cluster %s at %v, but %s", id, a.groupByCluster()[id], strings.Join(reasons, "; and "))
+}
+
+// listUnknownSeeds returns the silent seeds that neither nodes nor the answers show to be nodes of cluster id.
+func (a seedAnswers) listUnknownSeeds(id ClusterID, nodes []keyspace.Address) (unknown []keyspace.Address) {
+	var otherNames []keyspace.Address
+	nodes = slices.Clone(nodes)
+	for seed, r := range a.replies {
+		if server := r.Probe; server.Membership.ClusterID == id {
+			nodes = append(nodes, server.Peers...)
+			if a.joinEntries[seed] != server.Node.Address {
+				// No lookup shows the server behind a forwarded port, or behind a name that has been deleted.
+				otherNames = append(otherNames, server.Seeds...)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	answering := a.groupByCluster()[id]
+	nodes = slices.Compact(nodes)
+	unmatchedNodeCount := len(slices.DeleteFunc(slices.Clone(nodes), func(node keyspace.Address) bool { return slices.Contains(answering, node) }))
+	for _, seed := range a.seeds {
+		isNode := func(node keyspace.Address) bool {
+			return node == a.joinEntries[seed] || transport.SharesIPAddress(a.network, node, seed)
+		}
 		switch _, hasAnswered := a.replies[seed]; {
 		case hasAnswered:
-		case slices.Contains(nodes, seed) || slices.Contains(nodes, a.joinEntries[seed]):
-			ownCount++
+		case slices.ContainsFunc(nodes, isNode) || unmatchedNodeCount > 0 && slices.Contains(otherNames, a.joinEntries[seed]):
+			unmatchedNodeCount--
 		default:
 			unknown = append(unknown, seed)
 		}
 	}
-	if ownCount > len(unknown) || ownCount == len(unknown) && !isClaimed {
-		return nil
-	}
-	return fmt.Errorf("--join leads to cluster %s at %v, but there is no answer from %v, which are not known as its nodes and may belong to another cluster; start them, or remove them from --join",
-		id, answering, unknown)
+	return unknown
 }

@@ -62,7 +62,7 @@ type initializer struct {
 
 func (i *initializer) start() {
 	var err error
-	i.membership, err = i.survey.getMembership()
+	i.membership, err = i.client.selectSurveyedCluster(i.survey)
 	switch {
 	case err != nil:
 		i.done(InitResult{}, err)
@@ -117,7 +117,7 @@ func (i *initializer) resumeCluster() {
 }
 
 func (i *initializer) checkSeedsAnswer() error {
-	missing := slices.DeleteFunc(slices.Clone(i.survey.silent), func(address keyspace.Address) bool { return !i.survey.seeds[address] })
+	missing := i.survey.listSilentSeeds()
 	if len(missing) > 0 || len(i.survey.servers) == 0 {
 		return fmt.Errorf("%w: no answer from %v; every server in a --join list must be running", ErrUnavailable, missing)
 	}
@@ -127,9 +127,11 @@ func (i *initializer) checkSeedsAnswer() error {
 // listSeedServers returns the servers that the client's seeds lead to through --join lists alone.
 func (i *initializer) listSeedServers() (servers []probeReply) {
 	for pending := slices.Clone(i.client.config.Seeds); len(pending) > 0; pending = pending[1:] {
-		answer, hasAnswered := i.survey.answers[pending[0]]
-		if hasAnswered && !slices.ContainsFunc(servers, func(server probeReply) bool { return server.Node == answer.Node }) {
-			servers, pending = append(servers, answer), append(pending, answer.Seeds...)
+		for _, address := range i.survey.listSeedAddresses(pending[0]) {
+			answer, hasAnswered := i.survey.answers[address]
+			if hasAnswered && !slices.ContainsFunc(servers, func(server probeReply) bool { return server.Node == answer.Node }) {
+				servers, pending = append(servers, answer), append(pending, answer.Seeds...)
+			}
 		}
 	}
 	return servers

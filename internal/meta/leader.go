@@ -32,6 +32,8 @@ type leader struct {
 
 	// pendingDecommissions counts each node's proposals that have yet to apply.
 	pendingDecommissions map[keyspace.Address]int
+	// clusterClaim is the result of findClusterClaim at the last tick.
+	clusterClaim addressClaim
 
 	executor    executor
 	collector   collector
@@ -121,6 +123,7 @@ func (l *leader) tick() {
 	l.server.client.locator.setMembers(members)
 	l.announceToSilentNodes()
 	l.contactSilentSeeds()
+	l.clusterClaim = l.findClusterClaim()
 	l.updateZoneMetric()
 	l.requestPlan()
 }

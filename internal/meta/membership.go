@@ -132,29 +132,44 @@ func (s *Server) getOtherSeeds() []keyspace.Address {
 	return slices.DeleteFunc(slices.Clone(s.client.config.Seeds), func(seed keyspace.Address) bool { return seed == s.config.Network.LocalAddress() })
 }
 
+// listOtherSeedAddresses has each IP address of a name for several servers, once that name has been dialed.
+func (s *Server) listOtherSeedAddresses() (seeds []keyspace.Address) {
+	for _, entry := range s.getOtherSeeds() {
+		seeds = append(seeds, s.client.expandSeedInOneFamily(entry)...)
+	}
+	return slices.DeleteFunc(seeds, func(seed keyspace.Address) bool { return seed == s.config.Network.LocalAddress() })
+}
+
 // verifyCluster stops a node whose data directory belongs to another cluster than
 // most of its seeds. It repeats until a seed agrees or the node has become ready.
-// If the other cluster's only server is at a peer's address, the node first claims that (checkClaim).
+// If the other cluster's only server is at a peer's address, the node first claims that (CheckClaim).
 func (s *Server) verifyCluster(hasClaimed bool) {
-	own, seeds := s.getMembership().ClusterID, s.getOtherSeeds()
+	own, seeds := s.getMembership().ClusterID, s.listOtherSeedAddresses()
+	addressCount := len(seeds)
 	seeds = seeds[:min(len(seeds), maxVerifiedSeeds)]
 	if own == 0 {
 		return
 	}
-	var matchingCount, foreignCount, answerCount int
+	var matchingCount, foreignCount, answerCount, ownAddressCount int
 	var foreign leaderHint
 	for _, seed := range seeds {
-		s.client.startCall(seed, request{Locate: &locateRequest{}}, probeTimeout, func(r reply, _ error) {
-			if r.Hint.ClusterID == own {
+		s.client.startCall(seed, request{Probe: true}, probeTimeout, func(r reply, _ error) {
+			switch {
+			case r.Probe.Node.Address == s.config.Network.LocalAddress():
+				ownAddressCount++
+			case r.Hint.ClusterID == own:
 				matchingCount++
-			} else if r.Hint.ClusterID != 0 {
+			case r.Hint.ClusterID != 0:
 				foreignCount, foreign = foreignCount+1, r.Hint
 			}
 			switch answerCount++; {
 			case answerCount < len(seeds) || matchingCount > 0:
+			case len(s.listOtherSeedAddresses()) > addressCount:
+				// The probes have resolved a name for several servers.
+				s.verifyCluster(hasClaimed)
 			case !hasClaimed && len(foreign.Members) == 1 && s.announceToMember(foreign.Members[0]):
 				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(true) })
-			case 2*foreignCount > len(seeds):
+			case 2*foreignCount > len(seeds)-ownAddressCount:
 				s.config.OnFatal(fmt.Errorf("%w: the data directory belongs to cluster %s, but the servers in --join to cluster %s; correct --join or --data-dir",
 					ErrWrongCluster, own, foreign.ClusterID))
 			case !s.agent.isRecovered.Load():

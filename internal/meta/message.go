@@ -140,6 +140,7 @@ type nodeReport struct {
 	HasDiskFault bool               `json:",omitzero"`
 	// SilentPeers is the result of replica.Host.ListSilentPeers. It is nil only from a server below version 3.
 	SilentPeers []keyspace.Address `json:",omitzero"`
+	Claim       addressClaim       `json:",omitzero"`
 }
 
 // healthReport is a node's part of its health.View.
@@ -178,6 +179,8 @@ type heartbeatReply struct {
 	IsDecommissioning bool `json:",omitzero"`
 	// Recovering is a shard that must be rebuilt before the node counts as ready.
 	Recovering keyspace.ShardID `json:",omitzero"`
+	// Claim is that of another cluster on most nodes.
+	Claim addressClaim `json:",omitzero"`
 }
 
 type directoryRequest struct {

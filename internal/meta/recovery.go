@@ -109,7 +109,7 @@ func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 					oldAddresses = append(oldAddresses, server.Node.Address)
 				}
 			}
-			switch membership, err := result.getMembership(); {
+			switch membership, err := c.selectSurveyedCluster(result); {
 			case err != nil:
 				done(nil, err)
 			case len(addresses) == 0:
@@ -130,7 +130,7 @@ func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
 	s.host.HandleRecovery(step, func(response recovery.Response) {
 		if membership := s.getMembership(); step.Survey != nil {
 			if response.Server.HasJoined = membership.ClusterID != 0; !response.Server.HasJoined {
-				response.Server.Seeds = s.getOtherSeeds()
+				response.Server.Seeds = s.listOtherSeedAddresses()
 			}
 			response.Server.MetadataEpoch = max(membership.JoinEpoch, s.client.locator.getHint().Epoch)
 		} else {

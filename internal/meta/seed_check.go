@@ -47,7 +47,9 @@ func (l *leader) contactSilentSeeds() {
 		}
 	}
 	slices.Sort(seeds)
-	for _, seed := range slices.Compact(seeds) {
-		l.server.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: l.server.client.locator.getHint(), AnnouncedTo: announcedToSeed}))
+	for _, entry := range slices.Compact(seeds) {
+		for _, seed := range slices.DeleteFunc(l.server.client.expandSeed(entry), isLive) {
+			l.server.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: l.server.client.locator.getHint(), AnnouncedTo: announcedToSeed}))
+		}
 	}
 }

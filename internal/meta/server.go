@@ -63,6 +63,8 @@ type Server struct {
 	oracle     atomic.Pointer[tso.Oracle]
 	membership atomic.Pointer[Membership]
 	claim      atomic.Pointer[addressClaim]
+	// seedClaim is from a cluster whose nodes join through this server, and clusterClaim from one that claims most nodes.
+	seedClaim, clusterClaim atomic.Pointer[expiringClaim]
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
 	// The client's loop also owns these.
@@ -100,7 +102,7 @@ func (s *Server) Start(host *replica.Host) {
 		s.client.loop.Post(func() { s.handleRequest(from, message) })
 	})
 	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
-		if oracle := s.oracle.Load(); oracle != nil && s.checkClaim() == nil {
+		if oracle := s.oracle.Load(); oracle != nil && s.CheckClaim() == nil {
 			oracle.HandleRequest(from, message)
 		}
 	})
@@ -143,7 +145,12 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		respond(newErrorReply(s.newWrongClusterError(id, r.ClusterID)))
 		return
 	}
-	if err := s.checkClaim(); err != nil && !r.isToSeed() {
+	checkClaim := s.CheckClaim
+	if r.Heartbeat != nil {
+		// Heartbeats start and end a claim on several servers.
+		checkClaim = s.checkOnlyServerClaim
+	}
+	if err := checkClaim(); err != nil && !r.isToSeed() {
 		respond(newErrorReply(err))
 		return
 	}
@@ -204,7 +211,7 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: s.client.config.Version},
 		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
-		Claim: s.getClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
+		Claim: s.getProbedClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
 	}}
 }
 

@@ -65,7 +65,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 	if beat.Report != nil && beat.ReportVersion > s.reportVersion {
 		l.acceptReport(from, s, beat)
 	}
-	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s)}
+	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), Claim: l.clusterClaim}
 	if beat.IsStarting {
 		l.checkRecovery(s, &answer)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -22,12 +23,14 @@ type survey struct {
 	answers map[keyspace.Address]probeReply
 	// seeds holds the addresses that the client or any server lists in --join.
 	seeds map[keyspace.Address]bool
+	// expansions holds the result of transport.ExpandSeed for each address that has answered.
+	expansions map[keyspace.Address][]keyspace.Address
 	// silent holds the sorted addresses that did not answer.
 	silent []keyspace.Address
 }
 
 func (c *Client) runSurvey(done func(survey)) {
-	result := survey{seeds: map[keyspace.Address]bool{}, answers: map[keyspace.Address]probeReply{}}
+	result := survey{seeds: map[keyspace.Address]bool{}, answers: map[keyspace.Address]probeReply{}, expansions: map[keyspace.Address][]keyspace.Address{}}
 	isProbed := map[keyspace.Address]bool{}
 	openCount := 0
 	var probeAll func(addresses []keyspace.Address, areSeeds bool, expected ClusterID)
@@ -36,7 +39,8 @@ func (c *Client) runSurvey(done func(survey)) {
 			result.silent = append(result.silent, address)
 		} else {
 			result.servers, result.answers[address] = append(result.servers, answer), answer
-			probeAll(transport.ExpandSeed(c.config.Network, address), false, expected)
+			result.expansions[address] = transport.ExpandSeed(c.config.Network, address)
+			probeAll(result.expansions[address], false, expected)
 			expected = cmp.Or(expected, answer.Membership.ClusterID)
 			probeAll(answer.Seeds, true, expected)
 			probeAll(answer.Peers, false, expected)
@@ -80,6 +84,71 @@ func (s *survey) addUnansweredPeers() {
 	}
 	slices.Sort(s.silent)
 	s.silent = slices.Compact(s.silent)
+}
+
+// listSeedAddresses returns the addresses of the servers that an entry of --join stands for. Of a name
+// with both IP families it omits one that is silent throughout, and has no more addresses than the other.
+func (s survey) listSeedAddresses(entry keyspace.Address) []keyspace.Address {
+	if answer, hasAnswered := s.answers[entry]; !hasAnswered || answer.Node.Address == entry {
+		return []keyspace.Address{entry}
+	}
+	families := groupByIPv6(s.expansions[entry])
+	for _, isIPv6 := range []bool{true, false} {
+		if len(families[isIPv6]) <= len(families[!isIPv6]) && !slices.ContainsFunc(families[isIPv6], s.hasAnswered) {
+			return families[!isIPv6]
+		}
+	}
+	return slices.Clone(s.expansions[entry])
+}
+
+// groupByIPv6 returns the IPv6 addresses under true, and all others under false.
+func groupByIPv6(addresses []keyspace.Address) map[bool][]keyspace.Address {
+	families := map[bool][]keyspace.Address{}
+	for _, address := range addresses {
+		isIPv6 := strings.HasPrefix(string(address), "[")
+		families[isIPv6] = append(families[isIPv6], address)
+	}
+	return families
+}
+
+func (s survey) hasAnswered(address keyspace.Address) bool {
+	_, isFound := s.answers[address]
+	return isFound
+}
+
+// listSilentSeeds returns the sorted silent addresses that the client or any server joins through.
+func (s survey) listSilentSeeds() []keyspace.Address {
+	var seeds []keyspace.Address
+	for entry, isSeed := range s.seeds {
+		if isSeed {
+			seeds = append(seeds, s.listSeedAddresses(entry)...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.silent), func(address keyspace.Address) bool { return !slices.Contains(seeds, address) })
+}
+
+// selectSurveyedCluster is survey.getMembership, but fails if the client's seeds may stand for another cluster.
+func (c *Client) selectSurveyedCluster(s survey) (Membership, error) {
+	membership, err := s.getMembership()
+	if err != nil || membership.ClusterID == 0 {
+		return membership, err
+	}
+	answers := c.newSeedAnswers(s.listSeedAddresses)
+	for _, seed := range answers.seeds {
+		if s.hasAnswered(seed) {
+			answers.replies[seed] = reply{Probe: s.answers[seed]}
+		}
+	}
+	var nodes []keyspace.Address
+	for _, server := range s.servers {
+		if server.Membership.ClusterID != 0 {
+			nodes = append(nodes, server.Peers...)
+		}
+	}
+	if err := answers.checkSeeds(membership.ClusterID, nodes); err != nil {
+		return Membership{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return membership, nil
 }
 
 // getMembership returns the cluster that the servers belong to, zero if none.

@@ -172,3 +172,8 @@ func (m *Monitor) SetMinVersions(server, client keyspace.ClusterVersion) {
 func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
 	return transport.ExpandSeed(m.Network, seed)
 }
+
+// SharesIPAddress implements transport.SeedExpander.
+func (m *Monitor) SharesIPAddress(a, b keyspace.Address) bool {
+	return transport.SharesIPAddress(m.Network, a, b)
+}

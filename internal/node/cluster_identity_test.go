@@ -323,27 +323,12 @@ func TestCommandsIgnoreAnotherClusterAtAFormerNodesAddress(t *testing.T) {
 	})
 }
 
-// sharedNameNetwork has the name "all" for servers, and reaches the first of them through it.
-type sharedNameNetwork struct {
-	transport.Network
-	servers []keyspace.Address
-}
-
-func (n sharedNameNetwork) ExpandSeed(keyspace.Address) []keyspace.Address { return n.servers }
-
-func (n sharedNameNetwork) SendToSeed(seed keyspace.Address, channel transport.Channel, message []byte) {
-	if seed == "all" {
-		seed = n.servers[0]
-	}
-	n.Send(seed, channel, message)
-}
-
 func TestProcessesSelectTheClusterOfMostAddressesOfAName(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(3)
 		c.moveToOtherCluster(c.servers[0])
 		process := c.AddHost("second-gateway").Start()
-		client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: sharedNameNetwork{process, c.seeds}, Seeds: []keyspace.Address{"all"}})
+		client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: newNameNetwork(process, nameTable{"all": c.seeds}), Seeds: []keyspace.Address{"all"}})
 		status, err := awaitResult(c, client.GetStatus)
 		require.NoError(t, err)
 		require.Equal(t, c.getStatus().ClusterID, status.ClusterID)

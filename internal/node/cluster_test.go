@@ -40,6 +40,7 @@ type cluster struct {
 	tuneHost func(*replica.Config)
 	seeds    []keyspace.Address
 	servers  []*server
+	names    nameTable
 
 	metadata    *meta.Client
 	oracle      *tso.Client
@@ -91,7 +92,7 @@ func (c *cluster) start(s *server) {
 	process := s.Start()
 	var err error
 	s.node, err = Open(Config{
-		Runtime: process, Network: process, FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
+		Runtime: process, Network: c.addNames(process), FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
 		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, Version: s.version, TuneHost: c.tuneHost,
 		OnFatal: func(err error) { s.fatalErr = err },
 	})
@@ -102,7 +103,7 @@ func (c *cluster) start(s *server) {
 func (c *cluster) newClient(seeds ...keyspace.Address) (*meta.Client, *simenv.Host) {
 	host := c.AddHost(keyspace.Address(fmt.Sprint("command-", c.Random().Uint64())))
 	process := host.Start()
-	return meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: seeds, IsDirectoryLazy: true}), host
+	return meta.NewClient(meta.ClientConfig{Runtime: process, Network: c.addNames(process), Seeds: seeds, IsDirectoryLazy: true}), host
 }
 
 // bootstrap starts and initializes serverCount servers, and writes some rows.

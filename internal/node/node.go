@@ -158,7 +158,7 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
+		Runtime: config.Runtime, Network: claimFilter{n.monitor, n.metaServer}, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 	hostConfig := replica.Config{

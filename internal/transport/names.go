@@ -18,6 +18,8 @@ type SeedExpander interface {
 	// ExpandSeed returns the IP addresses that seed had at its last dial, if it
 	// had several of one family, and otherwise seed itself.
 	ExpandSeed(seed keyspace.Address) []keyspace.Address
+	// SharesIPAddress reports whether a and b had a common IP address and port at their last dials.
+	SharesIPAddress(a, b keyspace.Address) bool
 }
 
 // LookupInspector is a Network that resolves names.
@@ -62,6 +64,19 @@ func ExpandSeed(network Network, seed keyspace.Address) []keyspace.Address {
 		return expander.ExpandSeed(seed)
 	}
 	return []keyspace.Address{seed}
+}
+
+// SharesIPAddress implements SeedExpander.
+func (t *TCP) SharesIPAddress(a, b keyspace.Address) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.ContainsFunc(t.lookups[a].addresses, func(address string) bool { return slices.Contains(t.lookups[b].addresses, address) })
+}
+
+// SharesIPAddress reports whether a equals b, or network is a SeedExpander on which they share an IP address.
+func SharesIPAddress(network Network, a, b keyspace.Address) bool {
+	expander, isExpander := network.(SeedExpander)
+	return a == b || isExpander && expander.SharesIPAddress(a, b)
 }
 
 // HasFirstLookup implements LookupInspector.

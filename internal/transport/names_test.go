@@ -50,4 +50,10 @@ func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
 		time.Sleep(aliasLifetime)
 	}
 	require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
+	for _, address := range sender.ExpandSeed(sharedName) {
+		_, err := sender.resolveAddress(address)
+		require.NoError(t, err)
+		require.True(t, sender.SharesIPAddress(sharedName, address))
+	}
+	require.False(t, sender.SharesIPAddress(first.LocalAddress(), second.LocalAddress()))
 }

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/tso"
+	"github.com/jorvik-market/jorvik/internal/txn"
+)
+
+func TestProcessesSelectNoClusterThroughAClaimedSeed(t *testing.T) {
+	t.Parallel()
+	for name, isDecommissioned := range map[string]bool{"node": false, "decommissioned seed": true} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.seeds = c.seeds[:1]
+				c.bootstrap(4)
+				expected := "claims [server-0] for cluster " + c.getStatus().ClusterID.String()
+				if isDecommissioned {
+					c.decommissionAndStop(c.servers[0])
+				}
+				c.moveToOtherCluster(c.servers[0])
+				_, err := c.getStatusThrough(c.seeds...)
+				require.ErrorContains(t, err, expected)
+				_, err = c.initializeThrough(c.seeds...)
+				require.ErrorContains(t, err, expected)
+				_, err = c.getStatusThrough("server-0", "other-server")
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestCommandsRefuseTheClusterOfAMinorityOfSeeds(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.moveToOtherCluster(c.servers[0])
+		const expected = "no answer from [server-1 server-2], which are not known as its nodes"
+		_, err := c.initializeThrough(c.seeds...)
+		require.ErrorContains(t, err, expected)
+		client, _ := c.newClient(c.seeds...)
+		_, err = awaitResult(c, func(done func(meta.StopReport, error)) { client.CheckStop(meta.StopTarget{Address: "server-0"}, done) })
+		require.ErrorContains(t, err, expected)
+	})
+}
+
+// createSecondCluster erases servers, and repeats the initialization through seeds while no other server reaches
+// them. The cluster's gateway is replaced by one of the second cluster, which has written rows.
+func (c *cluster) createSecondCluster(servers []*server, seeds ...keyspace.Address) {
+	isListed := func(list []*server, address keyspace.Address) bool {
+		return slices.ContainsFunc(list, func(s *server) bool { return s.Address() == address })
+	}
+	isPartitioned := true
+	c.Intercept(func(m simenv.Message) bool {
+		isCrossing := isListed(c.servers, m.From) && isListed(c.servers, m.To) && isListed(servers, m.From) != isListed(servers, m.To)
+		return m.From != "gateway" && (!isCrossing || !isPartitioned && (m.Channel == transport.ChannelMetaRequest || m.Channel == transport.ChannelMetaReply))
+	})
+	for _, s := range servers {
+		c.restartEmpty(s, seeds...)
+	}
+	result, err := c.initializeThrough(seeds...)
+	require.NoError(c.t, err)
+	require.Len(c.t, servers, result.NodeCount)
+	gateway := c.AddHost("second-gateway").Start()
+	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: gateway, Network: gateway, Seeds: seeds})
+	c.oracle = tso.NewClient(tso.ClientConfig{Runtime: gateway, Network: gateway, Locator: c.metadata.Locator()})
+	c.coordinator = txn.NewCoordinator(txn.Config{Runtime: gateway, Network: gateway, Directory: c.metadata, Oracle: c.oracle})
+	c.writtenKeys = nil
+	c.requireRows()
+	isPartitioned = false
+}
+
+func TestClusterStopsServingWhileAnotherClaimsMostOfItsNodes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(5)
+		original := c.getStatus().ClusterID.String()
+		for _, s := range c.servers[3:] {
+			s.Kill()
+			c.waitUntilHealthy()
+		}
+		c.servers = append(c.servers, &server{Host: c.AddHost("server-5")})
+		c.seeds = []keyspace.Address{"server-3", "server-4"}
+		c.createSecondCluster(c.servers[3:], c.seeds...)
+		snapshotTS := c.getTimestamp()
+		c.RunFor(5 * time.Second)
+		for _, s := range c.servers[3:] {
+			require.ErrorContains(t, s.node.CheckReady(), original)
+		}
+		// This read needs neither a timestamp nor the directory.
+		_, err := c.readRows(snapshotTS)
+		require.Error(t, err)
+
+		for _, s := range c.servers[:5] {
+			s.Kill()
+		}
+		c.start(c.servers[3])
+		c.start(c.servers[4])
+		c.waitUntilHealthy()
+		c.requireRows()
+	})
+}
+
+// This test passes while the limit exists. The second cluster equals one that has reused one address of a dead node.
+func TestKnownBugSecondClusterWithMostlyNewAddressesKeepsServing(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		c.servers = append(c.servers, &server{Host: c.AddHost("server-3")}, &server{Host: c.AddHost("server-4")})
+		c.createSecondCluster([]*server{c.servers[0], c.servers[3], c.servers[4]}, c.seeds...)
+		c.RunFor(10 * time.Second)
+		_, err := c.getStatusThrough(c.seeds...)
+		require.ErrorContains(t, err, "claims [server-0]")
+		c.requireRows()
+	})
+}

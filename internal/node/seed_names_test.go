@@ -1,0 +1,111 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
+// nameTable holds the addresses of each name.
+type nameTable map[keyspace.Address][]keyspace.Address
+
+// nameNetwork reaches the first address of a name. Like the production transport, it knows only the names that it has dialed.
+type nameNetwork struct {
+	transport.Network
+	names, lookups nameTable
+}
+
+func newNameNetwork(network transport.Network, names nameTable) nameNetwork {
+	return nameNetwork{network, names, nameTable{}}
+}
+
+func (c *cluster) addNames(network transport.Network) transport.Network {
+	if c.names == nil {
+		return network
+	}
+	return newNameNetwork(network, c.names)
+}
+
+func (n nameNetwork) ExpandSeed(seed keyspace.Address) []keyspace.Address {
+	if len(n.lookups[seed]) < 2 {
+		return []keyspace.Address{seed}
+	}
+	return n.lookups[seed]
+}
+
+func (n nameNetwork) SharesIPAddress(a, b keyspace.Address) bool {
+	return slices.ContainsFunc(n.lookups[a], func(address keyspace.Address) bool { return slices.Contains(n.lookups[b], address) })
+}
+
+func (n nameNetwork) SendToSeed(seed keyspace.Address, channel transport.Channel, message []byte) {
+	if n.lookups[seed] = n.names[seed]; n.names[seed] == nil {
+		n.lookups[seed] = []keyspace.Address{seed}
+	}
+	n.Send(n.lookups[seed][0], channel, message)
+}
+
+func TestInitializeWaitsForEveryAddressOfAName(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		// The servers do not listen on the name's IPv6 addresses.
+		c.names = nameTable{"all": append(slices.Clone(c.seeds), "[::1]:7402", "[::2]:7402", "[::3]:7402")}
+		c.seeds = []keyspace.Address{"all"}
+		c.addServers(1)
+		_, err := c.initializeThrough("all")
+		require.ErrorContains(t, err, "no answer from [server-1 server-2]")
+		c.addServers(2)
+		result, err := c.initializeThrough("all")
+		require.NoError(t, err)
+		require.Equal(t, 3, result.NodeCount)
+	})
+}
+
+func TestJoinListShowsNoMoreNodesThanTheClusterHas(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.names, c.seeds = nameTable{"all": c.seeds}, c.seeds[:1]
+		c.addServers(1)
+		_, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		c.servers[0].Kill()
+		c.seeds = []keyspace.Address{"all"}
+		c.start(c.servers[0])
+		c.waitUntil(c.servers[0].node.CheckReady)
+		_, err = c.getStatusThrough("all")
+		require.ErrorContains(t, err, "no answer from [server-1 server-2]")
+	})
+}
+
+func TestOneRunningSeedIsEnoughUnderOtherNames(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(5)
+		for _, s := range c.servers[:2] {
+			s.Kill()
+			c.waitUntilHealthy()
+		}
+		c.names = nameTable{"name-0": {"server-0"}, "name-1": {"server-1"}, "name-2": {"server-2"}}
+		_, err := c.getStatusThrough("name-0", "name-1", "name-2")
+		require.NoError(t, err)
+		_, err = c.getStatusThrough("unknown-0", "unknown-1", "name-2")
+		require.ErrorContains(t, err, "no answer from [unknown-0 unknown-1]")
+	})
+}
+
+func TestServerComparesItsClusterWithEveryAddressOfAName(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.moveToOtherCluster(c.servers[0])
+		c.names, c.seeds = nameTable{"all": c.seeds}, []keyspace.Address{"all"}
+		for _, s := range []*server{c.servers[1], c.servers[0]} {
+			s.Kill()
+			c.start(s)
+			c.RunFor(5 * time.Second)
+		}
+		require.NoError(t, c.servers[1].fatalErr)
+		require.ErrorIs(t, c.servers[0].fatalErr, meta.ErrWrongCluster)
+	})
+}
