@@ -139,7 +139,17 @@ func (g *group) isRequired(id keyspace.ReplicaID) bool {
 
 // isRecoveryNeeded reports whether a required voter will never answer S15.
 func (g *group) isRecoveryNeeded() bool {
-	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) })
+	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) }) || g.awaitsMissingLearner()
+}
+
+// awaitsMissingLearner reports whether a voter needs a learner that will never answer S15, and no silent one.
+func (g *group) awaitsMissingLearner() bool {
+	isMissing := func(replica keyspace.Replica) bool {
+		_, report := g.findReport(replica)
+		return replica.IsLearner && (g.isNamed(replica) || g.isLost(replica) || report != nil && report.Condition != ConditionIntact)
+	}
+	return slices.ContainsFunc(g.members, func(m Member) bool { return needsLearners(m.ID, m.Report.Log, g.known) }) &&
+		slices.ContainsFunc(g.known.Replicas, isMissing) && len(g.listSilentMembers()) == 0
 }
 
 // mayBeObsolete reports whether a newer membership could exist that no member reports. A lost

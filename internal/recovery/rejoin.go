@@ -130,10 +130,24 @@ func (r *Rejoin) findResponse(from keyspace.ReplicaID, state State) RejoinRespon
 	return RejoinResponse{}
 }
 
-// ListRequired returns the voters to ask, and those of them that have yet to respond.
+// needsLearners reports whether id is one of the two voters of m, and log lacks the entry that both had to acknowledge. Either log is an
+// old copy, or m comes from a copy that has run, and a learner of m is a voter with the group's commits (S28). Only that learner can tell.
+func needsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
+	return log.GetLast().Index > 0 && !log.Contains(m.Entry) && m.HasVoter(id) && len(m.ListVoters()) == minVoterCount
+}
+
+// ListRequired returns the members to ask, and those of them that have yet to respond.
 func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, awaited []keyspace.Replica) {
 	getPending := func(id keyspace.ReplicaID) []keyspace.Descriptor { return r.findResponse(id, state).Pending }
-	for _, voter := range listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending) {
+	voters := listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending)
+	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && needsLearners(self, state.Log, state.Membership) {
+		for _, member := range state.Membership.Replicas {
+			if !slices.ContainsFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == member.ID }) {
+				voters = append(voters, member)
+			}
+		}
+	}
+	for _, voter := range voters {
 		if voter.ID == self {
 			continue
 		}
