@@ -36,7 +36,7 @@ func (n nameNetwork) ExpandSeed(seed keyspace.Address) []keyspace.Address {
 	if len(n.lookups[seed]) < 2 {
 		return []keyspace.Address{seed}
 	}
-	return n.lookups[seed]
+	return slices.Clone(n.lookups[seed])
 }
 
 func (n nameNetwork) SharesIPAddress(a, b keyspace.Address) bool {

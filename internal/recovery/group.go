@@ -148,7 +148,7 @@ func (g *group) awaitsMissingLearner() bool {
 		_, report := g.findReport(replica)
 		return replica.IsLearner && (g.isNamed(replica) || g.isLost(replica) || report != nil && report.Condition != ConditionIntact)
 	}
-	return slices.ContainsFunc(g.members, func(m Member) bool { return needsLearners(m.ID, m.Report.Log, g.known) }) &&
+	return slices.ContainsFunc(g.members, func(m Member) bool { return NeedsLearners(m.ID, m.Report.Log, g.known) }) &&
 		slices.ContainsFunc(g.known.Replicas, isMissing) && len(g.listSilentMembers()) == 0
 }
 

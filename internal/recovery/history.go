@@ -130,9 +130,17 @@ func (g *group) checkHistories() error {
 // commits look like later ones in a shard that has been idle.
 func (g *group) haveDiverged(a, b *ServerReport) bool {
 	isNamed := slices.Contains(g.authority.Named, a.NodeID) || slices.Contains(g.authority.Named, b.NodeID)
+	if first, second := a.findReplica(g.known.ID), b.findReplica(g.known.ID); !isNamed && (first.hasDisputedTerm(second) || second.hasDisputedTerm(first)) {
+		return true
+	}
 	return slices.ContainsFunc(a.Replicas, func(report ReplicaReport) bool {
 		other := b.findReplica(report.Membership.ID)
 		return other != nil && report.History.Compare(other.History) == RelationDiverged &&
 			(report.Membership.ID == g.known.ID || !isNamed && report.Condition == ConditionIntact && other.Condition == ConditionIntact)
 	})
+}
+
+// hasDisputedTerm reports whether r is disputed, and has committed in a term that the log of other lacks.
+func (r *ReplicaReport) hasDisputedTerm(other *ReplicaReport) bool {
+	return r.IsDisputed && other.Log.GetLast().Term < r.History.GetLast().Term
 }

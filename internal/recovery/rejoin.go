@@ -130,9 +130,9 @@ func (r *Rejoin) findResponse(from keyspace.ReplicaID, state State) RejoinRespon
 	return RejoinResponse{}
 }
 
-// needsLearners reports whether id is one of the two voters of m, and log lacks the entry that both had to acknowledge. Either log is an
+// NeedsLearners reports whether id is one of the two voters of m, and log lacks the entry that both had to acknowledge. Either log is an
 // old copy, or m comes from a copy that has run, and a learner of m is a voter with the group's commits (S28). Only that learner can tell.
-func needsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
+func NeedsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
 	return log.GetLast().Index > 0 && !log.Contains(m.Entry) && m.HasVoter(id) && len(m.ListVoters()) == minVoterCount
 }
 
@@ -140,7 +140,7 @@ func needsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
 func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, awaited []keyspace.Replica) {
 	getPending := func(id keyspace.ReplicaID) []keyspace.Descriptor { return r.findResponse(id, state).Pending }
 	voters := listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending)
-	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && needsLearners(self, state.Log, state.Membership) {
+	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && NeedsLearners(self, state.Log, state.Membership) {
 		for _, member := range state.Membership.Replicas {
 			if !slices.ContainsFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == member.ID }) {
 				voters = append(voters, member)

@@ -103,6 +103,8 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// History has committed Membership.
 	History History `json:",omitzero"`
+	// IsDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from a peer's.
+	IsDisputed bool `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.

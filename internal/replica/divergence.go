@@ -48,9 +48,8 @@ func (r *replica) contradictsCommit(message *raftpb.Message) bool {
 // servers may differ in another shard's history. A copy's commits look like later ones in a shard that has been idle.
 func (r *replica) awaitsOtherShards(peer keyspace.Replica, history recovery.History) bool {
 	ownLast, peerLast := r.getHistory().GetLast(), history.GetLast()
-	return ownLast.Index > 0 && peerLast.Index > 0 && ownLast.Term != peerLast.Term && slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool {
-		state := other.getPublishedState()
-		return other != r && (state.isOpening || slices.Contains(state.unverifiedPeers, peer.Address))
+	return ownLast.Index > 0 && peerLast.Index > 0 && ownLast.Term != peerLast.Term && r.hasOtherReplica(func(state publishedState) bool {
+		return state.isOpening || slices.Contains(state.unverifiedPeers, peer.Address)
 	})
 }
 

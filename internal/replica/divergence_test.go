@@ -309,11 +309,7 @@ func TestDivergenceInOneShardProtectsAnIdleOne(t *testing.T) {
 	c.RunFor(idleCheckpointWait)
 	own := c.copyDisks()
 	// The comparison of the busy shard is late.
-	delayEndTime := c.Now() + 3*time.Second
-	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
-		return getKind(message) == kindHeartbeat || e.shard != firstShard || c.Now() > delayEndTime
-	})
+	c.delayFirstShard(3 * time.Second)
 	c.nodes[0].isStray = true
 	for i, disk := range []diskImage{copied, own[1], own[2]} {
 		c.nodes[i].restartOn(disk)

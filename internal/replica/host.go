@@ -128,7 +128,7 @@ func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error))
 // ObserveDescriptor passes on a descriptor from the directory. A local replica that it has removed asks
 // its members, whose history decides (S28). It then deletes itself even if none of its former peers remain.
 func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
-	h.destroyReplacedStores(descriptor)
+	h.confirmReplacement(descriptor)
 	h.postToReplica(descriptor.ID, func(r *replica) {
 		if descriptor.HasRemoved(r.id) {
 			r.requestMembership(descriptor.Replicas...)

@@ -78,3 +78,17 @@ func TestKnownBugLaggingVoterJoinsACopyThatHasRemovedTheThird(t *testing.T) {
 	c.RunFor(15 * time.Second)
 	require.True(t, c.nodes[0].getStatus(firstShard).IsLeader, "the limit is gone; update docs/histories.md")
 }
+
+// Node 2 has the group's only entry since the copy, but does not know that it has committed.
+func TestRunningVoterFormsNoQuorumWithACopy(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.RunFor(time.Second)
+	copied := c.forkIdleCluster(func() { c.changeMember(Demote, c.nodes[1]) })
+	c.write(0)
+	c.nodes[0].Kill()
+	c.partition(c.nodes[1])
+	c.RunFor(2 * time.Second)
+	c.nodes[0].isStray = true
+	c.nodes[0].restartOn(copied)
+	c.requireNoNewValue(15 * time.Second)
+}

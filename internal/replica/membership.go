@@ -47,7 +47,10 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	if d := r.findDivergence(sender.Address); d != nil && e.history.GetLast().Index > 0 {
 		r.forgetDivergence(d)
 	}
-	if !isCurrent && (r.deferToLeader(sender, m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+	// Two replicas would otherwise pass a stopped copy's removal to each other across their restarts.
+	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
+	isDisputed := r.rejectDisputedReport(e)
+	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
 		return false
 	}
 	if heard := r.getEvidence(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
@@ -55,7 +58,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 			return false
 		}
 		if !isRemoval {
-			r.dropReportedMembership()
+			r.dropReportedMembership("the shard's leader contradicts it")
 		}
 	}
 	r.consistentPeers[sender.Address] = true
@@ -66,6 +69,9 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 		r.exclude(m)
 	} else {
 		r.observeMembership(m)
+	}
+	if !isCurrent && r.node != nil && len(m.Replicas) > len(m.ListVoters()) && m.Epoch == r.membership.Epoch && recovery.NeedsLearners(r.id, r.summarizeLog(), m) {
+		r.restartRejoin()
 	}
 	return true
 }
@@ -89,9 +95,9 @@ func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e evidenc
 }
 
 // dropReportedMembership returns to the membership on the disk, as a restart would. What a peer has
-// reported since belongs to another history than the one that has a leader.
-func (r *replica) dropReportedMembership() {
-	r.logger.Warn("dropping a reported membership that the shard's leader contradicts", "epoch", r.membership.Epoch)
+// reported since belongs to another history, or may.
+func (r *replica) dropReportedMembership(reason string) {
+	r.logger.Warn("dropping a reported membership", "reason", reason, "epoch", r.membership.Epoch)
 	if r.membership = r.registration.membership; r.isInitialized() {
 		r.membership = r.appliedMembership
 	}

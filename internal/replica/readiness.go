@@ -24,7 +24,7 @@ func (h *Host) CheckReadiness() error {
 		if state.divergence != nil {
 			return fmt.Errorf("shard %d waits: %w; %s", r.shard, state.divergence, recovery.GetRemedy(state.divergence))
 		}
-		if obstacle := r.getObstacle(state); obstacle != nil && len(r.listSilentVoters(state)) == 0 {
+		if obstacle := r.getObstacle(state); obstacle != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
 			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, obstacle, recovery.GetRemedy(obstacle))
 		}
 		if firstErr == nil {

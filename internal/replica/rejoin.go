@@ -79,7 +79,7 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRe
 }
 
 func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e evidence) {
-	if !r.receiveMembership(sender, response.Membership, e) {
+	if isAccepted := r.receiveMembership(sender, response.Membership, e); r.withholdLaterTerms(sender, response) || !isAccepted {
 		return
 	}
 	state, isValid := r.readLoadedState()

@@ -71,7 +71,9 @@ type replica struct {
 	appliedMembership membership
 	// reportedHistory came with membership, if a peer has reported that.
 	reportedHistory recovery.History
-	divergences     []*divergence
+	// disputedTerm is the last term of a history that rejectDisputedReport has rejected, or zero.
+	disputedTerm uint64
+	divergences  []*divergence
 	// heardPeers holds the servers whose present process has answered this replica in S15,
 	// and consistentPeers those whose process has shown its history.
 	heardPeers, consistentPeers map[keyspace.Address]bool

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // fullVoterCount is the number of voters from which a corrupt replica counts as replaced.
@@ -56,12 +57,48 @@ func (h *Host) ListRetiredShards() (shards []keyspace.ShardID) {
 	return shards
 }
 
+func isReplacedIn(id raftlog.GroupID, descriptor keyspace.Descriptor) bool {
+	return id.Shard == descriptor.ID && descriptor.HasRemoved(id.Replica) && len(descriptor.ListVoters()) >= fullVoterCount
+}
+
+// confirmReplacement asks the members if descriptor has replaced a retired store. The directory may have descriptor from
+// a copy that has run (S28), so only a leader counts whose history agrees with this node's and with each member's that answers.
+func (h *Host) confirmReplacement(descriptor keyspace.Descriptor) {
+	h.mutex.RLock()
+	isReplaced := slices.ContainsFunc(h.retired, func(id raftlog.GroupID) bool { return isReplacedIn(id, descriptor) })
+	h.mutex.RUnlock()
+	if !isReplaced {
+		return
+	}
+	h.runCallback(func() {
+		if h.supervisor.cluster == nil {
+			return
+		}
+		run := h.newRun([]keyspace.ShardID{descriptor.ID})
+		run.Seeds = append(run.Seeds, keyspace.ListAddresses(descriptor.Replicas)...)
+		run.Survey(nil, func(survey *recovery.Survey) {
+			var reports []recovery.ReplicaReport
+			for _, server := range survey.Servers {
+				reports = append(reports, server.Replicas...)
+			}
+			for _, leader := range reports {
+				hasDiverged := func(report recovery.ReplicaReport) bool {
+					return report.History.Compare(leader.History) == recovery.RelationDiverged
+				}
+				if leader.IsLeading && !slices.ContainsFunc(reports, hasDiverged) {
+					h.destroyReplacedStores(leader.Membership.Descriptor)
+				}
+			}
+		})
+	})
+}
+
 // destroyReplacedStores deletes the retired stores whose replacements descriptor shows to have caught up.
 func (h *Host) destroyReplacedStores(descriptor keyspace.Descriptor) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.retired = slices.DeleteFunc(h.retired, func(id raftlog.GroupID) bool {
-		if h.isClosed || id.Shard != descriptor.ID || !descriptor.HasRemoved(id.Replica) || len(descriptor.ListVoters()) < fullVoterCount {
+		if h.isClosed || !isReplacedIn(id, descriptor) {
 			return false
 		}
 		h.loop.Background(func() {

@@ -141,7 +141,8 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		}
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
-	report.History = r.getEvidence().history
+	attached := r.getEvidence()
+	report.History, report.IsDisputed = attached.history, attached.isDisputed
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}
