@@ -32,7 +32,7 @@ complete. There are two parts.
   `TestIdleControlPlaneSendsOnlyShortMessages` failed.
 
 **What remains.** If all seeds are empty and no other server can reach them, `init` creates a cluster, which serves until
-one does. If that cluster has several servers, they only log the claim. Three servers in `--join` exclude this with
+one does. For a cluster of several servers, see [bug-claimed-cluster-keeps-serving.md](bug-claimed-cluster-keeps-serving.md). Three servers in `--join` exclude this with
 one faulty disk.
 
 **Cost.** The first `init` returns no sooner than 2.5 s after the seeds' start. A one-server cluster at the address of

@@ -72,10 +72,18 @@ func (c *Client) selectCluster() {
 			case answers.hasMajority(r.Probe.Membership.ClusterID):
 				c.finishSelection(r.Hint, nil)
 			case openCount == 0:
-				c.selectWithoutMajority(answers)
+				c.selectWithoutMajority(c.omitSilentFamilies(answers))
 			}
 		})
 	}
+}
+
+func (c *Client) omitSilentFamilies(answers seedAnswers) seedAnswers {
+	remaining := c.newSeedAnswers(func(entry keyspace.Address) []keyspace.Address {
+		return omitSilentFamily(c.expandSeed(entry), func(address keyspace.Address) bool { return answers.replies[address].Probe.Node.ID != 0 })
+	})
+	remaining.replies = answers.replies
+	return remaining
 }
 
 // selectWithoutMajority accepts a cluster only if no seed has another. Only the members of

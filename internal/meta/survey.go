@@ -86,19 +86,23 @@ func (s *survey) addUnansweredPeers() {
 	s.silent = slices.Compact(s.silent)
 }
 
-// listSeedAddresses returns the addresses of the servers that an entry of --join stands for. Of a name
-// with both IP families it omits one that is silent throughout, and has no more addresses than the other.
+// listSeedAddresses returns the addresses of the servers that an entry of --join stands for.
 func (s survey) listSeedAddresses(entry keyspace.Address) []keyspace.Address {
 	if answer, hasAnswered := s.answers[entry]; !hasAnswered || answer.Node.Address == entry {
 		return []keyspace.Address{entry}
 	}
-	families := groupByIPv6(s.expansions[entry])
+	return omitSilentFamily(s.expansions[entry], s.hasAnswered)
+}
+
+// omitSilentFamily returns a name's addresses without an IP family that is silent throughout, and has no more addresses than the other.
+func omitSilentFamily(addresses []keyspace.Address, hasAnswered func(keyspace.Address) bool) []keyspace.Address {
+	families := groupByIPv6(addresses)
 	for _, isIPv6 := range []bool{true, false} {
-		if len(families[isIPv6]) <= len(families[!isIPv6]) && !slices.ContainsFunc(families[isIPv6], s.hasAnswered) {
+		if len(families[isIPv6]) <= len(families[!isIPv6]) && !slices.ContainsFunc(families[isIPv6], hasAnswered) {
 			return families[!isIPv6]
 		}
 	}
-	return slices.Clone(s.expansions[entry])
+	return addresses
 }
 
 // groupByIPv6 returns the IPv6 addresses under true, and all others under false.

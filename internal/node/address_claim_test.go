@@ -122,3 +122,19 @@ func TestKnownBugSecondClusterWithMostlyNewAddressesKeepsServing(t *testing.T) {
 		c.requireRows()
 	})
 }
+
+// This test passes while the limit exists. The seed's answer equals the one that the other cluster's own gateways get.
+func TestKnownBugOnlySeedLeadsToAnotherClusterWhileItsOwnIsDown(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		original := c.getStatus().ClusterID
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.RunFor(time.Second)
+		c.moveToOtherCluster(c.servers[0])
+		status, err := c.getStatusThrough(c.seeds...)
+		require.NoError(t, err, "the limit is gone; update the README")
+		require.NotEqual(t, original, status.ClusterID)
+	})
+}

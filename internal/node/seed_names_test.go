@@ -109,3 +109,13 @@ func TestServerComparesItsClusterWithEveryAddressOfAName(t *testing.T) {
 		require.ErrorIs(t, c.servers[0].fatalErr, meta.ErrWrongCluster)
 	})
 }
+
+func TestServerJoinsThroughANameWithASilentIPFamily(t *testing.T) {
+	runSeeds(t, func(_ *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.names = nameTable{"all": append(slices.Clone(c.seeds), "server-3", "[::1]:7402", "[::2]:7402", "[::3]:7402", "[::4]:7402")}
+		c.seeds = []keyspace.Address{"all"}
+		c.addServers(1)
+		c.waitUntil(c.servers[3].node.CheckReady)
+	})
+}

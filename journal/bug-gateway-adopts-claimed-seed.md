@@ -1,0 +1,18 @@
+# A gateway adopted another cluster through a claimed seed
+
+**Found by** an independent check of the fixes to cluster identity and histories.
+
+**Symptom.** The only seed joined another cluster on a replaced disk. A restarted gateway answered "aborted" for 40 of 40 committed orders.
+
+**Cause.** The seed reported its first cluster's claim, but the selection read claims only to break a tie. `init`, `check-stop` and
+`declare-lost` applied no such rule, and took a foreign seed's cluster if the others were silent.
+
+**Fix.** A claimed seed counts against its own cluster (`checkSeeds`), for those commands too. A decommissioned seed reports a claim
+while another cluster's nodes join through it. A selection that rests on one server waits until that has run for 2.5 s, in which a claim arrives.
+
+**What remains.** A cluster without a metadata leader claims nothing. The only seed's answer then equals that of a correct `--join`.
+
+**Cost.** Up to 2.5 s at a start. No process starts through claimed addresses alone.
+
+**Tests.** In `internal/node`: `TestProcessesSelectNoClusterThroughAClaimedSeed`, `TestCommandsRefuseTheClusterOfAMinorityOfSeeds`, and
+`TestKnownBugOnlySeedLeadsToAnotherClusterWhileItsOwnIsDown` for what remains.
