@@ -30,43 +30,56 @@ func newScarceShape(itemCount, lineCount int) orderShape {
 	}
 }
 
-func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
+// unpaidSale is a sale of scarce items in which every hold expires, and 1% of the attempts are abandoned.
+type unpaidSale struct {
+	itemCount, maxLineCount, orderRate int
+	stock                              int64
+	maxDelay                           time.Duration
+}
+
+// runUnpaidSale requires every hold to expire in time, and returns the number of refused orders.
+func (o *overload) runUnpaidSale(test unpaidSale) int {
 	const seconds = 5
-	for name, test := range map[string]struct {
-		itemCount, maxLineCount, orderRate int
-		stock                              int64
-		maxDelay                           time.Duration
-	}{
+	o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: test.maxDelay})
+	o.scenario.abandonRate, o.holdTimeout = 0.01, time.Second
+	o.gateways[0] = &gateway{Host: o.AddHost("abandoning")}
+	o.startGateway(o.gateways[0])
+	o.RunFor(time.Second)
+	_, err := waitForResult(o.simulation, o.gateways[0].service.OpenCluster) // Holds expire only in an open cluster.
+	require.NoError(o.t, err)
+	o.createScarceItems(test.itemCount, test.stock)
+	stream := o.startStream(func(o *overload) []*jorvikv1.OrderLine {
+		return newScarceShape(test.itemCount, 1+o.Random().IntN(test.maxLineCount))(o)
+	}, seconds*test.orderRate, seconds*time.Second)
+	answered, refusedCount := stream.getLatencies(0, codes.OK), len(stream.getLatencies(0, codes.ResourceExhausted))
+	o.RunFor(3 * time.Second)
+	var longestDelay time.Duration
+	for _, stored := range callService(o, concatenatePages((*order.Service).ListOrders), &jorvikv1.ListOrdersRequest{PageSize: 5000}).Orders {
+		require.NotZero(o.t, stored.StateCommitTs, "order {%v} has not expired", stored)
+		longestDelay = max(longestDelay, keyspace.Timestamp(stored.StateCommitTs).Time().Sub(stored.ExpiresAt.AsTime()))
+	}
+	o.t.Logf("%d commits, %d refusals, p50 %v, p99 %v, expiry delay %v", stream.committedCount, refusedCount,
+		getPercentile(answered, 50), getPercentile(answered, 99), longestDelay)
+	require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
+	return refusedCount
+}
+
+func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
+	for name, test := range map[string]unpaidSale{
 		"carts":    {20, 10, 1000, 100, 2 * time.Millisecond},
 		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
-				o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: test.maxDelay})
-				o.scenario.abandonRate, o.holdTimeout = 0.01, time.Second
-				o.gateways[0] = &gateway{Host: o.AddHost("abandoning")}
-				o.startGateway(o.gateways[0])
-				o.RunFor(time.Second)
-				_, err := waitForResult(o.simulation, o.gateways[0].service.OpenCluster) // Holds expire only in an open cluster.
-				require.NoError(o.t, err)
-				o.createScarceItems(test.itemCount, test.stock)
-				stream := o.startStream(func(o *overload) []*jorvikv1.OrderLine {
-					return newScarceShape(test.itemCount, 1+o.Random().IntN(test.maxLineCount))(o)
-				}, seconds*test.orderRate, seconds*time.Second)
-				answered, refusedCount := stream.getLatencies(0, codes.OK), len(stream.getLatencies(0, codes.ResourceExhausted))
-				o.RunFor(3 * time.Second)
-				var longestDelay time.Duration
-				for _, stored := range callService(o, concatenatePages((*order.Service).ListOrders), &jorvikv1.ListOrdersRequest{PageSize: 5000}).Orders {
-					require.NotZero(o.t, stored.StateCommitTs, "order {%v} has not expired", stored)
-					longestDelay = max(longestDelay, keyspace.Timestamp(stored.StateCommitTs).Time().Sub(stored.ExpiresAt.AsTime()))
-				}
-				o.t.Logf("%d commits, %d refusals, p50 %v, p99 %v, expiry delay %v", stream.committedCount, refusedCount,
-					getPercentile(answered, 50), getPercentile(answered, 99), longestDelay)
-				require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
-				require.Zero(o.t, refusedCount, "refused orders")
-			})
+			runOverload(t, 3, 1, time.Microsecond, func(o *overload) { require.Zero(o.t, o.runUnpaidSale(test), "refused orders") })
 		})
 	}
+}
+
+// This test passes while the bug exists: an order is refused if returned units stay contended for seconds.
+func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		require.Positive(t, o.runUnpaidSale(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond}), "the bug is gone; update README.md and docs/guarantees.md")
+	})
 }
 
 func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
