@@ -12,8 +12,7 @@ silent learner, the directory, and every `--join` address that some membership l
 descriptors, for each seed of the empty server, and for the directory. A learner whose store is still opening counts as silent, because it
 reports only the membership of its registration. Declaring the replaced disk lifts nothing: its server already says as much.
 
-**Not chosen.** The command could also demand the learners when it names a silent voter. The operator would name them too, and with
-one of two voters missing it would then do the same.
+The first version let a command that names a silent voter skip the learners, which [lost orders too](bug-declared-decommissioned-voter-revives-old-copy.md).
 
 **Cost.** A disk that is replaced beside a dead server needs `declare-lost` of that server. Data shards recover after the metadata group, not with it.
 

@@ -14,4 +14,4 @@ orders. Then one is erased, and the other gets an old copy. The survey is the sa
 Only a voter whose process has run since before the forced entry can tell the two apart. That narrower rule was not built: it would save a flag after
 two disk faults within one round of replication, and add a special case to S27.
 
-**Test.** `TestAcceptedLossCopiesARetainedLog` requires the wait, and every commit after the command.
+**Tests.** `TestKnownBugUnreplicatedForcedEntryNeedsAnAcceptedLoss` shows it. `TestAcceptedLossCopiesARetainedLog` requires the wait, and every commit after the command.

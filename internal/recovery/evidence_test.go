@@ -147,3 +147,16 @@ func TestSpareIsNoDecommissionedServer(t *testing.T) {
 		assert.Equal(t, []keyspace.Address{replicaA.Address, active.Address}, keyspace.ListAddresses(plan.Force.Membership.Replicas))
 	}
 }
+
+// The named voter may have been decommissioned since the survivor's disk was copied.
+func TestDeclarationAwaitsASilentLearnerUnlessAVoterHasRejoined(t *testing.T) {
+	state := newState(dataShardID, replicaA, replicaB, learnerC)
+	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaD)}}
+	_, err := NewPlan(dataShardID, survey, newOperator(replicaB))
+	require.Equal(t, &SilenceError{Addresses: []keyspace.Address{learnerC.Address}}, err)
+	_, err = NewPlan(dataShardID, survey, newOperator(replicaB, learnerC))
+	require.NoError(t, err)
+	survey.Servers[0].Replicas[0].HasRejoined = true
+	_, err = NewPlan(dataShardID, survey, newOperator(replicaB))
+	require.NoError(t, err)
+}

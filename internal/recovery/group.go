@@ -159,10 +159,15 @@ func (g *group) mayBeObsolete() bool {
 	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isNamed(voter) })
 }
 
-// needsEveryMember reports whether the learners must answer too. They need not if the operator has named every missing
-// voter, and none of those servers answers. Naming a disk whose server reports its loss adds no evidence.
+// needsEveryMember reports whether the learners must answer too. They need not if the operator has named the one missing voter,
+// its server is silent, and another voter is known to be no old copy. Naming a disk whose server reports its loss adds no evidence.
 func (g *group) needsEveryMember() bool {
-	return g.mayBeObsolete() || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return g.survey.findServer(voter.Address) != nil })
+	if len(g.missing) == 0 || g.mayBeObsolete() {
+		return g.mayBeObsolete()
+	}
+	// Only a stop with Plan.Excused preserves HasRejoined for the second survey.
+	isCurrentVoter := func(m Member) bool { return !m.IsLearner && m.Report.HasRejoined }
+	return len(g.missing) > 1 || g.authority.AcceptsLoss || g.survey.findServer(g.missing[0].Address) != nil || !slices.ContainsFunc(g.members, isCurrentVoter)
 }
 
 // listSilentWitnesses returns the members and seeds that must answer, because they may know a newer membership.

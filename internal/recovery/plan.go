@@ -259,7 +259,10 @@ func (g *group) explainNoSurvivor() error {
 func (g *group) isComplete(survivor, source Member, candidates []Member) bool {
 	log, newest := source.Report.Log, g.survey.findNewestDescriptor(g.known.ID)
 	logged, _ := g.findCopiedDescriptor(survivor, source)
-	lacksCommit := func(m Member) bool { return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) }
+	// Only the history has the terms of the entries that log has truncated.
+	lacksCommit := func(m Member) bool {
+		return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) || source.Report.History.Excludes(m.Report.Commit)
+	}
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
 	return log.Contains(g.known.Entry) && logged.Epoch >= newest.Epoch && logged.Range.End <= newest.Range.End && !g.survey.hasChild(logged.Range) &&
 		!slices.ContainsFunc(slices.Concat(g.members, g.overruled), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.overruled), isNewer)

@@ -193,6 +193,9 @@ func (r *Rejoin) ObserveLog(log Log) {
 // MayCampaign reports whether the replica's log has all that it may have promised or has heard of.
 func (r *Rejoin) MayCampaign() bool { return r.Stage == StageRejoined && r.MissingCommit == EntryID{} }
 
+// HasRejoined reports whether this process has finished S15, so that its disk is no old copy. A Restart without an excuse forgets that.
+func (r *Rejoin) HasRejoined() bool { return r.Stage == StageRejoined || r.Excused.Voter != 0 }
+
 // MayVoteFor reports whether Raft may consider a candidate with the given last entry.
 func (r *Rejoin) MayVoteFor(lastEntry EntryID) bool {
 	return r.Stage == StageRejoined || r.Stage == StageBelowFloor && CompareEntries(lastEntry, r.Floor) >= 0

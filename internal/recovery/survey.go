@@ -107,6 +107,8 @@ type ReplicaReport struct {
 	IsDisputed bool `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
+	// HasRejoined is Rejoin.HasRejoined.
+	HasRejoined bool `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.

@@ -142,7 +142,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
 	attached := r.getEvidence()
-	report.History, report.IsDisputed = attached.history, attached.isDisputed
+	report.History, report.IsDisputed, report.HasRejoined = attached.history, attached.isDisputed, r.rejoin.HasRejoined()
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

@@ -204,6 +204,7 @@ type replicaView struct {
 	last, commit, known, truncated entryID
 	id, token, missingIndex        uint8
 	condition                      recovery.Condition
+	hasRejoined                    bool
 }
 
 func (m *model) getView(g *group, i int) replicaView {
@@ -215,6 +216,7 @@ func (m *model) getView(g *group, i int) replicaView {
 	if view.condition = recovery.ConditionDamaged; r.role > roleDamaged {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)
+		view.hasRejoined = m.rejoins[g.id][i].HasRejoined()
 		missing := m.rejoins[g.id][i].MissingCommit
 		view.condition, view.missingTerm, view.missingIndex = recovery.ConditionIntact, uint32(missing.Term), uint8(missing.Index)
 		if r.disk.isRetired {

@@ -100,6 +100,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	}
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		HasRejoined:    view.hasRejoined,
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
@@ -150,7 +151,7 @@ func (m *model) completeSurvey(r *run, isAtomic bool) {
 func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
 	next := *r
 	m.completeSurvey(&next, isAtomic)
-	plan, err := recovery.NewPlan(m.getShard(r.group), m.buildSurvey(&next), m.weakening.filterAuthority(r.getAuthority()))
+	plan, err := m.weakening.createPlan(recovery.NewPlan, m.getShard(r.group), m.buildSurvey(&next), r.getAuthority())
 	if err != nil {
 		return plan, err
 	}
@@ -219,7 +220,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	if m.weakening == acceptsRunningMembers {
 		confirm = recovery.NewPlan
 	}
-	plan, err := confirm(shard, second, m.weakening.filterAuthority(r.getAuthority()))
+	plan, err := m.weakening.createPlan(confirm, shard, second, r.getAuthority())
 	if err = m.weakening.filterPlan(&plan, err); err != nil {
 		return err
 	}

@@ -136,8 +136,19 @@ func (w weakening) filterDeparture(err error) error {
 
 func (w weakening) filterAuthority(authority recovery.Authority) recovery.Authority {
 	authority.IsOperator = authority.IsOperator || w == actsAsOperator
-	authority.AcceptsLoss = authority.AcceptsLoss || w == acceptsLossSilently || w == actsAsOperator || w == declaresMajority && authority.IsOperator
+	authority.AcceptsLoss = authority.AcceptsLoss || w == acceptsLossSilently || w == actsAsOperator
 	return authority
+}
+
+type planFunc func(keyspace.ShardID, *recovery.Survey, recovery.Authority) (recovery.Plan, error)
+
+func (w weakening) createPlan(create planFunc, shard keyspace.ShardID, survey *recovery.Survey, authority recovery.Authority) (recovery.Plan, error) {
+	plan, err := create(shard, survey, w.filterAuthority(authority))
+	if w == declaresMajority && errors.Is(err, recovery.ErrMajorityMissing) {
+		authority.AcceptsLoss = true
+		return create(shard, survey, authority)
+	}
+	return plan, err
 }
 
 func (w weakening) filterSurvey(survey *recovery.Survey) {

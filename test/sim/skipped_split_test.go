@@ -30,6 +30,17 @@ func (h *shardHistory) hasUncreatedVoter() bool {
 	return h.parent != nil && slices.ContainsFunc(h.newest.ListVoters(), func(voter keyspace.Replica) bool { return !h.openedReplicas[voter.ID] })
 }
 
+// countLostVoters returns the number of voters that have had a store, and are gone or corrupt on a faulty disk.
+func (o *operator) countLostVoters(shard *shardHistory) (lostCount int) {
+	for _, voter := range shard.newest.ListVoters() {
+		s := o.findServer(voter.Address)
+		if status, exists := s.findReplica(shard.newest.ID, voter.ID); shard.openedReplicas[voter.ID] && (!exists || status.IsCorrupt && s.isFaultyFor(shard)) {
+			lostCount++
+		}
+	}
+	return lostCount
+}
+
 // lacksOnlyUncreatedVoters reports whether some shards ask for --accept-loss, and each of
 // them because a voter has skipped its split, which the servers cannot tell from a lost disk.
 func (o *operator) lacksOnlyUncreatedVoters() (isFound bool) {
@@ -40,7 +51,7 @@ func (o *operator) lacksOnlyUncreatedVoters() (isFound bool) {
 		case o.isReportedAsIncomplete(shard.newest.ID):
 			return false
 		case !o.isReportedWithoutMajority(shard):
-		case !shard.hasUncreatedVoter() || downtime <= 2*restorationDelay:
+		case !shard.hasUncreatedVoter() || o.countLostVoters(shard) > 1 || downtime <= 2*restorationDelay:
 			return false
 		default:
 			isFound = true
