@@ -79,7 +79,7 @@ func (m *model) hasCompleteMembers(running serverSet, p property) bool {
 	})
 }
 
-// mayNeedOperator reports whether a group has two lost voters, or the survivor's
+// mayNeedOperator reports whether a group has two lost voters or an uncopyable log, or the survivor's
 // disk has lost the only copy of a forced membership that others have heard of.
 func (m *model) mayNeedOperator() bool {
 	return slices.ContainsFunc(m.getGroups(), func(g *group) bool {
@@ -95,8 +95,26 @@ func (m *model) mayNeedOperator() bool {
 				}
 			}
 		}
-		return lost.count() > 1 || !hasKnown
+		return lost.count() > 1 || !hasKnown || m.hasUncopyableLog(g, known)
 	})
+}
+
+// hasUncopyableLog reports a damaged voter whose log is newer than that of each intact voter, and has either truncated
+// entries that the voter lacks or its departure. R6 requires a wait: an intact voter may be an old copy that acknowledged that log.
+func (m *model) hasUncopyableLog(g *group, known entryID) bool {
+	for i := range m.get(known).voters.all() {
+		damaged := &g.replicas[i]
+		isUncopyable := damaged.role == roleDamaged && damaged.disk.truncated != 0
+		for j := range m.get(known).voters.all() {
+			if r := &g.replicas[j]; isUncopyable && r.isIntact() {
+				isUncopyable = m.isNewer(damaged.last, r.last) && (!m.hasEntry(r.last, damaged.disk.truncated) || !m.hasVoter(g, damaged.last, j))
+			}
+		}
+		if isUncopyable {
+			return true
+		}
+	}
+	return false
 }
 
 // isSettled reports whether the server is one of three or more voters that have all rejoined under one membership.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
 // A long walk found these steps. Two recoveries force different entries in one term, and a
@@ -13,4 +15,22 @@ func TestTruncatedLogHidesNoConflictingCommit(t *testing.T) {
 	taken, violated := c.replayTrace(noWeakening, c.loadTrace(t))
 	require.Greater(t, len(taken), 90, "the steps before the last recovery must be enabled")
 	require.Zero(t, violated)
+}
+
+// The damaged log of A ends with the removal of B, and has truncated an entry that C lacks.
+func TestUncopyableLogAwaitsACommandThatKeepsEveryCommit(t *testing.T) {
+	c := weakenedCase{"uncopyable_log", noWeakening, fourServers, safety | reachability}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	automatic := m.newRun(&m.groups[parentGroup], m.getServers(), false, 0)
+	_, err := m.planRun(&automatic, true)
+	require.ErrorIs(t, err, recovery.ErrCommitsMissing)
+	require.True(t, m.commitAll(m.getServers(), m.recoverByCommand))
 }
