@@ -11,6 +11,8 @@ and elected a leader with server 2. 40 of 40 committed orders resolved as "abort
 therefore knows that one of the two disks is faulty, but not which. It waits for the learners too (`recovery.NeedsLearners`), and a running one returns to S15 for that. A
 diverged learner never counts as a response. A recovery ends the wait if the learner is lost, damaged or declared.
 
+A first version returned to S15 at every report of that membership, and so never caught up. `TestServerResumedFromImage` showed that. Only a newer membership does it now.
+
 The model runs the new rule. The wait blocked the stored counterexamples of `never_mutes` and `asks_muted_voter`, and the search found new ones.
 
 **What remains.** If the copy has removed server 1, no learner is left to ask. The two disks then equal those of a group that has removed

@@ -65,12 +65,13 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
 		r.reportedHistory = e.history
 	}
+	isNewer := m.Epoch > r.membership.Epoch
 	if isRemoval && !isCurrent && !r.isCorrupt() && !r.log.hasEntry(m.Entry) {
 		r.exclude(m)
 	} else {
 		r.observeMembership(m)
 	}
-	if !isCurrent && r.node != nil && len(m.Replicas) > len(m.ListVoters()) && m.Epoch == r.membership.Epoch && recovery.NeedsLearners(r.id, r.summarizeLog(), m) {
+	if isNewer && !isCurrent && r.node != nil && len(m.Replicas) > len(m.ListVoters()) && recovery.NeedsLearners(r.id, r.summarizeLog(), m) {
 		r.restartRejoin()
 	}
 	return true
