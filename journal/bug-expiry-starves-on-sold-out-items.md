@@ -26,7 +26,7 @@ The first two rows were measured with a limit of 500 ms.
 **What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused.
 At 5,000 carts/s and a round trip of 6 ms that was 9% to 26% of the orders. With 10,000 carts/s and 2 ms it was none. With real processes on a machine
 loaded to three times its cores, holds were at most 1.8 s late, but 39% of 10,000 carts/s took over 5 s. A larger key window, more frequent checks
-and a longer lock timeout made no clear difference.
+and a longer lock timeout made no clear difference. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it.
 
 **Cost.** A retried decrement on a contended counter examines up to 1,024 locks.
 

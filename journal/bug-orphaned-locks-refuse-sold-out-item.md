@@ -17,6 +17,10 @@ Longer waits made more waiters retry under S9, each with a new limit of 3 s, whi
 **Failed.** Granting the deferred increments at fixed times of the wall clock. With 500 ms, before the other two changes, 65% were refused on a busy machine. With 750 ms
 and those changes it was 10% to 41%, probably because a boundary can fall just after the row has granted them by itself.
 
+**What remains.** The locks must drain within the deferral's second, which takes about two lock timeouts. With real processes, three runs on a machine loaded to
+twice its cores refused nothing. At over three times its cores, 10 of 12 runs refused 43% to 76% of the orders, while five runs without abandoned attempts refused none.
+Halving the lock timeout did not help there. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows this limit with carts.
+
 **Cost.** Behind a lock that cannot settle, a restock waits 1 s instead of one lock timeout. More orders wait at the shard instead of being refused.
 
 **Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.
