@@ -24,8 +24,9 @@ func (h *Host) getCondition() nodeCondition {
 	return nodeCondition{h.hasDiskFault.Load(), h.isDraining.Load(), h.hasApplyBacklog.Load()}
 }
 
-// HasDiskFault reports that the disk is slow, stalled, full or failing.
-func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() }
+// HasDiskFault reports that the disk is slow, stalled, full or failing, or has rejected a snapshot that a
+// replica still needs. The latter is no part of nodeCondition, because the node's other replicas work.
+func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() || h.hasFailedSnapshot.Load() }
 
 // checkDisk makes the leaders hand over while the disk is slow, stalled, full or failing.
 func (h *Host) checkDisk() {
@@ -41,7 +42,8 @@ func (h *Host) checkDisk() {
 		h.slowDiskTicks.Add(1)
 	}
 	hasFault := health.Err != nil || health.PendingAge > h.config.DiskStallTimeout || slowTicks > 0 ||
-		h.tickCount.Load() < h.storeFailureEndTick.Load() || slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot)
+		h.tickCount.Load() < h.storeFailureEndTick.Load()
+	h.hasFailedSnapshot.Store(slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot))
 	if h.hasDiskFault.Swap(hasFault) == hasFault {
 		return
 	}

@@ -41,8 +41,10 @@ type follower struct {
 	// unansweredCount is the number of heartbeats since the follower's last message.
 	unansweredCount int
 	snapshot        *outgoingSnapshot
-	// nextSnapshotTime spaces the snapshots for a node with a disk fault.
+	// nextSnapshotTime spaces the snapshots for a follower that keeps aborting them, or whose node has a disk fault.
 	nextSnapshotTime time.Duration
+	// abortedSnapshotCount is the number of transfers that the follower has aborted since it last completed one.
+	abortedSnapshotCount int
 }
 
 func (r *replica) findFollower(id keyspace.ReplicaID) *follower {

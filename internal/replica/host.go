@@ -37,6 +37,8 @@ type Host struct {
 	hasDiskFault    atomic.Bool
 	hasApplyBacklog atomic.Bool
 	isLogBacklogged atomic.Bool
+	// hasFailedSnapshot reports a replica that still needs a snapshot which the disk did not take.
+	hasFailedSnapshot atomic.Bool
 	// hasResumed reports that the process may come from a machine image. unstoppedCount
 	// counts the replicas that have yet to leave Raft for that reason (S29).
 	hasResumed     atomic.Bool

@@ -16,7 +16,7 @@ var errAwaitsPromotion = errors.New("lacks a voter until this node's replica has
 // node waits for. A shard that needs an operator precedes those that need only time.
 func (h *Host) CheckReadiness() error {
 	var firstErr error
-	if h.hasDiskFault.Load() {
+	if h.HasDiskFault() {
 		firstErr = errors.New("the disk is slow, stalled, full or failing")
 	}
 	for _, r := range h.listReplicas() {

@@ -16,7 +16,7 @@ const (
 	snapshotWindow = flow.MaxTransferWindow
 	// maxOutgoingSnapshots lets each transfer finish before the log outgrows it.
 	maxOutgoingSnapshots = 3
-	// snapshotRetryDelay separates two transfers to a follower whose node has a disk fault.
+	// snapshotRetryDelay separates two transfers to a follower that keeps aborting them, or whose node has a disk fault.
 	snapshotRetryDelay = 2 * time.Second
 )
 
@@ -85,6 +85,7 @@ func (r *replica) superviseSnapshot(f *follower) {
 			r.offerSnapshot(f)
 		}
 	case f.match >= s.index:
+		f.abortedSnapshotCount = 0
 		r.cancelSnapshot(f)
 	// Heartbeats are late on a saturated link, so silence alone does not discard the progress.
 	case r.isLost(f.Replica) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
@@ -105,8 +106,8 @@ func (r *replica) offerSnapshot(f *follower) {
 	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID) {
 		return
 	}
-	// Transfers that keep failing must leave the limiter's slots to the others.
-	if r.config.Runtime.Now() < f.nextSnapshotTime && r.getMemberCondition(f.Replica).hasDiskFault {
+	// Transfers that keep failing must leave the limiter's slots to the others. A restart explains one abort.
+	if r.config.Runtime.Now() < f.nextSnapshotTime && (f.abortedSnapshotCount > 1 || r.getMemberCondition(f.Replica).hasDiskFault) {
 		return
 	}
 	r.announceChildren(f.Replica)
@@ -206,6 +207,7 @@ func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshotAck) {
 	}
 	s := f.snapshot
 	if ack.isAborted {
+		f.abortedSnapshotCount++
 		pathSnapshotAbandoned.Record()
 		r.cancelSnapshot(f)
 		return

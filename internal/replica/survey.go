@@ -48,7 +48,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 	}
 	server := recovery.ServerReport{
 		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation,
-		HasDiskFault: h.hasDiskFault.Load(), HeldRanges: h.listHeldRangesLocked(),
+		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(),
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {
 		removed := h.tombstones[shard]

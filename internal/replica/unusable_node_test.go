@@ -107,6 +107,33 @@ func TestSnapshotWithoutSpaceIsADiskFault(t *testing.T) {
 	}
 }
 
+func TestFailedSnapshotLeavesTheNodeUsableInOtherGroups(t *testing.T) {
+	isFull, importCount := false, 0
+	c := newCluster(t, clusterOptions{tune: func(config *Config) {
+		config.Engine = importRefusingEngine{config.Engine, &isFull, &importCount}
+	}})
+	const childPosition = positionCount / 2
+	full := c.nodes[2]
+	c.splitShard(childPosition, firstShard+1)
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+	c.changeMemberAt(childPosition, Remove, full)
+	isFull = true
+	c.changeMemberAt(childPosition, AddLearner, full)
+	full.waitForDiskFault()
+
+	c.changeMember(Demote, full)
+	require.True(t, c.findFollowerStatus(0, full).IsLive)
+	c.changeMember(Promote, full)
+	c.RunFor(time.Second)
+	c.nodes[0].Kill()
+	c.RunFor(6 * time.Second)
+	c.write(0)
+	c.requireVoters(c.nodes[1], full)
+	require.True(t, full.host.HasDiskFault())
+	require.ErrorContains(t, full.host.CheckReadiness(), "disk")
+}
+
 // The first voter to evict the leader lacks an entry, and so loses its election.
 func TestEvictedLeaderDoesNotWinAfterAFailedEviction(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
