@@ -23,13 +23,16 @@ func indexNodes(nodes []placement.Node) nodeIndex {
 
 // findFault applies placement.Node.FindFault. A node that the index lacks does not answer.
 func (index nodeIndex) findFault(address keyspace.Address, voters []keyspace.Replica) string {
-	var voterNodes []*placement.Node
+	return cmp.Or(index[address], &placement.Node{}).FindFault(index.listNodes(voters))
+}
+
+func (index nodeIndex) listNodes(voters []keyspace.Replica) (voterNodes []*placement.Node) {
 	for _, voter := range voters {
 		if node := index[voter.Address]; node != nil {
 			voterNodes = append(voterNodes, node)
 		}
 	}
-	return cmp.Or(index[address], &placement.Node{}).FindFault(voterNodes)
+	return voterNodes
 }
 
 func (l *leader) describeNodes() []placement.Node {
@@ -56,7 +59,7 @@ func (l *leader) listDecommissionWaits(address keyspace.Address, nodes nodeIndex
 		if record := &l.state.Shards[i]; slices.Contains(keyspace.ListAddresses(record.Replicas), address) {
 			reason := "no leader"
 			if l.findLeadership(record) != nil {
-				reason = nodes.explainMove(record.Descriptor, address, l.executor.sent[record.ID].Step)
+				reason = nodes.explainMove(record.Descriptor, record.Leader, address, l.executor.sent[record.ID].Step)
 			}
 			shardsByReason[reason] = append(shardsByReason[reason], record.ID)
 		}
@@ -68,7 +71,7 @@ func (l *leader) listDecommissionWaits(address keyspace.Address, nodes nodeIndex
 }
 
 // explainMove says what the move of shard's member at source waits for.
-func (index nodeIndex) explainMove(shard keyspace.Descriptor, source keyspace.Address, lastStep placement.Step) string {
+func (index nodeIndex) explainMove(shard keyspace.Descriptor, leader, source keyspace.Address, lastStep placement.Step) string {
 	var reason string
 	for _, member := range shard.Replicas {
 		switch fault := index.findFault(member.Address, shard.ListVoters()); {
@@ -82,7 +85,8 @@ func (index nodeIndex) explainMove(shard keyspace.Descriptor, source keyspace.Ad
 	if reason != "" {
 		return reason
 	}
-	if lastStep.Epoch == shard.Epoch && lastStep.Address != "" {
+	// A leadership transfer keeps the epoch.
+	if lastStep.Epoch == shard.Epoch && lastStep.Leader == leader && lastStep.Address != "" {
 		return fmt.Sprintf("the leader at %s has yet to finish the step %s for %s", lastStep.Leader, stepNames[lastStep.Kind], lastStep.Address)
 	}
 	var faults []string
@@ -90,11 +94,10 @@ func (index nodeIndex) explainMove(shard keyspace.Descriptor, source keyspace.Ad
 		if node.IsDecommissioning || slices.Contains(keyspace.ListAddresses(shard.Replicas), address) {
 			continue
 		}
-		fault := index.findFault(address, shard.ListVoters())
-		if fault == "" {
+		if node.CanRepair(index.listNodes(shard.ListVoters())) {
 			return "queued behind other moves"
 		}
-		faults = append(faults, fmt.Sprintf("; %s %s", address, fault))
+		faults = append(faults, fmt.Sprintf("; %s %s", address, index.findFault(address, shard.ListVoters())))
 	}
 	slices.Sort(faults)
 	return "no other server can take a replica, so add or repair one" + strings.Join(faults, "")

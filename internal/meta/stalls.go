@@ -30,7 +30,7 @@ type stallDetector struct {
 }
 
 type shardProgress struct {
-	// additionCounts has the requests at epoch to add a learner on each node.
+	// additionCounts has the requests at epoch to add a learner on each node, since the last leadership transfer.
 	epoch          uint64
 	additionCounts map[keyspace.NodeID]int
 	learners       map[keyspace.ReplicaID]learnerProgress
@@ -64,6 +64,9 @@ func (d *stallDetector) recordStep(now, interval time.Duration, step replica.Cha
 	if step.Kind == replica.Promote {
 		shard.stallCount = 0
 	}
+	if step.Kind == replica.TransferLeadership {
+		clear(shard.additionCounts)
+	}
 	if step.Kind != replica.AddLearner {
 		return false
 	}
@@ -86,13 +89,14 @@ func (d *stallDetector) avoidNode(now, interval time.Duration, id keyspace.NodeI
 	d.nodes[id] = node
 }
 
-// markStalls sets Shard.Stalled and Node.StalledAt. It must run at least once per interval.
+// markStalls sets Shard.Stalled, Shard.StalledTargets and Node.StalledAt. It must run at least once per interval.
 func (d *stallDetector) markStalls(now, interval time.Duration, cluster placement.Cluster) {
 	nodes := indexNodes(cluster.Nodes)
 	for i := range cluster.Shards {
 		// Without a leader's report, nothing is known of the learners.
 		if shard := &cluster.Shards[i]; shard.Leader != "" {
 			d.markLearners(now, interval, shard, nodes)
+			shard.StalledTargets = d.getShard(shard.ID).listStalledTargets(shard.Epoch)
 		}
 	}
 	for i := range cluster.Nodes {
@@ -100,6 +104,16 @@ func (d *stallDetector) markStalls(now, interval time.Duration, cluster placemen
 			cluster.Nodes[i].StalledAt = stalls.stalledAt
 		}
 	}
+}
+
+func (p *shardProgress) listStalledTargets(epoch uint64) (targets []keyspace.NodeID) {
+	for id, count := range p.additionCounts {
+		if p.epoch == epoch && count > maxAdditionCount {
+			targets = append(targets, id)
+		}
+	}
+	slices.Sort(targets)
+	return targets
 }
 
 func (d *stallDetector) markLearners(now, interval time.Duration, shard *placement.Shard, nodes nodeIndex) {

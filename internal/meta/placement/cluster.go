@@ -98,6 +98,8 @@ type Shard struct {
 	Lost, Lagging []keyspace.ReplicaID
 	// Stalled are the lagging learners that are not expected to catch up.
 	Stalled []keyspace.ReplicaID
+	// StalledTargets are the nodes on which the leader has repeatedly failed to add a learner.
+	StalledTargets []keyspace.NodeID
 	// IsChanging reports a step that has been sent and has not shown its effect.
 	IsChanging bool
 }

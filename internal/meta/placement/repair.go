@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/replica"
@@ -20,7 +21,7 @@ func (p *planner) planRepair(shard *shardState) {
 	var spare *nodeState
 	isUnderReplicated := len(retained) < shard.expectedVoterCount
 	if isUnderReplicated {
-		spare = p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && shard.canUse(node) })
+		spare = p.chooseSpare(shard, retained)
 	}
 	if p.planLearners(shard, spare != nil || !isUnderReplicated) {
 		return
@@ -30,7 +31,9 @@ func (p *planner) planRepair(shard *shardState) {
 		removed := chooseRemoval(shard, shard.voters)
 		p.addStep(shard, replica.Remove, removed.NodeID, removed.Address)
 	case spare != nil:
-		if spare.learnerCount < maxLearnersPerNode {
+		if successor, isNeeded := shard.chooseRepairLeader(spare); isNeeded {
+			p.addStep(shard, replica.TransferLeadership, successor.NodeID, successor.Address)
+		} else if spare.learnerCount < maxLearnersPerNode {
 			p.addLearner(shard, spare)
 		}
 	case p.NeedsDemotions && len(shard.voters) >= ReplicationFactor:
@@ -40,6 +43,33 @@ func (p *planner) planRepair(shard *shardState) {
 			p.addStep(shard, replica.Demote, demoted.NodeID, demoted.Address)
 		}
 	}
+}
+
+// chooseSpare returns a node with a broken link to a voter only if no other node is usable.
+func (p *planner) chooseSpare(shard *shardState, retained []member) *nodeState {
+	if spare := p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && shard.canUse(node) }); spare != nil {
+		return spare
+	}
+	return p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && node.CanRepair(shard.voterNodes) })
+}
+
+// chooseRepairLeader returns the voter that should take over from a leader that cannot add a
+// learner on spare. The voters take turns, in the order of their IDs.
+func (s *shardState) chooseRepairLeader(spare *nodeState) (successor member, isNeeded bool) {
+	index := slices.IndexFunc(s.voters, func(m member) bool { return m.Address == s.Leader })
+	if index < 0 || s.voters[index].node.hasLinkTo(&spare.Node) && !slices.Contains(s.StalledTargets, spare.ID) {
+		return member{}, false
+	}
+	leaderID := s.voters[index].ID
+	candidates := slices.DeleteFunc(slices.Clone(s.voters), func(m member) bool {
+		return m.ID == leaderID || m.isLagging || !m.node.canLeadRepair(s.voterNodes, &spare.Node)
+	})
+	if len(candidates) == 0 {
+		return member{}, false
+	}
+	return slices.MinFunc(candidates, func(a, b member) int {
+		return cmp.Or(compareBools(a.node.IsOnProbation, b.node.IsOnProbation), compareBools(a.ID < leaderID, b.ID < leaderID), cmp.Compare(a.ID, b.ID))
+	}), true
 }
 
 // planLearners promotes or removes a learner, and reports whether the shard must

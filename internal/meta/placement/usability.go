@@ -16,11 +16,30 @@ func (n *Node) FindFault(voterNodes []*Node) string {
 		return "has a full or faulty disk"
 	}
 	for _, other := range voterNodes {
-		if other.Health >= Live && (slices.Contains(n.SilentPeers, other.Address) || slices.Contains(other.SilentPeers, n.Address)) {
+		if other.isStaying() && !n.hasLinkTo(other) {
 			return fmt.Sprintf("has no working link to %s", other.Address)
 		}
 	}
 	return ""
+}
+
+// CanRepair reports whether the node will do as a repair's last resort. It may lack links to
+// some voters, provided that one which stays reaches every member, and so can lead.
+func (n *Node) CanRepair(voterNodes []*Node) bool {
+	return n.FindFault(voterNodes) == "" || n.FindFault(nil) == "" && slices.ContainsFunc(voterNodes, func(voter *Node) bool {
+		return voter.canLeadRepair(voterNodes, n)
+	})
+}
+
+func (n *Node) canLeadRepair(voterNodes []*Node, spare *Node) bool {
+	return n.isStaying() && n.FindFault(voterNodes) == "" && n.hasLinkTo(spare)
+}
+
+func (n *Node) isStaying() bool { return n.Health >= Live && !n.IsDecommissioning }
+
+// hasLinkTo is also true of nodes that share no shard, and so know nothing of their link.
+func (n *Node) hasLinkTo(other *Node) bool {
+	return !slices.Contains(n.SilentPeers, other.Address) && !slices.Contains(other.SilentPeers, n.Address)
 }
 
 func (s *shardState) canUse(node *nodeState) bool { return node.FindFault(s.voterNodes) == "" }
