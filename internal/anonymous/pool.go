@@ -3,17 +3,25 @@ package anonymous
 
 import (
 	"container/list"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
-// maxUsualCost is above the cost of a connection with one handshake and one request.
-const maxUsualCost = 256 << 10
+const (
+	// maxUsualCost is above the cost of a connection with one handshake and one request.
+	maxUsualCost = 256 << 10
+	// A group with more than 1/dominantShare of the pool's cost is evicted from first, whatever its age.
+	dominantShare = 4
+	// maxCandidateCount bounds the groups that one eviction compares.
+	maxCandidateCount = 256
+)
 
 // Pool closes connections while their costs exceed its capacity. Refusing new ones instead would let
-// stalled peers lock out those that can authenticate. It closes the oldest connection of the costliest group,
-// so a flood displaces its own source's connections, and costly connections displace each other.
+// stalled peers lock out those that can authenticate. It closes the oldest connection of a group (selectGroup),
+// so a flood displaces its own connections, from however many sources it comes.
 // The zero value needs GetCapacity. It is safe for concurrent use.
 type Pool struct {
 	// GetCapacity returns bytes. Call Trim if its result may have fallen.
@@ -22,6 +30,8 @@ type Pool struct {
 	mutex  sync.Mutex
 	cost   int64
 	groups map[groupKey]*group
+	// costliest is nil or in groups. A costlier group replaces it when that one is charged or compared.
+	costliest *group
 }
 
 type groupKey struct {
@@ -40,6 +50,8 @@ type Entry struct {
 	evict func()
 	key   groupKey
 	cost  int64
+	// insertedAt is when the entry joined its group.
+	insertedAt time.Time
 	// element is nil once the entry has left the pool.
 	element *list.Element
 }
@@ -72,6 +84,7 @@ func (e *Entry) Charge(growth int64) {
 		e.cost += growth
 		p.groups[e.key].cost += growth
 		p.cost += growth
+		p.updateCostliest(p.groups[e.key])
 	default:
 		p.removeEntry(e)
 		e.cost, e.key.isCostly = e.cost+growth, isCostly
@@ -105,16 +118,42 @@ func (p *Pool) takeExcessEntry() *Entry {
 	if len(p.groups) == 0 || p.cost <= p.GetCapacity() {
 		return nil
 	}
-	var costliest *group
-	for _, candidate := range p.groups {
-		if costliest == nil || candidate.cost > costliest.cost {
-			costliest = candidate
-		}
-	}
-	oldest := costliest.entries.Front().Value.(*Entry)
+	oldest := p.selectGroup().getOldestEntry()
 	p.removeEntry(oldest)
 	return oldest
 }
+
+// selectGroup returns a dominant group, or else the one with the highest score in a random sample.
+func (p *Pool) selectGroup() (selected *group) {
+	now, maxScore, candidateCount := time.Now(), 0.0, 0
+	for _, candidate := range p.groups {
+		p.updateCostliest(candidate)
+		if score := candidate.computeScore(now); selected == nil || score > maxScore {
+			selected, maxScore = candidate, score
+		}
+		if candidateCount++; candidateCount == maxCandidateCount {
+			break
+		}
+	}
+	if p.costliest.cost > p.cost/dominantShare {
+		return p.costliest
+	}
+	return selected
+}
+
+func (p *Pool) updateCostliest(g *group) {
+	if p.costliest == nil || g.cost > p.costliest.cost {
+		p.costliest = g
+	}
+}
+
+// computeScore multiplies age, mean cost and the square root of the connection count. By cost alone, a peer
+// that sends its handshake would lose to every silent one. The root spares a balancer's concurrent handshakes.
+func (g *group) computeScore(now time.Time) float64 {
+	return now.Sub(g.getOldestEntry().insertedAt).Seconds() * float64(g.cost) / math.Sqrt(float64(g.entries.Len()))
+}
+
+func (g *group) getOldestEntry() *Entry { return g.entries.Front().Value.(*Entry) }
 
 func (p *Pool) insertEntry(e *Entry) {
 	if p.groups == nil {
@@ -124,9 +163,10 @@ func (p *Pool) insertEntry(e *Entry) {
 		p.groups[e.key] = new(group)
 	}
 	g := p.groups[e.key]
-	e.element = g.entries.PushBack(e)
+	e.element, e.insertedAt = g.entries.PushBack(e), time.Now()
 	g.cost += e.cost
 	p.cost += e.cost
+	p.updateCostliest(g)
 }
 
 func (p *Pool) removeEntry(e *Entry) {
@@ -137,5 +177,8 @@ func (p *Pool) removeEntry(e *Entry) {
 	p.cost -= e.cost
 	if g.entries.Len() == 0 {
 		delete(p.groups, e.key)
+		if p.costliest == g {
+			p.costliest = nil
+		}
 	}
 }

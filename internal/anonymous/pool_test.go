@@ -3,7 +3,10 @@ package anonymous
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,6 +35,42 @@ func TestFloodDisplacesTheOldestConnectionsOfItsOwnSource(t *testing.T) {
 			p.addConnection(fmt.Sprint(index), floodIPs[index%len(floodIPs)], 9)
 		}
 		require.Equal(t, []string{"0", "1"}, p.evicted)
+	}
+}
+
+func TestFloodFromManySourcesSparesHandshakesInProgress(t *testing.T) {
+	const capacity, baseCost, handshakeCost, floodInterval = 32 << 20, 24 << 10, 8 << 10, 500 * time.Microsecond
+	for _, test := range []struct {
+		sourceCount, handshakeCount int
+		floodCost                   int64
+		handshakeDuration           time.Duration
+	}{
+		{1, 100, baseCost, 2 * time.Second},
+		{10, 1, baseCost, 2 * time.Second},
+		{60_000, 1, baseCost, 400 * time.Millisecond},
+		{60_000, 50, baseCost, 50 * time.Millisecond},
+		{60_000, 1, maxUsualCost, 400 * time.Millisecond},
+		{60_000, 1, 4 * maxUsualCost, 400 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, floodCount := newTestPool(capacity), 0
+			runFlood := func(duration time.Duration) {
+				for range duration / floodInterval {
+					source := floodCount % test.sourceCount
+					p.addConnection("flood", fmt.Sprintf("10.0.%d.%d", source/256, source%256), baseCost).Charge(test.floodCost - baseCost)
+					floodCount++
+					time.Sleep(floodInterval)
+				}
+			}
+			runFlood(time.Second)
+			require.NotEmpty(t, p.evicted)
+			for range test.handshakeCount {
+				p.addConnection("member", "192.0.2.1", baseCost).Charge(handshakeCost)
+			}
+			runFlood(test.handshakeDuration)
+			require.False(t, slices.Contains(p.evicted, "member"), "%+v", test)
+			require.LessOrEqual(t, p.cost, p.capacity)
+		})
 	}
 }
 
