@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -26,8 +25,8 @@ const writerShare = 4
 // tokenCheckInterval is how often an idle stream checks whether its token has been revoked.
 const tokenCheckInterval = time.Second
 
-func (g *Gateway) classifyCaller(authorization []string) callerClass {
-	switch role := g.config.Authenticator.GetRole(cmp.Or(authorization...)); {
+func classifyRole(role security.Role) callerClass {
+	switch {
 	case role >= security.RoleOrder:
 		return classWriter
 	case role >= security.RoleStock:

@@ -147,6 +147,7 @@ func Start(config Config) *Gateway {
 	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.accountForRequests(g.newHTTPHandler()),
 		process.HTTPHooks{OnState: finishHTTP1Request, WrapHTTP2: g.newHTTP2Input}, config.Logger)
 	g.goroutines.Go(g.runPeriodicTasks)
+	g.goroutines.Go(func() { g.applyRevocations(listener, g.httpListener) })
 	g.goroutines.Go(g.probeCluster)
 	return g
 }

@@ -92,7 +92,7 @@ func (c *grpcCall) open(isPlacement bool) error {
 	c.transport = grpc.ServerTransportStreamFromContext(ctx).(transportStream)
 	c.connection = getConnection(client.LocalAddr)
 	if c.gateway.config.Authenticator.IsEnabled() {
-		c.memory.payer = c.connection.admitCaller(c.gateway.classifyCaller(metadata.ValueFromIncomingContext(ctx, authorizationKey)))
+		c.memory.payer = c.connection.admitCaller(c.gateway.config.Authenticator, metadata.ValueFromIncomingContext(ctx, authorizationKey))
 	}
 	if isPlacement && c.memory.class == classWriter {
 		c.memory.traffic = c.gateway.traffic

@@ -66,7 +66,7 @@ func (h *httpRequest) releaseAll() {
 func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	connection, fixedCost := h.connection, estimateHTTPCallCost(r)
 	isOnlyRequest := connection.beginHTTPRequest() == 1
-	h.payer = connection.admitCaller(h.gateway.classifyCaller(r.Header["Authorization"]))
+	h.payer = connection.admitCaller(h.gateway.config.Authenticator, r.Header["Authorization"])
 	if connection.isHealthOnly.Load() || h.anonymousEntry != nil && connection.anonymousInputSize.Load() > maxAnonymousHTTPInput {
 		w.Header().Set("Connection", "close")
 	}

@@ -10,11 +10,12 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/anonymous"
 	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/security"
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
 const (
-	// A connection above the limit lasts for healthOnlyTimeout, or until healthOnlyCount newer ones are open.
+	// A connection above the limit lasts for healthOnlyTimeout, or less while more than healthOnlyCount are open.
 	healthOnlyCount   = 128
 	healthOnlyTimeout = 5 * time.Second
 	// After it has refused a gRPC call, it lasts only for refusalFlushTimeout.
@@ -48,11 +49,13 @@ type limitedListener struct {
 	anonymous *anonymous.Pool
 	// openCount excludes the connections of healthOnly and of anonymous.
 	openCount  atomic.Int64
-	healthOnly process.RecentConnections
+	healthOnly anonymous.Pool // Each connection costs 1.
+	// authenticated has a *limitedConnection as a key for each open connection that has tokens.
+	authenticated sync.Map
 }
 
 func newLimitedListener(listener net.Listener, memory *memoryPool, limit int64, isGRPC bool) *limitedListener {
-	return &limitedListener{Listener: listener, memory: memory, limit: limit, isGRPC: isGRPC, healthOnly: process.RecentConnections{Limit: healthOnlyCount}}
+	return &limitedListener{Listener: listener, memory: memory, limit: limit, isGRPC: isGRPC, healthOnly: anonymous.Pool{GetCapacity: func() int64 { return healthOnlyCount }}}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -72,12 +75,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		c.takeSlotLocked(classWriter)
 		return c, nil
 	}
-	c.class.Store(int32(classPublic))
-	c.anonymousEntry = l.anonymous.Add(socket.RemoteAddr(), anonymousConnectionCost, func() {
-		evictedAnonymousConnections.Inc()
-		c.account.evict()
-	})
-	c.input.anonymousEntry = c.anonymousEntry
+	c.tokens = map[security.TokenID]struct{}{}
+	c.makeAnonymousLocked()
 	return c, nil
 }
 
@@ -108,7 +107,7 @@ type limitedConnection struct {
 
 	// class is a callerClass. While it is classPublic, anonymousEntry pays for the connection.
 	class              atomic.Int32
-	anonymousEntry     *anonymous.Entry
+	anonymousEntry     atomic.Pointer[anonymousEntry]
 	anonymousInputSize atomic.Int64
 
 	httpRequestCount, healthCallCount atomic.Int64
@@ -121,6 +120,9 @@ type limitedConnection struct {
 
 	mutex                     sync.Mutex
 	isClosed, hasBlockedInput bool
+	healthOnlyEntry           *anonymous.Entry
+	// tokens has those of the connection's calls, until they are revoked.
+	tokens map[security.TokenID]struct{}
 }
 
 // restrictToHealthChecks needs c.mutex.
@@ -131,8 +133,10 @@ func (c *limitedConnection) restrictToHealthChecks() {
 	refusedConnections.Inc()
 	c.expiry = time.AfterFunc(healthOnlyTimeout, c.account.evict)
 	c.isHealthOnly.Store(true)
-	c.listener.openCount.Add(-1)
-	c.listener.healthOnly.Add(c.Conn)
+	if c.getAnonymousEntry() == nil {
+		c.listener.openCount.Add(-1)
+	}
+	c.healthOnlyEntry = c.listener.healthOnly.Add(c.RemoteAddr(), 1, c.account.evict)
 }
 
 // connectionAddress leads from a call to its connection, which neither server exposes otherwise.
@@ -149,8 +153,8 @@ func getConnection(localAddress net.Addr) *limitedConnection {
 
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if c.getAnonymousEntry() != nil {
-		c.chargeAnonymousInput(int64(count))
+	if entry := c.getAnonymousEntry(); entry != nil {
+		c.chargeAnonymousInput(entry, int64(count))
 	}
 	if c.listener.isGRPC {
 		c.waitForBlockedWrite(count)
@@ -245,13 +249,15 @@ func (c *limitedConnection) Close() error {
 		c.account.close()
 		c.buffers.release()
 		c.input.release()
+		c.listener.authenticated.Delete(c)
 		if entry := c.getAnonymousEntry(); entry != nil {
 			entry.Remove()
-		} else if c.isHealthOnly.Load() {
-			c.expiry.Stop()
-			c.listener.healthOnly.Remove(c.Conn)
-		} else {
+		} else if !c.isHealthOnly.Load() {
 			c.listener.openCount.Add(-1)
+		}
+		if c.isHealthOnly.Load() {
+			c.expiry.Stop()
+			c.healthOnlyEntry.Remove()
 		}
 	}
 	return c.Conn.Close()

@@ -12,8 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/jorvik-market/jorvik/internal/anonymous"
 )
 
 const (
@@ -151,7 +149,7 @@ func (a *account) countWaitingBytes(lastStart int64) (size int64) {
 type payer struct {
 	class callerClass
 	// anonymousEntry, unless it is nil, is charged in place of the account and the pool.
-	anonymousEntry *anonymous.Entry
+	anonymousEntry *anonymousEntry
 }
 
 // reservation is the memory of one connection, call, message or reply. It starts empty.
@@ -169,9 +167,13 @@ type reservation struct {
 
 // tryResize always succeeds if size is no larger than before.
 func (r *reservation) tryResize(size int64) bool {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	return r.tryResizeLocked(size)
+}
+
+func (r *reservation) tryResizeLocked(size int64) bool {
 	a, pool := r.account, r.account.pool
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	growth := size - r.size
 	if growth <= 0 {
 		r.addLocked(growth)
@@ -184,8 +186,11 @@ func (r *reservation) tryResize(size int64) bool {
 		return true
 	}
 	if r.anonymousEntry != nil {
-		r.addLocked(growth)
-		return true
+		isGranted := r.anonymousEntry.tryReserveLocked(growth)
+		if isGranted {
+			r.size = size
+		}
+		return isGranted
 	}
 	// Such a denial evicts nobody.
 	if r.class == classPublic && pool.classBytes[classPublic].Load()+growth > pool.capacity/publicShare {
@@ -345,7 +350,7 @@ func (r *reservation) addLocked(growth int64) {
 	}
 	r.size += growth
 	if r.anonymousEntry != nil {
-		r.anonymousEntry.Charge(growth)
+		r.anonymousEntry.addReservedLocked(growth)
 		return
 	}
 	r.account.heldBytes += growth

@@ -60,7 +60,7 @@ func (a *Authenticator) Authorize(header string, required Role) error {
 	if !a.IsEnabled() {
 		return nil
 	}
-	record := a.findToken(header)
+	_, record := a.findToken(header)
 	if record.role == 0 {
 		return ErrUnauthenticated
 	}
@@ -70,20 +70,31 @@ func (a *Authenticator) Authorize(header string, required Role) error {
 	return nil
 }
 
-// GetRole returns the role of the token in an Authorization header, or 0 if it has no valid one.
-func (a *Authenticator) GetRole(header string) Role {
+// TokenID identifies a token without revealing it.
+type TokenID tokenHash
+
+// IdentifyToken returns the token in an Authorization header and its role, which is 0 unless the token is valid.
+func (a *Authenticator) IdentifyToken(header string) (TokenID, Role) {
 	if !a.IsEnabled() {
-		return RoleAdmin
+		return TokenID{}, RoleAdmin
 	}
-	return a.findToken(header).role
+	id, record := a.findToken(header)
+	return id, record.role
 }
 
-func (a *Authenticator) findToken(header string) tokenRecord {
+// SnapshotRoles returns a lookup of the tokens' present roles that never waits for the file. It needs IsEnabled.
+func (a *Authenticator) SnapshotRoles() func(TokenID) Role {
+	table := a.source.getTokens()
+	return func(id TokenID) Role { return table[tokenHash(id)].role }
+}
+
+func (a *Authenticator) findToken(header string) (TokenID, tokenRecord) {
 	table, token := a.source.getTokens(), parseAuthorization(header)
 	if token == "" {
-		return tokenRecord{}
+		return TokenID{}, tokenRecord{}
 	}
-	return table[sha256.Sum256([]byte(token))]
+	hash := sha256.Sum256([]byte(token))
+	return hash, table[hash]
 }
 
 func parseAuthorization(header string) (token string) {
