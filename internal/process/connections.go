@@ -1,41 +1,84 @@
 package process
 
 import (
-	"container/list"
+	"context"
+	"crypto/tls"
+	"log/slog"
 	"net"
-	"sync"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/anonymous"
 )
 
-// RecentConnections keeps the newest connections open. Refusing new ones instead would let
-// stalled clients lock out the health checks. The zero value needs a Limit.
-type RecentConnections struct {
-	Limit    int
-	mutex    sync.Mutex
-	open     list.List
-	elements map[net.Conn]*list.Element
+const (
+	// monitoringConnectionCost is the most that a header or an unread scrape holds.
+	monitoringConnectionCost = 1 * MiB
+	// A connection's cost grows from silentConnectionCost to that, with each byte and each request.
+	silentConnectionCost, inputByteCost, healthCheckCost = 64 << 10, 40, 48 << 10
+
+	minMonitoringConnectionCount, maxMonitoringConnectionCount = 16, 1024
+)
+
+type monitoringConnectionKey struct{}
+
+// ServeMonitoringHTTP is ServeHTTP for the routes of NewMux alone, within a sixteenth of budget.
+func ServeMonitoringHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, budget ByteSize, logger *slog.Logger) *http.Server {
+	server := newServer(tlsConfig, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		cost := int64(monitoringConnectionCost)
+		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
+			cost = healthCheckCost
+		}
+		r.Context().Value(monitoringConnectionKey{}).(*monitoringConnection).addCost(cost)
+		handler.ServeHTTP(w, r)
+	}), logger)
+	server.MaxHeaderBytes, server.HTTP2.MaxConcurrentStreams = 8<<10, 2
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		if secured, isTLS := connection.(*tls.Conn); isTLS {
+			connection = secured.NetConn()
+		}
+		return context.WithValue(ctx, monitoringConnectionKey{}, connection)
+	}
+	capacity := min(max(budget/16, minMonitoringConnectionCount*monitoringConnectionCost), maxMonitoringConnectionCount*monitoringConnectionCost)
+	return startServer(server, monitoringListener{listener, &anonymous.Pool{GetCapacity: func() int64 { return int64(capacity) }}}, logger)
 }
 
-// Add closes the oldest connection if more than Limit are open.
-func (r *RecentConnections) Add(connection net.Conn) {
-	r.mutex.Lock()
-	if r.elements == nil {
-		r.elements = map[net.Conn]*list.Element{}
-	}
-	r.elements[connection] = r.open.PushBack(connection)
-	oldest, isOverLimit := r.open.Front().Value.(net.Conn), r.open.Len() > r.Limit
-	r.mutex.Unlock()
-	if isOverLimit {
-		r.Remove(oldest)
-		_ = oldest.Close() // It may have been closed meanwhile.
-	}
+// monitoringListener charges its connections to pool until they are closed.
+type monitoringListener struct {
+	net.Listener
+	pool *anonymous.Pool
 }
 
-// Remove forgets a connection that has been closed. It may be called repeatedly.
-func (r *RecentConnections) Remove(connection net.Conn) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if element := r.elements[connection]; element != nil {
-		r.open.Remove(element)
-		delete(r.elements, connection)
+func (l monitoringListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	cost := max(silentConnectionCost, l.pool.GetCapacity()/maxMonitoringConnectionCount)
+	c := &monitoringConnection{Conn: socket, entry: l.pool.Add(socket.RemoteAddr(), cost, func() { _ = socket.Close() })}
+	c.uncappedCost.Store(cost)
+	return c, nil
+}
+
+type monitoringConnection struct {
+	net.Conn
+	entry        *anonymous.Entry
+	uncappedCost atomic.Int64
+}
+
+func (c *monitoringConnection) addCost(growth int64) {
+	const maxCost = int64(monitoringConnectionCost)
+	cost := c.uncappedCost.Add(growth)
+	c.entry.Charge(min(cost, maxCost) - min(cost-growth, maxCost))
+}
+
+func (c *monitoringConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.addCost(inputByteCost * int64(count))
+	return count, err
+}
+
+func (c *monitoringConnection) Close() error {
+	c.entry.Remove()
+	return c.Conn.Close()
 }

@@ -29,8 +29,6 @@ const (
 	maxHTTP1HeaderSize = 4 << 20
 	// maxScrapeRate keeps /metrics to about a tenth of a core.
 	maxScrapeRate = 50
-	// monitoringConnectionCost is the most that a header or an unread scrape holds.
-	monitoringConnectionCost = 1 * MiB
 )
 
 // Check is one condition of readiness. Run must return promptly.
@@ -137,26 +135,6 @@ func configureHTTP2(server, settings *http.Server, wrap func(*tls.Conn) net.Conn
 	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, connection *tls.Conn, handler http.Handler) {
 		http2Server.ServeConn(wrap(connection), &http2.ServeConnOpts{BaseConfig: settings, Handler: handler})
 	}
-}
-
-// ServeMonitoringHTTP is ServeHTTP for the routes of NewMux alone, within a sixteenth of budget.
-func ServeMonitoringHTTP(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, budget ByteSize, logger *slog.Logger) *http.Server {
-	const minConnectionCount, maxConnectionCount = 16, 1024
-	connections := RecentConnections{Limit: int(min(max(budget/16/monitoringConnectionCost, minConnectionCount), maxConnectionCount))}
-	server := newServer(tlsConfig, handler, logger)
-	server.MaxHeaderBytes, server.HTTP2.MaxConcurrentStreams = 8<<10, 2
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if secured, isTLS := connection.(*tls.Conn); isTLS {
-			connection = secured.NetConn() // Closing the TLS layer would wait for a stalled client.
-		}
-		switch state {
-		case http.StateNew:
-			connections.Add(connection)
-		case http.StateClosed:
-			connections.Remove(connection)
-		}
-	}
-	return startServer(server, listener, logger)
 }
 
 func newServer(tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {
