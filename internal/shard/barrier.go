@@ -35,6 +35,8 @@ type barrier struct {
 	inFlightCount  int
 	unappliedBytes int
 	flushedAt      time.Duration
+	// appliedLockSequence is the Sequence of the last lock that has applied.
+	appliedLockSequence uint64
 	// nodeCommandRate is the result of the last Service.countCommands.
 	nodeCommandRate int
 	sampler         metrics.Sampler
@@ -50,6 +52,8 @@ type round struct {
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
+	// lockSequence is the Sequence of the last lock that was granted before the round ended.
+	lockSequence uint64
 	// loadDeadline is maxLoadWait after a caller began to wait for the round.
 	loadDeadline time.Duration
 	// isUrgent is set if a caller waits for one of the replies.
@@ -113,7 +117,7 @@ func (l *leader) flush() {
 	}
 	l.sampledArrivals = l.sampledArrivals[:0]
 	closed := l.open
-	closed.startedAt = l.now
+	closed.startedAt, closed.lockSequence = l.now, l.evaluator.LockSequence()
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
 	l.inFlightCount++
 	l.flushedAt = l.now
@@ -137,6 +141,7 @@ func (l *leader) finishProposal(entrySize int) {
 	l.proposed[0] = round{}
 	l.proposed = l.proposed[1:]
 	l.unappliedBytes -= entrySize
+	l.appliedLockSequence = applied.lockSequence
 	l.release(applied)
 	l.evaluator.FinishEntry()
 }

@@ -183,19 +183,30 @@ func TestCheckIsAnsweredOnlyWithAQuorum(t *testing.T) {
 
 // A recovery starts from a lock that may not be replicated yet. The next leader's classic lock
 // of that attempt has no min_commit_ts, so the recovery's timestamp may be below its reads.
-func TestRecoveryResultEndsWithTheLeadershipThatSawTheLock(t *testing.T) {
+func TestRecoveryStartsOnlyOnceThePrimaryLockHasApplied(t *testing.T) {
 	h := newHarness(t, 5)
 	h.isQuorumLost = true
 	h.send(newFastPrimary(10))
 	h.send(newCommand(kv.OpRollbackPrimary, couponKey, 10))
+	h.RunFor(10 * time.Second)
+	require.Empty(t, h.resolutions)
+	h.restoreQuorum()
+	h.waitForResolution(10)
+}
+
+func TestRecoveryResultEndsWithTheLeadershipThatSawTheLock(t *testing.T) {
+	h := newHarness(t, 5)
+	h.requireLock(10, newFastPrimary(10))
+	h.send(newCommand(kv.OpRollbackPrimary, couponKey, 10))
 	recovery := h.waitForResolution(10)
 
-	h.isOracleSilent = true
 	h.changeLeader()
-	h.requireLock(classic, newFastPrimary(10))
 	recovery.done(12, nil)
 	h.RunFor(deferralTime)
-	h.requireStatus(kv.StatusRolledBack, h.send(newCommand(kv.OpRollbackPrimary, couponKey, 10)))
+	status := h.send(newCommand(kv.OpRollbackPrimary, couponKey, 10))
+	h.requireNoReply(status)
+	h.waitForResolution(10).done(0, nil)
+	h.requireStatus(kv.StatusRolledBack, status)
 }
 
 func TestRecoveryThatLosesToTheCoordinatorChangesNothing(t *testing.T) {

@@ -111,6 +111,9 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
 		return
 	}
+	if lock.IsFastPrimary() && lock.Sequence > l.appliedLockSequence {
+		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
+	}
 	lock.IsSettling = true
 	l.settlingCount++
 	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
