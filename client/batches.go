@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -73,10 +72,6 @@ func (b *batchCall) sendOpenOrders(ctx context.Context, send batchSender) error 
 		if b.isOpen(result) {
 			indexes = append(indexes, index)
 		}
-	}
-	if len(indexes) > 0 && b.results[indexes[0]] != nil {
-		// A gateway starts the orders in turn, so those that wait for a shard must not come first every time.
-		rand.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
 	}
 	remaining := make([]string, len(indexes))
 	for position, index := range indexes {

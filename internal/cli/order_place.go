@@ -72,6 +72,7 @@ func parseOrderLines(items, limits []string) (lines []*jorvikv1.OrderLine, err e
 		}
 		lines = append(lines, line)
 	}
+	hasLimit := map[string]bool{}
 	for _, limit := range limits {
 		itemID, count, err := parseItemCount(limit)
 		if err != nil {
@@ -81,7 +82,10 @@ func parseOrderLines(items, limits []string) (lines []*jorvikv1.OrderLine, err e
 		if index < 0 {
 			return nil, fmt.Errorf("--per-shopper-limit %q: no --item has the ID %q", limit, itemID)
 		}
-		lines[index].PerShopperLimit = count
+		if hasLimit[itemID] {
+			return nil, fmt.Errorf("--per-shopper-limit %q: the item %q already has a limit", limit, itemID)
+		}
+		lines[index].PerShopperLimit, hasLimit[itemID] = count, true
 	}
 	return lines, nil
 }

@@ -35,6 +35,8 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		place + "--item lamp":                          "order-id",
 		place + "--order-id a --item lamp=0":           "positive integer",
 		place + "--order-id a --item lamp --per-shopper-limit rug=1": "no --item",
+
+		place + "--order-id a --item lamp --per-shopper-limit lamp=1 --per-shopper-limit lamp=9": "already has a limit",
 	} {
 		result := runCommand(t, "", append([]string{}, strings.Fields(commandLine)...)...)
 		assert.Equal(t, 2, result.exitStatus, commandLine)

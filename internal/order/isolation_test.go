@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/flow"
@@ -37,12 +38,79 @@ func (p partialStore) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done fu
 	}
 }
 
+// refusingStore refuses a read of a key that contains "unavailable" after delay, and finds no order.
+type refusingStore struct {
+	*clockStore
+	delay time.Duration
+}
+
+func (refusingStore) IsOverloaded() bool { return false }
+
+func (r refusingStore) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	if bytes.Contains(bytes.Join(keys, nil), []byte("unavailable")) {
+		r.After(r.delay, func() { done(txn.ReadResult{Err: ErrOverloaded}) })
+	} else {
+		r.clockStore.Read(snapshotTS, keys, done)
+	}
+}
+
+func (r refusingStore) Inspect(key []byte, done func(txn.Result)) {
+	r.Read(0, [][]byte{key}, func(read txn.ReadResult) {
+		if read.Err != nil {
+			done(txn.Result{Err: read.Err})
+		} else {
+			done(txn.Result{Status: kv.StatusNotFound})
+		}
+	})
+}
+
+func TestRepeatedBatchReachesEveryHealthyOrder(t *testing.T) {
+	const unavailableCount, healthyCount = 4 * MaxBatchConcurrency, 100
+	c := newPromptStore()
+	c.service.Coordinator = refusingStore{c, 2 * time.Second}
+	var openIDs []string
+	for index := range unavailableCount {
+		openIDs = append(openIDs, fmt.Sprint("unavailable-", index))
+	}
+	for index := range healthyCount {
+		openIDs = append(openIDs, fmt.Sprint("order-", index))
+	}
+	for range 10 {
+		request := &jorvikv1.BatchCaptureOrdersRequest{OrderIds: openIDs}
+		Batches{c.service, math.MaxInt}.CaptureOrders(request, func(response *jorvikv1.BatchCaptureOrdersResponse, err error) {
+			require.NoError(t, err)
+			openIDs = nil
+			for index, result := range response.Results {
+				if codes.Code(result.ErrorCode) != codes.NotFound {
+					openIDs = append(openIDs, request.OrderIds[index])
+				}
+			}
+		})
+		c.RunFor(10 * time.Second)
+	}
+	require.Equal(t, unavailableCount, len(openIDs))
+}
+
 func TestWatcherDoesNotWaitForAnotherWatchersItem(t *testing.T) {
 	c := newPromptStore()
 	c.service.Coordinator = partialStore{c}
+	requireHealthyWatcherIsAnswered(t, c)
+}
+
+func TestWatcherDoesNotFailForAnotherWatchersItem(t *testing.T) {
+	c := newPromptStore()
+	c.service.Coordinator = refusingStore{c, sharedPollTimeout / 2}
+	requireHealthyWatcherIsAnswered(t, c)
+}
+
+func requireHealthyWatcherIsAnswered(t *testing.T, c *clockStore) {
 	var answered [][]string
 	for _, itemIDs := range [][]string{{"lamp", "unavailable"}, {"rug", "lamp"}} {
 		c.service.PollItems(&jorvikv1.WatchItemsRequest{ItemIds: itemIDs}, func(response *jorvikv1.WatchItemsResponse, err error) {
+			if slices.Contains(itemIDs, "unavailable") {
+				require.Error(t, err)
+				return
+			}
 			require.NoError(t, err)
 			require.Len(t, response.Items, 2)
 			answered = append(answered, []string{response.Items[0].ItemId, response.Items[1].ItemId})

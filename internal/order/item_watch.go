@@ -66,6 +66,10 @@ func (s *Service) readPolledItems(itemIDs []string, polls []itemPoll) {
 		if timer.Stop(); isDivided {
 			return
 		}
+		if err != nil && len(polls) > 1 {
+			s.readItemsSeparately(itemIDs, polls)
+			return
+		}
 		items := make(map[string]*jorvikv1.Item, len(itemIDs))
 		for _, item := range snapshot.GetItems() {
 			items[item.ItemId] = item

@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -61,12 +62,15 @@ func (s *Service) runBatch(request BatchRequest, maxReplySize int, target jorvik
 	}
 	reply, deadline := newBatchReply(request, target, maxReplySize), s.Runtime.Now()+batchStartTimeout
 	var startedCount, finishedCount atomic.Int64
+	// Orders that wait for an unavailable shard must not precede the same others in every repetition of the call.
+	indexes := rand.New(s.Runtime).Perm(len(orderIDs))
 	var startNext func()
 	startNext = func() {
-		index := int(startedCount.Add(1)) - 1
-		if index >= len(orderIDs) {
+		position := int(startedCount.Add(1)) - 1
+		if position >= len(orderIDs) {
 			return
 		}
+		index := indexes[position]
 		finish := func(order *jorvikv1.Order, outcome *jorvikv1.Outcome, err error) {
 			reply.setResult(index, order, outcome, err)
 			if int(finishedCount.Add(1)) == len(orderIDs) {
