@@ -10,6 +10,7 @@ expects a server to return does not.
 
 **Fix.** The learners are skipped only beside a voter that has finished S15 in its present process, and so is no old copy.
 
-**Cost.** After a restart of the remaining voters, and with `--accept-loss`, the command must also name each dead learner.
+**Cost.** After a restart of the remaining voters, and with `--accept-loss`, the command must also name each dead learner. The simulated
+operator now does so when a command asks for it (seeds 44000159 and 44000186).
 
 **Test.** `TestDeclarationAwaitsASilentLearnerUnlessAVoterHasRejoined`.

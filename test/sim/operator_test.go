@@ -98,6 +98,12 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 			servers = append(servers, s)
 		}
 	}
+	// The declaration of a voter may in turn need that of a learner, which the command then names.
+	for _, s := range o.removedServers {
+		if len(servers) > 0 && !slices.Contains(servers, s) && shard.addresses[s.Address()] && slices.Contains(o.silentAddresses, s.Address()) {
+			servers = append(servers, s)
+		}
+	}
 	return servers
 }
 

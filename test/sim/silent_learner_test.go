@@ -62,3 +62,22 @@ func TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// The remaining voter has restarted, so the command that names the other asks for the learner too.
+func TestDeadVoterAndDeadLearnerAreBothDeclared(t *testing.T) {
+	settings := quietScenario
+	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay = 10, 1, 2*time.Second
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		learner, voter, survivor := f.servers[0], f.servers[1], f.servers[2]
+		f.demoteServer(learner, survivor)
+		f.removeServer(learner)
+		f.RunFor(time.Second)
+		survivor.Kill()
+		f.loseServer(voter)
+		f.startServer(survivor)
+		f.addAndStartServer()
+		f.waitForCommitsWithout(voter)
+		require.Contains(t, f.operator.silentAddresses, learner.Address())
+	})
+	require.NoError(t, err)
+}
