@@ -38,6 +38,9 @@ func getRemedy(err error) string {
 		return "put it back or finish the mount, and start the server again. If it is gone, " + rebuildRemedy
 	case isAny(durable.ErrNoProcFS):
 		return "mount procfs at /proc"
+	case isAny(raftlog.ErrLostEnd):
+		return "restore a backup to a new cluster, or continue without the last commits: create the file " +
+			hostDirectory + "/log/" + raftlog.AcceptLossFileName + " in the directory, start the server and run `jorvik audit`"
 	case isAny(errNoHardLinks):
 		return "move the directory to a file system with hard links, such as ext4 or XFS"
 	case isAny(errInUse):

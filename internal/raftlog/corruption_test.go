@@ -48,6 +48,16 @@ func newNodeWithEntries(t *testing.T, entryCount uint64) *testNode {
 	return n
 }
 
+// newNodeKilledInLastRound returns a stopped node that has written the last entry's frame, but not finished its round.
+func newNodeKilledInLastRound(t *testing.T, entryCount uint64) *testNode {
+	n := newNodeWithEntries(t, entryCount-1)
+	earlierEnd := n.readFile(n.log.getEndFilePath())
+	n.appendAndWait(newGroupID(1), newEntryWrite(entryCount, 3000))
+	n.host.Kill()
+	n.writeFile(n.log.getEndFilePath(), earlierEnd)
+	return n
+}
+
 // frameDamages make the frame at the start of a range invalid.
 var frameDamages = map[string]func(*testNode, fileRange){
 	"header bit":  func(n *testNode, frame fileRange) { n.modifyRange(frame.path, frame.start+8, 1, flipBit) },
@@ -163,8 +173,7 @@ func TestSummaryFollowsWithinItsIntervalOrAtAProbe(t *testing.T) {
 
 func TestUnreadableEndIsTornOnlyIfItHidesOneFrame(t *testing.T) {
 	for hiddenCount, expected := range map[int]error{1: nil, 2: ErrCorrupt} {
-		n := newNodeWithEntries(t, 4)
-		n.host.Kill()
+		n := newNodeKilledInLastRound(t, 4)
 		n.faults.unreadable = n.listFrames()[4-hiddenCount:]
 		require.NoError(t, n.open())
 		require.ErrorIs(t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity(), expected)
@@ -174,8 +183,7 @@ func TestUnreadableEndIsTornOnlyIfItHidesOneFrame(t *testing.T) {
 func TestEverySubsetOfTornSectorsIsDiscarded(t *testing.T) {
 	// The ninth entry starts a segment, and the tenth does not.
 	for _, entryCount := range []uint64{9, 10} {
-		n := newNodeWithEntries(t, entryCount)
-		n.host.Kill()
+		n := newNodeKilledInLastRound(t, entryCount)
 		last, intact := n.log.segments[len(n.log.segments)-1], n.host.Disk()
 		require.Len(t, last.frames, int(entryCount-8))
 		const usedSectorCount = 6

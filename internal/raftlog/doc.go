@@ -16,7 +16,7 @@
 //     callback ran and that needed an fsync.
 //   - At most one frame is unsynced, and no synced block of a retained segment
 //     changes. An invalid frame that is followed by a valid header is therefore
-//     damage. A marker is such a header after the last frame.
+//     damage.
 //   - After a failed write or fsync the segment ends at its last synced frame.
 //     The records are written again, from memory, into another segment.
 //   - Each segment names its predecessor, the predecessor's length and the
@@ -36,8 +36,8 @@
 //
 // Later summaries repeat these verdicts until the group is reset or dropped.
 //
-// An invalid last frame is a gap if a marker follows it or it fits in one sector, and so
-// is a file below its recorded size. Other damage to the end of the newest segment
+// A log that ends before the position in its END file has a gap. So has one whose invalid
+// last frame fits in one sector, or with a file below its recorded size. Other damage to the end of the newest segment
 // cannot be told from a torn write. The node then has an old disk, which
 // S15 handles. The loss of that whole segment is a gap, because its predecessor gets
 // a seal soon after its second frame. journal/log-damage.md has the alternatives.

@@ -100,6 +100,7 @@ type Log struct {
 	summaryDueAt time.Duration
 	// groupListError is constant after Open. See CheckGroupList.
 	groupListError error
+	hasLostEnd     bool
 }
 
 // Open recovers the log in config.Directory, or creates one. It blocks on the
@@ -147,6 +148,9 @@ func (l *Log) closeFiles() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var err error
+	if handle := l.writer.endFile.handle; handle != nil {
+		err = handle.Close()
+	}
 	for _, s := range l.segments {
 		err = errors.Join(err, s.file.handle.Close())
 	}

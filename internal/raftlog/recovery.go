@@ -19,6 +19,8 @@ type recovery struct {
 	replayer *replayer
 	// unreadablePath names a file whose segment I/O errors may hide, or is empty.
 	unreadablePath string
+	syncedEnd      logEnd
+	acceptsLoss    bool
 }
 
 // recover rebuilds the groups. It changes no file until the log has been accepted.
@@ -29,6 +31,11 @@ func (l *Log) recover() error {
 		return err
 	}
 	l.logID, r.scanner.logID = format.logID, format.logID
+	if r.syncedEnd, err = l.loadEnd(); err != nil {
+		return err
+	}
+	_, err = l.config.FS.Stat(l.getAcceptLossPath())
+	r.acceptsLoss = err == nil
 	files := slices.Clone(l.free)
 	replayErr := r.replayChain(r.findChain())
 	if err := cmp.Or(r.scanner.checkReads(files), replayErr); err != nil {
@@ -47,7 +54,27 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	return r.syncLastFrame()
+	l.checkFreeFiles()
+	if l.hasLostEnd && r.syncedEnd.sequence != 0 && l.openEndFile() == nil {
+		// The next start must reach the same verdict, also after a power loss.
+		_ = l.syncEndFile()
+	}
+	if err := r.syncLastFrame(); err != nil || !r.acceptsLoss {
+		return err
+	}
+	return l.discardLostEnd()
+}
+
+// checkFreeFiles stops the reuse of files with bad sectors in their first readSize bytes.
+// A later start could not tell such sectors after the last frame from hidden frames.
+func (l *Log) checkFreeFiles() {
+	buffer := growAligned(nil, readSize)
+	for _, file := range l.free {
+		if !file.isFaulty {
+			_, err := file.readBlocks(buffer, 0, min(alignDown(file.size), readSize))
+			file.isFaulty = isMediaError(err)
+		}
+	}
 }
 
 // openFiles opens every segment file as a free one.
@@ -150,6 +177,7 @@ func (r *recovery) replayChain(chain []*segment) error {
 			return err
 		}
 	}
+	r.checkEnd()
 	if r.unreadablePath != "" && !r.replayer.hasSummary {
 		// Version 1 has no seals, which would show whether a newer segment exists.
 		r.addGap("%s is unreadable, and may hold the newest segment", r.unreadablePath)
@@ -168,6 +196,7 @@ func (r *recovery) addGap(format string, arguments ...any) {
 		r.log.config.Logger.Warn("skipping damage in the raft log", "error", gap)
 	}
 	r.replayer.addGap(gap)
+	r.log.hasLostEnd = false
 }
 
 func (r *recovery) addFrameGap(file *segmentFile, offset int64) {
@@ -196,9 +225,9 @@ func (r *recovery) replayUnlinkedSegment(current *segment) error {
 		r.addGap("the segment that follows %s is missing or unreadable", current.file.path)
 	case current.file.size < r.replayer.minFileSize && current.file.size < tail.offset+tail.frameSize+blockSize:
 		// No unused block is left to show that the cut lies after the last frame.
-		r.addGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)
+		r.addEndGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)
 	case tail.isDamaged:
-		r.addFrameGap(current.file, tail.offset)
+		r.addEndGap("the last frame, at offset %d of %s, is invalid", tail.offset, current.file.path)
 	case mayStartFrame && r.scanner.hasUnreadableBlock(current.file, tail.offset+max(tail.frameSize, blockSize)):
 		// More than the last frame may be hidden.
 		r.addFrameGap(current.file, tail.offset)
@@ -229,11 +258,6 @@ func (r *recovery) replayFrames(current *segment, end int64) (tail segmentTail, 
 		}
 		if tail.offset < offset {
 			r.addFrameGap(current.file, tail.offset)
-		}
-		if header.isMarker() {
-			tail = segmentTail{offset: offset}
-			offset += blockSize
-			continue
 		}
 		frame, payload := r.scanner.readFrame(current.file, header)
 		if frame == nil {

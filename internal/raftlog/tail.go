@@ -3,45 +3,18 @@ package raftlog
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"math"
 
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// This file has the evidence that tells damage to the end of the log from a torn write.
+// This file has what tells damage from a torn write when the END file is too old to do so.
 
-const (
-	// sectorSize is the unit that a disk writes wholly or not at all.
-	sectorSize = 512
-	// markerChecksum is not the checksum of an empty payload, so a marker is no valid frame.
-	markerChecksum = math.MaxUint32
-)
-
-// isMarker reports a header that only proves that the frame before it was synced.
-func (h frameHeader) isMarker() bool { return h.payloadSize == 0 && h.checksum == markerChecksum }
+// sectorSize is the unit that a disk writes wholly or not at all.
+const sectorSize = 512
 
 // isUntearable reports whether the frame shares the sector of its valid header.
 func (h frameHeader) isUntearable() bool {
-	return !h.isMarker() && h.payloadSize <= sectorSize-frameHeaderSize
-}
-
-// markLastFrame writes a marker after the last frame, unless the next frame is about
-// to follow. That frame overwrites it. A failure or a power loss loses only the evidence.
-func (l *Log) markLastFrame() {
-	l.mutex.Lock()
-	isRoundDue := l.pending.needsSync
-	l.mutex.Unlock()
-	w := &l.writer
-	if isRoundDue || !w.needsMarker || w.active == nil {
-		return
-	}
-	w.needsMarker, w.markerBuffer = false, resetFrameBuffer(w.markerBuffer)
-	marker := encodeFrame(w.markerBuffer, frameHeader{logID: l.logID, link: w.active.link, offset: w.active.size})
-	setChecksums(marker, markerChecksum)
-	_ = l.runIO(func() error {
-		_, err := w.active.file.handle.WriteAt(marker, w.active.size)
-		return err
-	})
+	return h.payloadSize <= sectorSize-frameHeaderSize
 }
 
 // appendFileSize appends a record for setFileSize to complete, once the segment has a file.

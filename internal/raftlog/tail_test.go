@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,21 +14,54 @@ func (n *testNode) requireCorrupt() {
 	require.ErrorIs(n.t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity(), ErrCorrupt)
 }
 
+// killWithoutEndFile leaves only the segments to show what was synced, as a power loss may.
+func (n *testNode) killWithoutEndFile() {
+	n.host.Kill()
+	require.NoError(n.t, n.host.Disk().FS().Remove(n.log.getEndFilePath()))
+}
+
+func TestZeroedLogEndIsDamage(t *testing.T) {
+	for _, losesPower := range []bool{false, true} {
+		for _, keptCount := range []int{2, 8, 10} {
+			n := newNodeWithEntries(t, 12)
+			if losesPower {
+				n.simulator.RunFor(2 * endSyncDelay)
+				n.host.LosePower()
+			} else {
+				n.host.Kill()
+			}
+			for _, frame := range n.listFrames()[keptCount:] {
+				n.modifyRange(frame.path, frame.start, int64(len(n.readFile(frame.path)))-frame.start, clearBytes)
+			}
+			n.requireCorrupt()
+		}
+	}
+}
+
+func TestDamagedEndFileIsIgnored(t *testing.T) {
+	for offset := range int64(len(logEnd{}.encode(0))) {
+		n := newNodeWithEntries(t, 3)
+		n.host.Kill()
+		n.modifyRange(n.log.getEndFilePath(), offset, 1, flipBit)
+		require.NoError(t, n.open())
+		require.Len(t, readAllEntries(t, n.log.OpenGroup(newGroupID(1))), 3)
+	}
+}
+
 func TestInvalidLastFrameWithinOneSectorIsDamage(t *testing.T) {
 	// The ninth entry starts a segment.
 	for _, entryCount := range []uint64{3, 8} {
 		n := newNodeWithEntries(t, entryCount)
 		n.appendAndWait(newGroupID(1), newEntryWrite(entryCount+1, 50))
-		n.host.Kill()
+		n.killWithoutEndFile()
 		frameDamages["payload bit"](n, n.listFrames()[entryCount])
 		n.requireCorrupt()
 	}
 }
 
-func TestAnyDamageToMarkedLastFrameIsDetected(t *testing.T) {
+func TestAnyDamageToAcknowledgedLastFrameIsDetected(t *testing.T) {
 	for _, entryCount := range []uint64{3, 8, 9} {
 		n := newNodeWithEntries(t, entryCount)
-		n.simulator.RunFor(100 * time.Millisecond)
 		n.host.Kill()
 		n.forEachDamage(n.listFrames()[entryCount-1], func(description string) {
 			require.ErrorIs(t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity(), ErrCorrupt, description)
@@ -40,7 +72,7 @@ func TestAnyDamageToMarkedLastFrameIsDetected(t *testing.T) {
 func TestTruncatedNewestSegmentIsDamage(t *testing.T) {
 	for _, size := range []int{blockSize, 2*blockSize + 100, 3 * blockSize} {
 		n := newNodeWithEntries(t, 4)
-		n.host.Kill()
+		n.killWithoutEndFile()
 		n.host.Disk().Truncate(n.listFrames()[0].path, size)
 		n.requireCorrupt()
 	}

@@ -29,9 +29,7 @@ type writer struct {
 	failureCount uint64
 	errorSeries  writeErrorSeries
 	spareBuffer  []byte
-	// needsMarker is true while nothing follows a last frame that has records.
-	needsMarker  bool
-	markerBuffer []byte
+	endFile      endFile
 	isPreparing  bool
 	isRelocating bool
 }
@@ -72,9 +70,6 @@ func (l *Log) flush() {
 	defer l.mutex.Unlock()
 	l.isScheduled = false
 	l.schedule(false, nil)
-	if l.writer.needsMarker && !l.pending.needsSync {
-		l.loop.Post(l.markLastFrame)
-	}
 }
 
 // round is one frame on its way to the disk.
@@ -205,7 +200,10 @@ func (l *Log) finishRound(r round, target *segment, now time.Duration) {
 	l.mutex.Unlock()
 
 	l.writer.active, l.writer.spareBuffer, l.writer.failureCount, l.writer.errorSeries = target, r.buffer, 0, writeErrorSeries{}
-	l.writer.needsMarker = r.recordsEnd > frameHeaderSize
+	// The loss of a frame without records is harmless.
+	if r.recordsEnd > frameHeaderSize {
+		l.saveEnd(target)
+	}
 	if hasRecovered {
 		l.config.Logger.Info("raft log writes succeed again")
 	}

@@ -25,6 +25,10 @@ func (c *Config) verifyLog(log *raftlog.Log) error {
 	if cause == nil {
 		return nil
 	}
+	if log.HasLostEnd() && len(ids) > 0 && !hasPeers(log) {
+		// A start would discard every entry, and nothing could rebuild the replicas.
+		return fmt.Errorf("%w, and no other server has a replica: %w", raftlog.ErrLostEnd, cause)
+	}
 	directory := c.FS.PathJoin(c.Directory, "stores")
 	names, err := c.FS.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -58,4 +62,12 @@ func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) er
 			raftlog.ErrForeign, id.Replica, id.Shard, member.NodeID, member.Address, c.NodeID)
 	}
 	return nil
+}
+
+// hasPeers reports whether any registration in log shows a cluster of several servers.
+func hasPeers(log *raftlog.Log) bool {
+	return slices.ContainsFunc(log.ListGroups(), func(id raftlog.GroupID) bool {
+		stored, err := decode(log.OpenGroup(id).Metadata(), readRegistration)
+		return err == nil && (stored.isRemoved || len(stored.membership.Replicas) != 1)
+	})
 }
