@@ -19,7 +19,8 @@ const (
 	// minEvictionInterval leaves a group time to serve if the same leader wins again.
 	minEvictionInterval = 3 * time.Second
 	// preferredAttemptCount is the number of its own election timeouts that a voter awaits before it supports a degraded candidate.
-	preferredAttemptCount = 2
+	// The first backoffs are short, so fewer could end before another healthy voter has campaigned once.
+	preferredAttemptCount = lastResortAttempt
 )
 
 var pathLeaderEvicted = coverage.NewPath("replica_degraded_leader_evicted")
