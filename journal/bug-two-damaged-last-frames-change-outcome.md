@@ -10,17 +10,14 @@ last frame. After the restart, a delayed `PlaceOrder` of that ID committed.
 **Fix.** Such a frame is now a gap if no torn write explains it (`internal/raftlog/tail.go`):
 
 - Its header is valid, and it fits in one sector. A frame that only repeats the previous summary, as at a shutdown, is exempt.
-- A *marker* follows it. That is a header which the writer adds after the fsync and the callbacks, unless another frame is due. It
-  covers frames of any size, and damage to their headers. The next frame overwrites it.
+- It lies before the position in [the `END` file](bug-two-lost-log-ends-lose-orders.md). That covers frames of any size, and their headers.
 
 **Rejected.** A checksum in each sector changes every offset in the log, and still cannot tell a zeroed sector from an unwritten one.
-A synced marker before each acknowledgement doubles the fsyncs of a commit, and is itself lost with [a zeroed end](bug-two-lost-log-ends-lose-orders.md).
+A marker block after the last frame worked, but cost a direct write for each round, and vanished with a zeroed end. `END` replaced it.
 
-**Limit.** The marker is not synced. If a crash precedes it or a power loss drops it, damage to the header of the last frame, or to a last
-frame of several sectors, still passes for a torn write.
+**Limit.** A power loss can set `END` back by about 250 ms. Damage to the header of the last frame, or to a last frame of several sectors, then passes for a torn write.
 
-**Cost.** One more write of 4 KiB, without an fsync, after each round that no other follows at once. Its effect on latency is not
-measured. A server with such damage loses all its replicas, where it only caught up before. Two such servers, or the only one, wait for an operator.
+**Cost.** A server with such damage loses all its replicas, where it only caught up before. Two such servers, or the only one, wait for an operator.
 
-**Tests.** `TestInvalidLastFrameWithinOneSectorIsDamage` and `TestAnyDamageToMarkedLastFrameIsDetected`.
-`TestEverySubsetOfTornSectorsIsDiscarded` is unchanged.
+**Tests.** `TestInvalidLastFrameWithinOneSectorIsDamage` and `TestAnyDamageToAcknowledgedLastFrameIsDetected`.
+`TestEverySubsetOfTornSectorsIsDiscarded` shows that a torn write is still no damage.

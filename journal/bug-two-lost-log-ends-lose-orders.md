@@ -11,7 +11,8 @@ replaced by old copies. Every server became ready, and the orders resolved as "a
 
 - A segment's first frame records the durable size of its file. No write or crash shortens a file, so a shorter one has a gap. That needs
   log format 3. A truncation of unused space counts too, and costs the server its replicas.
-- A zeroed last frame is a gap if [its marker](bug-two-damaged-last-frames-change-outcome.md) remains.
+- The file `END` holds the synced end of the log, and a log that ends earlier has a gap. Each round writes it to the page cache before it
+  acknowledges anything. Its fsync runs in the background, at most four times a second. The cost is not measured.
 - A running gateway knows each shard's last acknowledged entry, and the shard waits if no replica has it (`internal/router/commit_report.go`).
   A new gateway can still get a wrong answer if it asks a new leader before that report arrives. That happened on real processes.
 
@@ -20,8 +21,7 @@ process crashes, and two disks return to their contents of A. The third disk nev
 random rule acts alike in both. It must serve in A, which is an ordinary power loss, and so it serves in B. Only state outside those two disks
 helps: a gateway that survives, or a wait for the third voter at every commit, which gives up the tolerance of one crash.
 
-That proof covers old copies under any format. In this format it also covers an end that is zeroed with its marker, and the truncation of the part
-by which a segment has extended its file, since both leave the bytes of an earlier crash. A second file that is synced with each round would reveal
-those two, at twice the fsyncs. That was not built.
+That proof covers old copies of the whole log. It also covers a zeroed end if `END` is lost too, or if a power loss has set it back by its
+last 250 ms. Closing that interval would put a second fsync in every commit.
 
-**Tests.** `TestTruncatedNewestSegmentIsDamage`. `TestKnownBugZeroedLogEndIsUndetected` shows the open case.
+**Tests.** `TestTruncatedNewestSegmentIsDamage`. `TestZeroedLogEndIsDamage`. `TestKnownBugOldCopyOfLogIsUndetected` shows the open case.

@@ -125,7 +125,9 @@ func (r *recovery) checkEnd() {
 	}
 	l.writer.lastSequence = max(l.writer.lastSequence, expected.sequence)
 	isShort := actual.sequence < expected.sequence || actual.sequence == expected.sequence && actual.size < expected.size
-	if isShort {
+	if isShort && len(l.segments) == 0 {
+		r.addGap("its segment files are missing or empty")
+	} else if isShort {
 		r.addEndGap("the log ends at offset %d of segment %d, but %s records offset %d of segment %d",
 			actual.size, actual.sequence, l.getEndFilePath(), expected.size, expected.sequence)
 	}
