@@ -132,6 +132,8 @@ type replica struct {
 	leaderContactTick atomic.Int64
 	// retainedIndex is the index after which some member still needs the log.
 	retainedIndex atomic.Uint64
+	// stalledHeartbeatCount counts the heartbeats since the loop last ran the task of checkLoopProgress.
+	stalledHeartbeatCount atomic.Int64
 	// leaderlessTicks counts the host's ticks since the group last had a leader.
 	leaderlessTicks atomic.Int64
 	// failedSnapshotIndex is that of the last snapshot that the disk did not take.

@@ -141,6 +141,9 @@ func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
 			}
 		}
 	}
+	if len(r.publishedFollowers) > 0 && !r.checkLoopProgress() {
+		return
+	}
 	for _, f := range r.publishedFollowers {
 		if f.isMuted {
 			continue
