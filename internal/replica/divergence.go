@@ -24,6 +24,9 @@ type divergence struct {
 // compareHistory returns how the history that has committed m relates to this replica's.
 func (r *replica) compareHistory(m membership, e evidence) recovery.Relation {
 	own := r.getHistory()
+	if r.reportedCommit.Index > r.getCommitIndex() && r.log.hasEntry(r.reportedCommit) {
+		own = r.getHistoryThrough(r.reportedCommit.Index)
+	}
 	// Histories from before cluster version 3 may share their terms, and differ only in their memberships.
 	applied := r.appliedMembership
 	isProposal := m.Entry.Index > r.log.getTruncatedIndex() && r.log.hasEntry(m.Entry) && !slices.Contains(r.log.ListConfChanges(m.Entry.Index-1), m.Entry.Index)
@@ -89,6 +92,7 @@ func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e eviden
 		if m.Epoch != r.membership.Epoch || r.node != nil {
 			r.sendMembership(peer)
 		}
+		r.shareHistory()
 	}
 	d.lastReportTick, d.isBlocking = r.host.tickCount.Load(), m.Epoch >= r.membership.Epoch
 	d.isPermanent = d.isBlocking && (d.isPermanent || e.isConfirmed && m.HasRemoved(r.id))
@@ -105,8 +109,19 @@ func (r *replica) superviseDivergence(d *divergence) {
 		// A running replica forgets a lower epoch, whose tombstone would otherwise shut out a later replica on that server.
 		if r.isBlockedBy(d) {
 			r.sendRejoinRequests([]keyspace.Replica{d.peer})
+			r.shareHistory()
 		}
 		r.loop.After(r.config.HeartbeatInterval, func() { r.superviseDivergence(d) })
+	}
+}
+
+// shareHistory tells the other members of this replica's commits. A leader that a divergence
+// has deposed may be the only one to know that the entry which shows it has committed.
+func (r *replica) shareHistory() {
+	for _, member := range r.membership.Replicas {
+		if r.node != nil && member.ID != r.id && r.findDivergence(member.Address) == nil {
+			r.sendMembership(member)
+		}
 	}
 }
 

@@ -280,22 +280,24 @@ func (c *cluster) requireNoNewValue(duration time.Duration) {
 // The group has committed nothing since the copy, so the two histories differ only once its leader commits again.
 func TestCopyOfAnIdleGroupDoesNotOverruleItsLeader(t *testing.T) {
 	for name, exercise := range copyExercises {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, clusterOptions{nodeCount: 5})
-			c.changeMember(TransferLeadership, c.nodes[1])
-			c.RunFor(time.Second)
-			stray, commitIndex := c.nodes[0], c.nodes[1].getStatus(firstShard).CommitIndex
-			copied := c.forkIdleCluster(func() { exercise(c) })
-			c.RunFor(time.Second)
-			require.Equal(t, commitIndex, c.nodes[1].getStatus(firstShard).CommitIndex)
-			stray.isStray = true
-			stray.restartOn(copied)
-			c.requireNoNewValue(15 * time.Second)
-			c.requireFirstStores(c.nodes[1:3]...)
-			require.Zero(t, c.nodes[1].getStatus(3).ReplicaID, "node 1 has created the child of the copy's split")
-			stray.Kill()
-			c.writeMany(positionCount)
-		})
+		for seed := range uint64(20) {
+			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
+				c := newCluster(t, clusterOptions{nodeCount: 5, seed: seed})
+				c.changeMember(TransferLeadership, c.nodes[1])
+				c.RunFor(time.Second)
+				stray, commitIndex := c.nodes[0], c.nodes[1].getStatus(firstShard).CommitIndex
+				copied := c.forkIdleCluster(func() { exercise(c) })
+				c.RunFor(time.Second)
+				require.Equal(t, commitIndex, c.nodes[1].getStatus(firstShard).CommitIndex)
+				stray.isStray = true
+				stray.restartOn(copied)
+				c.requireNoNewValue(15 * time.Second)
+				c.requireFirstStores(c.nodes[1:3]...)
+				require.Zero(t, c.nodes[1].getStatus(3).ReplicaID, "node 1 has created the child of the copy's split")
+				stray.Kill()
+				c.writeMany(positionCount)
+			})
+		}
 	}
 }
 

@@ -53,15 +53,18 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
 		return false
 	}
+	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())
 	if heard := r.getEvidence(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
-		if !isCurrent {
+		if !isCurrent && (!isInOwnLog || isRemoval || r.isCorrupt()) {
 			return false
 		}
 		if !isRemoval {
-			r.dropReportedMembership("the shard's leader contradicts it")
+			r.dropReportedMembership("the shard's leader, or a committed entry of this log, contradicts it")
 		}
 	}
-	r.consistentPeers[sender.Address] = true
+	if r.consistentPeers[sender.Address] = true; isInOwnLog && e.history.GetLast().Index > r.reportedCommit.Index {
+		r.reportedCommit = e.history.GetLast()
+	}
 	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
 		r.reportedHistory = e.history
 	}

@@ -71,6 +71,8 @@ type replica struct {
 	appliedMembership membership
 	// reportedHistory came with membership, if a peer has reported that.
 	reportedHistory recovery.History
+	// reportedCommit is the newest entry of the log that a peer's history has shown to be committed.
+	reportedCommit entryID
 	// disputedTerm is the last term of a history that rejectDisputedReport has rejected, or zero.
 	disputedTerm uint64
 	divergences  []*divergence
