@@ -128,6 +128,7 @@ func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readE
 	}
 	if !hasSnapshot(request) {
 		readError = convertFreshReadError(readError)
+		p.roundEmptySnapshot(response, changes.GetChangedAfterTs())
 	}
 	// Only the response shows the snapshot of a page token.
 	return cmp.Or(p.checkSnapshot(request), p.checkSnapshot(response), readError)

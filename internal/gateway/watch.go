@@ -58,6 +58,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if memory.retainedCost = 0; watch.HasUnsentRows() {
 			memory.retainedCost = scanCost
 		}
+		response.ResolvedTs = g.phase.roundEmptyCursor(response.ResolvedTs, cursor)
 		cursor = response.ResolvedTs // The response is garbage once send has encoded it.
 		if err := send(response); err != nil {
 			return err
