@@ -124,3 +124,17 @@ func TestGateIgnoresAClockThatIsFarAhead(t *testing.T) {
 		now = now.Add(time.Second)
 	}
 }
+
+func TestRollbackRemovesAPrewriteThatWaitsForTheOracle(t *testing.T) {
+	h := newHarness(t, 100)
+	h.setGate(10, kv.Gate{OpensAt: midnight})
+	h.isOracleSilent = true
+	first, second, kept := h.send(newDecrement(20, 1)), h.send(newDecrement(30, 1)), h.send(newDecrement(40, 1))
+	h.send(newRollback(stockKey, 20), newRollback(stockKey, 30))
+	h.answerOracle(getTimestampAt(0), nil)
+	h.answerOracle(getTimestampAt(0)+1, nil)
+	h.requireStatus(kv.StatusRolledBack, first)
+	h.requireStatus(kv.StatusRolledBack, second)
+	h.requireStatus(kv.StatusOK, kept)
+	require.Equal(t, 1, h.countLocks())
+}

@@ -57,6 +57,7 @@ func newLeader(m *machine) *leader {
 	_, l.term = m.group.Leader()
 	l.inherited = findInheritedEntry(m.group, l.term)
 	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
+	l.unpushedCounts = map[keyspace.Timestamp]int{}
 	l.appliedLockSequence = l.evaluator.LockSequence()
 	l.scheduleTimers()
 	l.requestStartFloor()
@@ -215,6 +216,9 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 		return false
 	}
 	l.finishEvaluation(r, reply)
+	if r.Op == kv.OpRollbackSecondary {
+		delete(l.unpushedCounts, r.StartTS)
+	}
 	if row.WaiterCount > 0 {
 		if r.Op.IsRollback() {
 			l.removePrewrites(row, r.StartTS)

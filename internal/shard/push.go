@@ -11,12 +11,17 @@ import (
 type pushQueue struct {
 	unpushed  []request
 	isPushing bool
+	// unpushedCounts counts, by start_ts, the prewrites that await a timestamp. A rollback deletes its attempt.
+	unpushedCounts map[keyspace.Timestamp]int
 }
 
 // finishEvaluation answers r, or queues it for a timestamp.
 func (l *leader) finishEvaluation(r *request, reply kv.Reply) {
 	if reply.Status == mvcc.NeedsPush {
 		l.unpushed = append(l.unpushed, *r)
+		if r.Op.IsPrewrite() {
+			l.unpushedCounts[r.StartTS]++
+		}
 	} else {
 		l.reply(r, reply)
 	}
@@ -33,15 +38,32 @@ func (l *leader) startPush() {
 	l.unpushed, l.isPushing = nil, true
 	l.machine.service.config.Oracle.GetTimestamps(1, func(pushTS keyspace.Timestamp, err error) {
 		l.post(func() {
-			if l.isPushing = false; err != nil {
-				return // The routers repeat the prewrites.
+			if l.isPushing = false; err == nil {
+				l.evaluator.Floors.Push(pushTS)
+				l.evaluator.Floors.ObserveWallTime(wallTime, pushTS)
 			}
-			l.evaluator.Floors.Push(pushTS)
-			l.evaluator.Floors.ObserveWallTime(wallTime, pushTS)
 			for i := range batch {
-				batch[i].IsPushed = true
-				l.handleRequest(&batch[i])
+				batch[i].IsPushed = err == nil
+				l.finishPush(&batch[i])
 			}
 		})
 	})
+}
+
+// finishPush evaluates r again, unless its attempt was rolled back meanwhile. If the oracle has failed, the router repeats it.
+func (l *leader) finishPush(r *request) {
+	if r.Op.IsPrewrite() {
+		switch l.unpushedCounts[r.StartTS] {
+		case 0:
+			l.reply(r, kv.Reply{Status: kv.StatusRolledBack})
+			return
+		case 1:
+			delete(l.unpushedCounts, r.StartTS)
+		default:
+			l.unpushedCounts[r.StartTS]--
+		}
+	}
+	if r.IsPushed {
+		l.handleRequest(r)
+	}
 }
