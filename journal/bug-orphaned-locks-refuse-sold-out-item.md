@@ -21,6 +21,9 @@ and those changes it was 10% to 41%, probably because a boundary can fall just a
 twice its cores refused nothing. At over three times its cores, 10 of 12 runs refused 43% to 76% of the orders, while five runs without abandoned attempts refused none.
 Halving the lock timeout did not help there. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows this limit with carts.
 
+An independent check with the data on tmpfs had no refusal at round trips of 3 and 6 ms, and 38% to 65% at 12 ms (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`).
+A longer deferral is no remedy: at 20 ms, holds already expired 2.1 to 2.4 s late in four of eight simulated sales. Ignoring later increments is [wrong](storms.md).
+
 **Cost.** Behind a lock that cannot settle, a restock waits 1 s instead of one lock timeout. More orders wait at the shard instead of being refused.
 
 **Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.

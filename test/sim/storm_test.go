@@ -37,8 +37,8 @@ type unpaidSale struct {
 	maxDelay                           time.Duration
 }
 
-// runUnpaidSale requires every hold to expire in time, and returns the number of refused orders.
-func (o *overload) runUnpaidSale(test unpaidSale) int {
+// runUnpaidSale returns the number of refused orders, and the longest delay of an expiry.
+func (o *overload) runUnpaidSale(test unpaidSale) (int, time.Duration) {
 	const seconds = 5
 	o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: test.maxDelay})
 	o.scenario.abandonRate, o.holdTimeout = 0.01, time.Second
@@ -60,8 +60,7 @@ func (o *overload) runUnpaidSale(test unpaidSale) int {
 	}
 	o.t.Logf("%d commits, %d refusals, p50 %v, p99 %v, expiry delay %v", stream.committedCount, refusedCount,
 		getPercentile(answered, 50), getPercentile(answered, 99), longestDelay)
-	require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
-	return refusedCount
+	return refusedCount, longestDelay
 }
 
 func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
@@ -70,7 +69,11 @@ func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverload(t, 3, 1, time.Microsecond, func(o *overload) { require.Zero(o.t, o.runUnpaidSale(test), "refused orders") })
+			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
+				refusedCount, longestDelay := o.runUnpaidSale(test)
+				require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
+				require.Zero(o.t, refusedCount, "refused orders")
+			})
 		})
 	}
 }
@@ -78,7 +81,17 @@ func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 // This test passes while the bug exists: an order is refused if returned units stay contended for seconds.
 func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		require.Positive(t, o.runUnpaidSale(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond}), "the bug is gone; update README.md and docs/guarantees.md")
+		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond})
+		require.Less(t, longestDelay, 2*time.Second, "longest delay of an expiry")
+		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
+	})
+}
+
+// This test passes while the bug exists: on a slow network, orphaned locks outlast the deferral of increments.
+func TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 30 * time.Millisecond})
+		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
 	})
 }
 
