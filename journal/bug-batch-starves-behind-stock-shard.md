@@ -7,8 +7,9 @@
 **Cause.** A transaction for a stalled shard holds one of a batch's 1,024 slots for 2 s, and the gateway started the orders in the
 request's order. Only the Go client shuffled its repetitions.
 
-**Fix.** The gateway starts a batch's orders in a random order, and the client no longer shuffles.
+**Fix.** A batch's transaction is refused after 200 ms if its shard has been down for longer than a failover. The gateway also starts the
+orders in a random order, in place of the client. That alone left 111 orders after four calls.
 
 **Cost.** None on the order's path.
 
-**Test.** `TestRepeatedBatchReachesEveryHealthyOrder` in `internal/order`.
+**Test.** `TestRepeatedBatchReachesEveryHealthyOrder` in `internal/order`, and `TestBatchedTransactionDoesNotQueueBeyondAFailover` in `internal/txn`.

@@ -28,6 +28,8 @@ type Transaction interface {
 	// FindClosedWindow returns a Window that the transaction needs and that is not
 	// in StateOpen, or nil.
 	FindClosedWindow(Priority) *Window
+	// IsSheddable allows a refusal as soon as a needed Window is in an outage.
+	IsSheddable() bool
 	Start()
 	// Refuse gets the state of the Window that caused the refusal.
 	Refuse(State)
@@ -48,6 +50,8 @@ type Admission struct {
 type queueID struct {
 	window   *Window
 	priority Priority
+	// isSheddable is set only at a suspect window.
+	isSheddable bool
 }
 
 type queue struct {
@@ -76,7 +80,7 @@ func findQueue(now time.Duration, transaction Transaction, priority Priority) qu
 		// The backlog of a failover must not delay the transactions after it.
 		priority = priorityDeferred
 	}
-	return queueID{window, priority}
+	return queueID{window, priority, window != nil && window.isSuspect && transaction.IsSheddable()}
 }
 
 func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
@@ -125,7 +129,7 @@ func (a *Admission) Poll(now time.Duration) {
 func (a *Admission) pollQueue(now time.Duration, q *queue) {
 	for q.entries.count > 0 {
 		first, state := q.entries.getFirst(), q.window.GetState(now, q.priority)
-		if now-first.submittedAt > a.getTimeout(q.priority, state) {
+		if now-first.submittedAt > a.getTimeout(q.priority, state) || q.isSheddable && q.window.IsInOutage(now, first.submittedAt) {
 			a.removeFirst(q)
 			q.refuse(first, state)
 			continue

@@ -63,6 +63,8 @@ func (r *request) FindClosedWindow(priority Priority) *Window {
 	return r.window
 }
 
+func (*request) IsSheddable() bool { return false }
+
 func (r *request) Start() {
 	r.window.Acquire()
 	r.startedCount++

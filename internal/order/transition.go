@@ -75,7 +75,7 @@ type transition struct {
 	target  jorvikv1.OrderState
 	// done gets no record if the order has not committed.
 	done func(decision)
-	// admit may be nil.
+	// admit is nil except in a batch.
 	admit        admitFunc
 	hasSubmitted bool
 	// isLate is set once the record comes from a snapshot at or after its expires_at.
@@ -111,6 +111,9 @@ func (t *transition) handleLookup(result txn.Result) {
 		change := txn.Transaction{
 			Mutations: buildTransition(new(arena), decided.record, kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}, t.target),
 			Handler:   unfencedHandler(func(result txn.Result) { t.handleResult(decided, result) }),
+		}
+		if t.admit != nil {
+			change.Class = txn.ClassBatched
 		}
 		if t.target == stateCaptured {
 			change.CommitDeadline, _ = GetExpiry(t.key, result.Value, result.CommitTS)

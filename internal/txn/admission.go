@@ -133,6 +133,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 	return closed
 }
 
+// IsSheddable implements flow.Transaction.
+func (t *transaction) IsSheddable() bool { return t.Class == ClassBatched }
+
 // Start implements flow.Transaction.
 func (t *transaction) Start() {
 	w := t.worker

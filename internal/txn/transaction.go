@@ -45,6 +45,8 @@ const (
 	ClassFaultInjected
 	// ClassBulk transactions yield to the others and may queue for longer.
 	ClassBulk
+	// ClassBatched is ClassInteractive, but does not queue for a shard that has been down for longer than a failover.
+	ClassBatched
 )
 
 // Handler receives a transaction's callbacks on a coordinator loop. They must
