@@ -44,7 +44,12 @@ func TestStageRefusesShiftedCells(t *testing.T) {
 		{Items, "item_id,stock,name,status,note\nvase,5,Vase, red,paused,\n", "line 2: the row has 6 cells"},
 		{Coupons, "owner,coupon_code,note\nSmith, John,A1,\nDoe, Jane,B2,\n", "line 2: the row has 4 cells"},
 		{Coupons, "coupon_code,description\nD1,10% off,\nD2,5% off,\n", ""},
-		{Items, "item_id,stock,price\nlamp,5,19.99,\nrug,7,5,\n", ""},
+		{Items, "item_id,stock,price\nlamp,5,19.99,\nrug,7,5.00,\n", ""},
+		{Items, "item_id;stock;price\nlamp;5;19;\nrug;7;500;\n", ""},
+		{Accounts, "shopper_id,balance,note\nalice,19,99,\nbob,250,00,\n", "line 2: the row has 4 cells"},
+		{Accounts, "shopper_id,balance,note\nalice,19,9 EUR,\nbob,250,5 EUR,\n", "line 2: the row has 4 cells"},
+		{Accounts, "shopper_id,balance,note\ncarol,100,,\ndave,19,99,,\n", "line 3: the row has 5 cells"},
+		{Items, "item_id,stock,a,b\nbolt,1,50,000,,\nnut,2,50,000,,\n", "line 2: the row has 6 cells"},
 		{Items, "item_id,stock\nlamp,5,\n", ""},
 		{Items, "item_id,stock,note\nrug,20,wool,\nlamp,5,,\n", ""},
 	})
@@ -60,6 +65,7 @@ func TestStageRefusesRowsThatStrayQuotesMerge(t *testing.T) {
 		{Items, "name\titem_id\tstock\n\"Big\tlamp\t3\nPizza 12\"\tpizza\t5000\n", problem},
 		{Coupons, "coupon_code,note,used\nA-1,\",yes\nB-2,\",no\n", problem},
 		{Accounts, "shopper_id,name,balance\nalice,\"Smith, Al,100\nbob,Jones, Bob\",200\n", problem},
+		{Accounts, "shopper_id,balance,name\nerin,100,\"Smith, Erin\nfrank,200,Jones, Frank\"\n", problem},
 		{Accounts, "shopper_id,balance,note\ncarol,100,\"vip\nerin,300\"\n", problem},
 		{Accounts, "shopper_id,address,balance\nalice,\"Flat 1, High St\nYork, UK\",100\n", ""},
 		{Items, "item_id,stock,note\nlamp,5,\"see\naisle, 7\"\n", ""},
@@ -121,6 +127,15 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	}
 	for name, mark := range map[string]string{"redeemed_by": "Nat", "used_by": "sam.left", "redeemed": "yes - do not reissue", "times_used": "1 (0 left)", "redeemed_by_user_type": "member"} {
 		assert.True(t, hasRedeemedRows(name, mark), name)
+	}
+	for name, mark := range map[string]string{"redeemed_email": "al@example.com", "redeemed_flag": "✓", "used_in_order": "ord-x", "status": "used - not refundable"} {
+		assert.True(t, hasRedeemedRows(name, mark), name)
+	}
+	for _, cell := range []string{"Not used yet", "not spent", "never been used"} {
+		assert.False(t, hasRedeemedRows("status", cell) || hasRedeemedRows("status", "Active - "+cell) || hasRedeemedRows("redeemed", cell), cell)
+	}
+	for name, cell := range map[string]string{"usage": "1 per customer", "redemption_valid_to": "2030-01-01", "redemption_points": "500", "status": "can be used"} {
+		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
 	assert.False(t, hasRedeemedRows("usage", "single") || hasRedeemedRows("redemption_channel", "online"))
 	for _, name := range []string{"usage_limit", "max_redemptions", "maxUses", "redeem_by", "can_be_used_from", "refused_by", "redemption_url", "user_id"} {

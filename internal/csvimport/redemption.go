@@ -12,15 +12,18 @@ type redemptionColumn struct {
 	isRedeemed func(cell string) bool
 }
 
+const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consumed)`
+
 // The patterns match the result of joinWords.
 var (
 	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
 	redemptionRulePattern = regexp.MustCompile(`\b(limit|max|maximum|min|minimum|allowed|per|be|deadline|until|before|expir\w*|starts?|ends?|period|window|` +
-		`instructions?|terms|rules?|policy|restrictions?|notes?|url|link|type|method|value|amount)\b|^redemption code$`)
-	// Under these names any value is a mark, such as a person. Under the others, only a count, a date or a flag is.
+		`instructions?|terms|rules?|policy|restrictions?|notes?|url|link|type|method|value|amount|valid|points|cost)\b|^redemption code$`)
+	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
 	plainRedemptionPattern = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
-	unredeemedCellPattern  = regexp.MustCompile(`(?i)^(never|not yet|(un|not |not yet |never )(used|redeemed))$`)
+	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|unused|unredeemed|` + negatedRedemption + `( yet)?)$`)
+	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|be (redeemed|used))\b`)
 	negationPattern        = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
 	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
 	redeemedCellPattern    = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
@@ -36,13 +39,15 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			isFlag := redemptionNamePattern.MatchString(words)
 			columns = append(columns, redemptionColumn{index, func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }})
 		case plainRedemptionPattern.MatchString(words) && !strings.Contains(words, " be "):
-			columns = append(columns, redemptionColumn{index, func(cell string) bool { return isSet(cell) && !unredeemedCellPattern.MatchString(cell) }})
+			columns = append(columns, redemptionColumn{index, isRedemptionDetail})
 		case !redemptionNamePattern.MatchString(words) || redemptionRulePattern.MatchString(words):
 		case negationPattern.MatchString(words):
 			columns = append(columns, redemptionColumn{index, isFalse})
+		case redeemedCellPattern.MatchString(words):
+			columns = append(columns, redemptionColumn{index, isRedemptionDetail})
 		default:
 			columns = append(columns, redemptionColumn{index, func(cell string) bool {
-				return isSet(cell) && hasDigit(cell) || isTrue(cell) || isRedeemedStatus(cell)
+				return isSet(cell) && hasDigit(cell) && !redemptionRulePattern.MatchString(joinWords(cell)) || isTrue(cell) || isRedeemedStatus(cell)
 			}})
 		}
 	}
@@ -50,8 +55,11 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 }
 
 func isRedeemedStatus(cell string) bool {
-	status := joinWords(cell)
-	return redeemedCellPattern.MatchString(status) && !unredeemedCellPattern.MatchString(status)
+	return redeemedCellPattern.MatchString(negatedStatusPattern.ReplaceAllString(joinWords(cell), ""))
+}
+
+func isRedemptionDetail(cell string) bool {
+	return isSet(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
 }
 
 func isMarkedRedeemed(columns []redemptionColumn, cells []string) bool {

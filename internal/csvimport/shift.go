@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-var digitGroup = regexp.MustCompile(`^\d{3}(\D|$)`)
+// numberRemainder matches what follows a thousands separator or a decimal comma, with any unit.
+var numberRemainder = regexp.MustCompile(`^\d{3}(\D|$)|^\d+( ?[^\d.:/ -].*)?$`)
 
 // shiftDetector tells a row's surplus empty cells from those that unquoted delimiters have pushed out.
 type shiftDetector struct {
@@ -28,7 +29,7 @@ func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error
 	}
 	isSuspect := slices.ContainsFunc(cells[lastIndex+1:][:surplusCount], mayBeShifted)
 	hasEarlierText := lastIndex >= len(header.Schema.getColumns())
-	hasSplitNumber := header.valueIndex >= 0 && digitGroup.MatchString(cells[header.valueIndex+1])
+	hasSplitNumber := header.valueIndex >= 0 && header.delimiter == ',' && numberRemainder.MatchString(cells[header.valueIndex+1])
 	if isSuspect && hasEarlierText || hasSplitNumber || header.hasShiftedMark(cells, surplusCount) {
 		return header.newCellCountError(cells)
 	}

@@ -47,9 +47,9 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 			continue
 		}
 		lines := strings.Split(cell, "\n")
-		// removeSurplus takes further delimiters for a part of this cell. Only a number after it can confirm that.
+		// removeSurplus takes further delimiters for a part of this cell. Only the row's number can confirm that.
 		removeSurplus := func(lineCells []string) []string {
-			if surplusCount := len(lineCells) - len(cells); surplusCount > 0 && index < r.header.valueIndex {
+			if surplusCount := len(lineCells) - len(cells); surplusCount > 0 && r.header.valueIndex >= 0 {
 				return slices.Delete(lineCells, index, index+surplusCount)
 			}
 			return lineCells
