@@ -3,4 +3,4 @@
 package recoverymodel
 
 // A search has one thread, so the race detector can find only state that parallel searches share.
-const quickStateCount = 2_000
+const quickStateCount = 4_000
