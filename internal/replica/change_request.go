@@ -185,7 +185,9 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 			condition := r.getMemberCondition(member)
 			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.hasDiskFault && (!condition.isDraining || c.Kind == Demote)
 		}
-		if !r.isLost(f.Replica) && !next.HasQuorum(isReliable) {
+		isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).canLead() }
+		prefersFaultyVoter := c.Kind == Remove && isReliable(f.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
+		if !r.isLost(f.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
 			return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, c.NodeID, r.shard)
 		}
 		switch err := recovery.CheckDeparture(next.Descriptor, r.hasEveryCommit); {

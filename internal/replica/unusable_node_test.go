@@ -53,6 +53,13 @@ func TestChangesDoNotRelyOnAnUnusableNode(t *testing.T) {
 			require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: healthy.id}), ErrNotCaughtUp)
 			require.ErrorIs(t, c.tryChange(leader, Change{Kind: AddLearner, NodeID: spare.id, Address: spare.Address()}), ErrNotCaughtUp)
 		})
+		t.Run(name+" among four voters", func(t *testing.T) {
+			c := newCluster(t, clusterOptions{voterCount: 4})
+			c.waitForConvergence()
+			makeUnusable(c.nodes[3])
+			require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[1].id}), ErrNotCaughtUp)
+			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[3].id}))
+		})
 	}
 }
 

@@ -240,6 +240,7 @@ func chooseRemoval(shard *shardState, voters []member) member {
 			compareBools(a.node.Health == Dead, b.node.Health == Dead),
 			compareBools(a.node.IsDecommissioning, b.node.IsDecommissioning),
 			compareBools(a.node.Health == Down, b.node.Health == Down),
+			compareBools(a.node.HasDiskFault, b.node.HasDiskFault),
 			cmp.Compare(countInZone(voters, a.node.Zone), countInZone(voters, b.node.Zone)),
 			compareLoads(&a.node.replicas, &b.node.replicas, shard, 0),
 			cmp.Compare(a.node.replicas.count, b.node.replicas.count),

@@ -75,3 +75,20 @@ func TestMetadataGroupReturnsToAZoneBesideADegradedVoter(t *testing.T) {
 	require.Equal(t, replica.AddLearner, step.Kind)
 	require.Equal(t, "zone-2", cluster.Nodes[step.NodeID-1].Zone)
 }
+
+func TestMoveRemovesTheVoterWithADiskFault(t *testing.T) {
+	for faultyIndex := range 4 {
+		cluster := newCluster(3, 1)
+		addNodes(cluster, 1, 1)
+		shard, added := &cluster.Shards[1], cluster.Nodes[3]
+		shard.Replicas = append(shard.Replicas, keyspace.Replica{ID: shard.NextReplicaID, NodeID: added.ID, Address: added.Address})
+		cluster.Nodes[faultyIndex].HasDiskFault = true
+		var removed []keyspace.Address
+		for _, step := range Plan(*cluster) {
+			if step.ShardID == shard.ID && step.Kind == replica.Remove {
+				removed = append(removed, step.Address)
+			}
+		}
+		require.Equal(t, []keyspace.Address{cluster.Nodes[faultyIndex].Address}, removed)
+	}
+}
