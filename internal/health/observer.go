@@ -11,6 +11,10 @@ import (
 // TickInterval is the period of Observer.Tick while it has links.
 const TickInterval = 100 * time.Millisecond
 
+// SlowLinkDelay is the round trip from which a quorum across a link makes orders take seconds.
+// It exceeds the round trip to a distant zone.
+const SlowLinkDelay = 500 * time.Millisecond
+
 const (
 	// watchDuration is how long a server is probed after the last call of Watch.
 	watchDuration = 3 * time.Second
@@ -275,4 +279,15 @@ func (o *Observer) ListSuspects() (suspects []Suspect) {
 		}
 	}
 	return suspects
+}
+
+// ListSlowPeers returns the servers whose direct delay is at least SlowLinkDelay. Unlike a
+// suspicion, that depends neither on the other links nor on the load.
+func (o *Observer) ListSlowPeers(now time.Duration) (addresses []keyspace.Address) {
+	for _, l := range o.links {
+		if l.direct.getDelay(now) >= SlowLinkDelay {
+			addresses = append(addresses, l.address)
+		}
+	}
+	return addresses
 }

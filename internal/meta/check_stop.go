@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
+
+// linkProbeDuration covers the ticks until a server's first probe, and the wait that shows a slow link.
+const linkProbeDuration = 3*health.TickInterval + health.SlowLinkDelay
 
 // StopTarget is the server at Address or, if that is empty, the servers of Zone.
 type StopTarget struct {
@@ -50,7 +54,7 @@ func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
 			}
 			run := &recovery.Run{Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds}
 			run.Survey(directory, func(survey *recovery.Survey) {
-				c.inspectServers(survey.Servers, func(inspections map[keyspace.Address]inspection) {
+				c.probeAndInspectServers(survey.Servers, func(inspections map[keyspace.Address]inspection) {
 					done(StopReport{stopping, stopCheck{stopping, survey, inspections}.listObstacles()}, nil)
 				})
 			})
@@ -80,6 +84,13 @@ func (t StopTarget) resolve(nodes []NodeStatus) (addresses []keyspace.Address, e
 	}
 }
 
+// probeAndInspectServers inspects twice, because an idle server probes its links only after an inspection.
+func (c *Client) probeAndInspectServers(servers []recovery.ServerReport, done func(map[keyspace.Address]inspection)) {
+	c.inspectServers(servers, func(map[keyspace.Address]inspection) {
+		c.loop.After(linkProbeDuration, func() { c.inspectServers(servers, done) })
+	})
+}
+
 // inspectServers leaves out the servers that do not answer.
 func (c *Client) inspectServers(servers []recovery.ServerReport, done func(map[keyspace.Address]inspection)) {
 	inspections, openCount := map[keyspace.Address]inspection{}, len(servers)
@@ -99,7 +110,10 @@ func (c *Client) inspectServers(servers []recovery.ServerReport, done func(map[k
 }
 
 func (s *Server) inspect() inspection {
-	inspected := inspection{NodeID: s.config.NodeID, Report: s.agent.buildReport()}
+	for _, hosted := range s.host.GetReplicas() {
+		s.config.Monitor.Watch(keyspace.ListAddresses(hosted.Descriptor.Replicas))
+	}
+	inspected := inspection{NodeID: s.config.NodeID, Report: s.agent.buildReport(), SlowPeers: s.config.Monitor.ListSlowPeers()}
 	if err := s.CheckReady(); err != nil {
 		inspected.UnreadyReason = err.Error()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/health"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta/placement"
 	"github.com/jorvik-market/jorvik/internal/recovery"
@@ -22,6 +23,8 @@ type inspection struct {
 	// UnreadyReason is the body of a failing /readyz.
 	UnreadyReason string `json:",omitzero"`
 	Report        nodeReport
+	// SlowPeers is the result of monitor.Monitor.ListSlowPeers. A server below version 3 omits it.
+	SlowPeers []keyspace.Address `json:",omitzero"`
 }
 
 // stopCheck is what the servers have said about a stop.
@@ -108,11 +111,22 @@ func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
 	// A majority is not enough, because a restarted voter waits for every other one (S15).
 	nodes := c.describeNodes(voters)
 	for _, voter := range remaining {
-		if fault := cmp.Or(c.findFault(voter, led), nodes.findFault(voter.Address, voters)); fault != "" {
+		if fault := cmp.Or(c.findFault(voter, led), nodes.findFault(voter.Address, voters), c.findSlowLink(voter, remaining)); fault != "" {
 			reasons = append(reasons, fmt.Sprintf("the voter at %s %s", voter.Address, fault))
 		}
 	}
 	return reasons
+}
+
+// findSlowLink describes a slow link from voter to another remaining voter that answers, or returns
+// an empty string. The links of a stopping voter do not count, because it can rejoin across a slow one.
+func (c stopCheck) findSlowLink(voter keyspace.Replica, remaining []keyspace.Replica) string {
+	for _, other := range remaining {
+		if _, isInspected := c.inspections[other.Address]; isInspected && slices.Contains(c.inspections[voter.Address].SlowPeers, other.Address) {
+			return fmt.Sprintf("has a slow link to %s: a round trip takes %v or more", other.Address, health.SlowLinkDelay)
+		}
+	}
+	return ""
 }
 
 // describeNodes leaves out the voters' servers that do not answer.

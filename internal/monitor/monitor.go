@@ -140,6 +140,13 @@ func (m *Monitor) startTickingLocked() {
 // ListSuspects returns the servers whose direct paths are late or silent. The slice is immutable.
 func (m *Monitor) ListSuspects() []health.Suspect { return *m.suspects.Load() }
 
+// ListSlowPeers returns the watched servers whose direct delay is at least health.SlowLinkDelay.
+func (m *Monitor) ListSlowPeers() []keyspace.Address {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.observer.ListSlowPeers(m.config.Runtime.Now())
+}
+
 func (m *Monitor) findSuspect(address keyspace.Address) (suspect health.Suspect, isSuspect bool) {
 	for _, each := range m.ListSuspects() {
 		if each.Address == address {

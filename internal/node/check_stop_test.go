@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
+	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
 func (c *cluster) checkStop(target meta.StopTarget) meta.StopReport {
@@ -50,4 +52,42 @@ func TestZonesRestartWhenCheckStopAllows(t *testing.T) {
 		}
 		c.requireRows()
 	})
+}
+
+func TestCheckStopFindsASlowLinkInAnIdleCluster(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		// The messages from senders to server-2 are delayed.
+		senders   []keyspace.Address
+		delay     time.Duration
+		isRefused bool
+	}{
+		"slow link":      {[]keyspace.Address{"server-1"}, 700 * time.Millisecond, true},
+		"slow server":    {[]keyspace.Address{"server-0", "server-1"}, 700 * time.Millisecond, true},
+		"distant server": {[]keyspace.Address{"server-0", "server-1"}, 40 * time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.bootstrap(3)
+				c.Intercept(func(message simenv.Message) bool {
+					isDelayed := message.To == "server-2" && slices.Contains(testCase.senders, message.From)
+					if isDelayed {
+						c.After(testCase.delay, func() { c.Deliver(message) })
+					}
+					return !isDelayed
+				})
+				c.RunFor(20 * time.Second)
+				obstacles := c.checkStop(meta.StopTarget{Address: "server-0"}).Obstacles
+				if testCase.isRefused {
+					require.Contains(t, fmt.Sprint(obstacles), "the voter at server-1 has a slow link to server-2")
+				} else {
+					require.Empty(t, obstacles)
+				}
+				require.Empty(t, c.checkStop(meta.StopTarget{Address: "server-2"}).Obstacles, "an end of the slow link may stop")
+				c.Intercept(nil)
+				c.RunFor(3 * time.Second)
+				require.Empty(t, c.checkStop(meta.StopTarget{Address: "server-0"}).Obstacles)
+			})
+		})
+	}
 }
