@@ -28,7 +28,7 @@ const (
 	KeyAnswerWeight = 2
 
 	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
-	// command weighs as much as its call has keys. More would hold memory that calls of other shards need.
+	// call weighs as much as it has keys. More would hold memory that calls of other shards need.
 	MaxOutageWeight = 64
 )
 

@@ -160,11 +160,11 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 }
 
 func (r *Router) scanRequests() {
-	freeWeight := int32(flow.MaxOutageWeight)
+	budget := sheddingBudget{freeWeight: flow.MaxOutageWeight}
 	for i := range r.requests.slots {
 		switch scanned := &r.requests.slots[i]; {
 		case scanned.handler == nil:
-		case r.hasExpired(scanned) || r.shouldShed(scanned, &freeWeight):
+		case r.hasExpired(scanned) || r.shouldShed(scanned, &budget):
 			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
 		case scanned.sentTo != nil && !scanned.sentTo.window.IsSuspect() && scanned.sentTo.window.IsResendDue(r.now, scanned.sentAt):
 			pathResend.Record()

@@ -29,8 +29,8 @@ type request struct {
 	decidesAnswer bool
 	// expiresOnSilence is set by ExpireOnSilence.
 	expiresOnSilence bool
-	// sheddingWeight is set by AllowShedding.
-	sheddingWeight int32
+	// sheddingGroup is set by AllowShedding.
+	sheddingGroup *SheddingGroup
 }
 
 func (r *request) clearSent() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/router"
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
@@ -17,8 +18,8 @@ type call struct {
 	timestamp keyspace.Timestamp
 	value     []byte
 	done      func(Result)
-	// sheddingWeight is zero for a call that always waits until its deadline.
-	sheddingWeight int
+	// sheddingGroup is zero for a call that always waits until its deadline.
+	sheddingGroup router.SheddingGroup
 }
 
 func (c *call) FillCommand(_ int, command *kv.Command) {
@@ -30,7 +31,7 @@ func (c *call) Prefetch(int) {}
 func (c *call) HandleReply(_ int, reply kv.Reply) { c.done(newResult(reply)) }
 
 func (w *worker) send(c *call) {
-	w.router.AllowShedding(w.router.Send(keyspace.GetPosition(c.key), c, 0, w.getDeadline()), c.sheddingWeight)
+	w.router.AllowShedding(w.router.Send(keyspace.GetPosition(c.key), c, 0, w.getDeadline()), &c.sheddingGroup)
 }
 
 func (c *Coordinator) send(sent *call) { c.dispatch(func(w *worker) { w.send(sent) }) }
@@ -38,13 +39,13 @@ func (c *Coordinator) send(sent *call) { c.dispatch(func(w *worker) { w.send(sen
 // Fence records fence at the primary key unless it has a record or a fence, and
 // returns what it has then: StatusExists or StatusFenced (S6).
 func (c *Coordinator) Fence(key, fence []byte, done func(Result)) {
-	c.send(&call{op: kv.OpFence, key: key, value: fence, sheddingWeight: 1, done: done})
+	c.send(&call{op: kv.OpFence, key: key, value: fence, sheddingGroup: router.SheddingGroup{Weight: 1}, done: done})
 }
 
 // Inspect returns a primary key's latest record or its fence, or StatusNotFound.
 // It waits only for a fast lock, because a classic one has not committed (S23).
 func (c *Coordinator) Inspect(key []byte, done func(Result)) {
-	c.send(&call{op: kv.OpInspect, key: key, sheddingWeight: 1, done: done})
+	c.send(&call{op: kv.OpInspect, key: key, sheddingGroup: router.SheddingGroup{Weight: 1}, done: done})
 }
 
 // ResolveLock returns the commit_ts of an attempt, or zero once the primary has

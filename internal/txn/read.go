@@ -7,6 +7,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/router"
 )
 
 // snapshotRead is a Read or a Scan. It starts with a fresh timestamp, which is
@@ -22,12 +23,13 @@ type snapshotRead struct {
 	// chargedKeyCount is the read's part of worker.readKeyCount.
 	worker          *worker
 	chargedKeyCount int
+	sheddingGroup   router.SheddingGroup
 }
 
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
 // zero.
 func (c *Coordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
-	read := &snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}}
+	read := &snapshotRead{keys: keys, sheddingGroup: router.SheddingGroup{Weight: len(keys)}, result: ReadResult{SnapshotTS: snapshotTS}}
 	c.dispatch(func(w *worker) { w.admitRead(read, len(keys), done) })
 }
 
@@ -73,7 +75,7 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 		if started == nil {
 			started = &keyRead{key: key, snapshotTS: snapshotTS}
 			kv.AppendPushTS(started.value[:0], read.pushTS)
-			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline()), len(read.keys))
+			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline()), &read.sheddingGroup)
 			if shared != nil {
 				shared[string(key)] = started
 			}
@@ -130,7 +132,7 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences, Filter: request.Filter}
 	// A bulk scan never waits through an outage, because it would keep the scans of other shards queued.
 	weight := 1 + request.Limit*flow.MaxOutageWeight/flow.MinBulkScanRows
-	w.send(&call{op: kv.OpScan, sheddingWeight: weight, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
+	w.send(&call{op: kv.OpScan, sheddingGroup: router.SheddingGroup{Weight: weight}, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)
