@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -19,6 +19,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/security"
 )
 
@@ -81,16 +82,15 @@ func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config
 	return f
 }
 
-// withoutRetries lets a call end with the errors that repeatWhileBusy hides.
+// withoutRetries lets a call end with the refusal that repeatWhileBusy retries.
 type withoutRetries struct{ grpc.EmptyCallOption }
 
-// busyPattern matches the errors that a machine without spare cores can cause in a healthy cluster.
-var busyPattern = regexp.MustCompile("overload|outcome unknown")
-
+// repeatWhileBusy retries only order.ErrOverloaded, which a machine without spare cores can cause in a
+// healthy cluster. Every other error reaches the test, including an unknown outcome.
 func repeatWhileBusy(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
 		err := invoke(ctx, method, request, response, connection, options...)
-		if err == nil || !busyPattern.MatchString(err.Error()) || slices.Contains(options, grpc.CallOption(withoutRetries{})) || time.Now().After(deadline) {
+		if !errors.Is(err, order.ErrOverloaded) || slices.Contains(options, grpc.CallOption(withoutRetries{})) || time.Now().After(deadline) {
 			return err
 		}
 	}

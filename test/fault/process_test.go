@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/workload"
 )
 
@@ -141,10 +143,21 @@ func TestRollingRestartFailsNoOrder(t *testing.T) {
 	})
 }
 
+// placeRequiredOrder retries only order.ErrOverloaded, and only with the race detector, which can slow
+// the processes enough to cause it. An unknown outcome or any other refusal is returned.
+func placeRequiredOrder(ctx context.Context, store *client.Client, request *jorvikv1.PlaceOrderRequest) client.Result {
+	const retryTimeout, retryInterval = 30 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryInterval) {
+		result := store.PlaceOrder(ctx, request)
+		isOverloaded := result.Status == client.StatusRefused && errors.Is(result.Err, order.ErrOverloaded)
+		if !hasRaceDetector || !isOverloaded || time.Now().After(deadline) {
+			return result
+		}
+	}
+}
+
 // requireCommits places orders until the returned function is called. Each must commit.
 func (s *scenario) requireCommits(config client.Config) (stop func()) {
-	// Processes with the race detector can be slow enough to refuse orders as overload.
-	config.DisableRetries = config.DisableRetries && !hasRaceDetector
 	store, err := client.New(config)
 	require.NoError(s.t, err)
 	prefix := workload.NewPrefix()
@@ -155,7 +168,7 @@ func (s *scenario) requireCommits(config client.Config) (stop func()) {
 	for range 4 {
 		group.Go(func() {
 			for ctx.Err() == nil {
-				result := store.PlaceOrder(s.t.Context(), newOrder(prefix, int(orderCount.Add(1))))
+				result := placeRequiredOrder(s.t.Context(), store, newOrder(prefix, int(orderCount.Add(1))))
 				if !assert.Equal(s.t, client.StatusCommitted, result.Status, fmt.Sprint(result.Err)) {
 					return
 				}
