@@ -137,6 +137,14 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	for name, cell := range map[string]string{"usage": "1 per customer", "redemption_valid_to": "2030-01-01", "redemption_points": "500", "status": "can be used"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
+	for name, mark := range map[string]string{
+		"uses": "1 (limit 1)", "usage": "Limit reached (1/1)", "last_redemption": "5 min ago", "status": "Can no longer be used", "points_redeemed": "500",
+	} {
+		assert.True(t, hasRedeemedRows(name, mark), name)
+	}
+	for name, cell := range map[string]string{"last_used": "—", "last_used_at": "#N/A", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
+		assert.False(t, hasRedeemedRows(name, cell), name)
+	}
 	assert.False(t, hasRedeemedRows("usage", "single") || hasRedeemedRows("redemption_channel", "online"))
 	for _, name := range []string{"usage_limit", "max_redemptions", "maxUses", "redeem_by", "can_be_used_from", "refused_by", "redemption_url", "user_id"} {
 		assert.False(t, hasRedeemedRows(name, "1"), name)

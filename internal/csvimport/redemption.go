@@ -14,16 +14,19 @@ type redemptionColumn struct {
 
 const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consumed)`
 
+// usageRuleCellPattern matches a cell such as "1 per customer".
+var usageRuleCellPattern = regexp.MustCompile(`(?i)^\d+ ?(x|uses?|times?)? per \D*$`)
+
 // The patterns match the result of joinWords.
 var (
 	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
 	redemptionRulePattern = regexp.MustCompile(`\b(limit|max|maximum|min|minimum|allowed|per|be|deadline|until|before|expir\w*|starts?|ends?|period|window|` +
-		`instructions?|terms|rules?|policy|restrictions?|notes?|url|link|type|method|value|amount|valid|points|cost)\b|^redemption code$`)
+		`instructions?|terms|rules?|policy|restrictions?|notes?|url|link|type|method|value|amount|valid)\b|^redemption (code|points|cost)$`)
 	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
 	plainRedemptionPattern = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
-	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|unused|unredeemed|` + negatedRedemption + `( yet)?)$`)
-	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|be (redeemed|used))\b`)
+	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
+	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|(to|can) be (redeemed|used))\b`)
 	negationPattern        = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
 	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
 	redeemedCellPattern    = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
@@ -47,7 +50,7 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			columns = append(columns, redemptionColumn{index, isRedemptionDetail})
 		default:
 			columns = append(columns, redemptionColumn{index, func(cell string) bool {
-				return isSet(cell) && hasDigit(cell) && !redemptionRulePattern.MatchString(joinWords(cell)) || isTrue(cell) || isRedeemedStatus(cell)
+				return isSet(cell) && hasDigit(cell) && !usageRuleCellPattern.MatchString(cell) || isTrue(cell) || isRedeemedStatus(cell)
 			}})
 		}
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 var (
-	nullCells  = []string{"", "-", "n/a", "nan", "none", "null", `\n`}
-	falseCells = []string{"0", "0.0", "0.00", "0,0", "0,00", "f", "false", "n", "no", "off"}
+	nullCells  = []string{"", "-", "--", "---", "–", "—", "#n/a", "n/a", "nan", "none", "null", `\n`}
+	falseCells = []string{"0", "0.0", "0.00", "0,0", "0,00", "f", "false", "n", "no", "off", "✗", "✘", "❌", "☐"}
 	trueCells  = []string{"1", "t", "true", "x", "y", "yes"}
 )
 

@@ -181,8 +181,6 @@ func TestCheckIsAnsweredOnlyWithAQuorum(t *testing.T) {
 	h.requireStatus(kv.StatusOK, check)
 }
 
-// A recovery starts from a lock that may not be replicated yet. The next leader's classic lock
-// of that attempt has no min_commit_ts, so the recovery's timestamp may be below its reads.
 func TestRecoveryStartsOnlyOnceThePrimaryLockHasApplied(t *testing.T) {
 	h := newHarness(t, 5)
 	h.isQuorumLost = true

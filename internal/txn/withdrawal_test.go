@@ -61,6 +61,20 @@ func TestWithdrawalAfterARecoveryKeepsTheCommit(t *testing.T) {
 	s.requireCommit(order, takeUnit, redeem)
 }
 
+func TestAttemptWhoseCommitWasSentIsNotWithdrawn(t *testing.T) {
+	s := newScript(t, 4)
+	commit := s.holdCommands(primaryTable, kv.OpCommitPrimary)
+	s.refusesBatches = true // The fast attempt then needs its primary's commit.
+	order := submitFast(s.gateway, "order", takeUnit, redeem)
+	commit.waitForMessage()
+	outage := s.cutOffPrimary()
+	s.RunFor(5 * time.Second)
+	require.False(t, s.canReadSecondaries())
+	outage.release()
+	commit.release()
+	s.requireCommit(order, takeUnit, redeem)
+}
+
 func TestVersion2ClusterGetsNoWithdrawal(t *testing.T) {
 	s := newScript(t, 0)
 	s.version = keyspace.ClusterVersion2
