@@ -222,7 +222,11 @@ func (r *recovery) replayUnlinkedSegment(current *segment) error {
 	case err != nil:
 		return err
 	case tail.isSeal:
-		r.addGap("the segment that follows %s is missing or unreadable", current.file.path)
+		addGap := r.addGap
+		if current == r.log.segments[len(r.log.segments)-1] {
+			addGap = r.addEndGap
+		}
+		addGap("the segment that follows %s is missing or unreadable", current.file.path)
 	case current.file.size < r.replayer.minFileSize && current.file.size < tail.offset+tail.frameSize+blockSize:
 		// No unused block is left to show that the cut lies after the last frame.
 		r.addEndGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/durable"
 )
 
 // requireCorrupt opens the stopped node, and expects the verdict to survive another restart.
@@ -35,6 +37,26 @@ func TestZeroedLogEndIsDamage(t *testing.T) {
 			}
 			n.requireCorrupt()
 		}
+	}
+}
+
+func TestEmptyNewestSegmentIsALostEnd(t *testing.T) {
+	n, id := newNodeWithEntries(t, 12), newGroupID(1)
+	n.host.Kill()
+	n.host.Disk().Truncate(n.log.segments[len(n.log.segments)-1].file.path, 0)
+	damaged := n.host.Disk().Clone()
+	require.NoError(t, n.open())
+	require.True(t, n.log.HasLostEnd())
+	n.host.Kill()
+
+	n.host.ReplaceDisk(damaged)
+	require.NoError(t, durable.ReplaceFile(damaged.FS(), n.log.getAcceptLossPath(), nil))
+	for entryCount := uint64(8); entryCount < 11; entryCount++ {
+		require.NoError(t, n.open())
+		require.NoError(t, n.log.OpenGroup(id).CheckIntegrity())
+		require.Len(t, readAllEntries(t, n.log.OpenGroup(id)), int(entryCount))
+		n.appendAndWait(id, newEntryWrite(entryCount+1, 3000))
+		n.host.LosePower()
 	}
 }
 
