@@ -131,8 +131,7 @@ func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
 	if command.Op.IsSecondary() {
 		lock := e.FindLock(row, command.StartTS)
 		if lock == nil {
-			// The attempt's prewrite may be waiting for the load; do not overtake it.
-			return command.Op == kv.OpRollbackSecondary && row.pinCount > 1
+			return false
 		}
 		kind = lock.Kind
 	}

@@ -32,7 +32,9 @@ type Row struct {
 	inlineLock    *Lock
 	inlineStartTS keyspace.Timestamp
 	sharedCount   int32
-	reserve       reservation
+	// QueuedPrewriteCount belongs to the caller, and counts the prewrites in its load queue.
+	QueuedPrewriteCount int32
+	reserve             reservation
 	// inlineKey holds a key of typical size, in the cache lines of its row.
 	inlineKey [64]byte
 }

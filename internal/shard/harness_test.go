@@ -203,6 +203,13 @@ func (h *harness) recordReplies(message simenv.Message) bool {
 // send delivers commands in one batch, and returns the ID of the last. Without
 // commands, it is a probe.
 func (h *harness) send(commands ...kv.Command) kv.RequestID {
+	h.deliverBatch(commands...)
+	h.RunFor(stepTime)
+	return h.lastID
+}
+
+// deliverBatch does not advance the time.
+func (h *harness) deliverBatch(commands ...kv.Command) {
 	message, start := kv.BeginBatch(kv.BeginRequest(nil, 1), shardID)
 	for _, command := range commands {
 		h.lastID++
@@ -210,8 +217,6 @@ func (h *harness) send(commands ...kv.Command) kv.RequestID {
 		message = command.Append(message)
 	}
 	h.Deliver(simenv.Message{From: "server", To: "server", Channel: transport.ChannelShardRequest, Data: wire.EndSection(message, start)})
-	h.RunFor(stepTime)
-	return h.lastID
 }
 
 func (h *harness) requireStatus(expected kv.Status, id kv.RequestID) {

@@ -185,7 +185,7 @@ func (l *leader) handleRequest(r *request) {
 		l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
 	default:
 		row := l.evaluator.Pin(r.Key)
-		if l.evaluator.NeedsHistory(row, &r.Command) {
+		if mayOvertakePrewrite(row, r) || l.evaluator.NeedsHistory(row, &r.Command) {
 			l.queueLoad(row, r)
 			return
 		}

@@ -157,6 +157,17 @@ func TestRollbackDoesNotOvertakeAPrewriteThatWaitsForTheDisk(t *testing.T) {
 	require.Zero(t, h.countLocks())
 }
 
+func TestRollbackDoesNotOvertakeAPrewriteWhoseRowAnEarlierBatchHasLoaded(t *testing.T) {
+	for delay := time.Duration(0); delay < 100*time.Microsecond; delay += time.Microsecond {
+		h := newHarness(t, 0)
+		h.deliverBatch(replaceOp(kv.OpCheck, newInsert(0)))
+		h.deliverBatch(newInsert(10))
+		h.RunFor(delay)
+		h.send(newRollback(couponKey, 10))
+		require.Zero(t, h.countLocks(), "locks after a rollback with a delay of %v", delay)
+	}
+}
+
 func TestWaiterOfASilentRouterIsDropped(t *testing.T) {
 	h := newHarness(t, 0)
 	abandoned := h.send(newInsert(10), newInsert(20))

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/mvcc"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
@@ -33,6 +34,15 @@ type load struct {
 func (l *leader) queueLoad(row *mvcc.Row, r *request) {
 	l.queuedLoads = append(l.queuedLoads, load{row, *r, !row.IsLoadQueued})
 	row.IsLoadQueued = true
+	if r.Op.IsPrewrite() {
+		row.QueuedPrewriteCount++
+	}
+}
+
+// mayOvertakePrewrite reports whether r must pass through the load queue even if row is loaded.
+// A secondary's rollback leaves no record, so a queued prewrite would take its lock afterwards.
+func mayOvertakePrewrite(row *mvcc.Row, r *request) bool {
+	return r.Op == kv.OpRollbackSecondary && row.QueuedPrewriteCount > 0
 }
 
 func (l *leader) startLoad() {
@@ -76,10 +86,12 @@ func (l *leader) finishLoad(batch []load, histories [][]mvcc.History) {
 		loaded := &batch[index]
 		if loaded.readsRow {
 			loaded.row.SetHistory(&histories[0][0])
-			loaded.row.IsLoadQueued = false
 			if histories[0] = histories[0][1:]; len(histories[0]) == 0 {
 				histories = histories[1:]
 			}
+		}
+		if loaded.Op.IsPrewrite() {
+			loaded.row.QueuedPrewriteCount--
 		}
 		l.evaluateOrQueue(loaded.row, &loaded.request)
 		l.evaluator.Unpin(loaded.row)
