@@ -140,7 +140,8 @@ func NeedsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
 func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, awaited []keyspace.Replica) {
 	getPending := func(id keyspace.ReplicaID) []keyspace.Descriptor { return r.findResponse(id, state).Pending }
 	voters := listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending)
-	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && NeedsLearners(self, state.Log, state.Membership) {
+	// A leader of release 71cff9e counts the voter that it demotes, and no recovery can end a wait beside that release.
+	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && !state.IsVersion1 && NeedsLearners(self, state.Log, state.Membership) {
 		for _, member := range state.Membership.Replicas {
 			if !slices.ContainsFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == member.ID }) {
 				voters = append(voters, member)

@@ -93,6 +93,8 @@ type State struct {
 	Membership Membership
 	// Pending holds the descriptors of the entries after Commit, in order.
 	Pending []keyspace.Descriptor
+	// IsVersion1 reports that servers of release 71cff9e may remain. Only S15 reads it.
+	IsVersion1 bool `json:"-"`
 }
 
 // listRequiredVoters returns the voters of known and, transitively, those of the

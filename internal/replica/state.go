@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
@@ -39,6 +40,7 @@ func (r *replica) readState() (recovery.State, error) {
 		}
 	}
 	state.Term, state.Membership = max(r.log.HardState().GetTerm(), state.Log.GetLast().Term), r.membership
+	state.IsVersion1 = r.config.GetClusterVersion() < keyspace.ClusterVersion2
 	return state, nil
 }
 

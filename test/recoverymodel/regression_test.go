@@ -34,3 +34,12 @@ func TestUncopyableLogAwaitsACommandThatKeepsEveryCommit(t *testing.T) {
 	require.ErrorIs(t, err, recovery.ErrCommitsMissing)
 	require.True(t, m.commitAll(m.getServers(), m.recoverByCommand))
 }
+
+// A, of release 71cff9e, commits the demotion of B without C. The learner D will never exist, and A answers no survey.
+func TestUpgradedVoterAwaitsNoLearnerBesideAReleasedServer(t *testing.T) {
+	c := weakenedCase{"demotion_by_released_leader", noWeakening, upgradeWalks, upgradeSafety | propertyAutomatic}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+}

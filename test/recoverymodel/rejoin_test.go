@@ -2,6 +2,7 @@ package recoverymodel
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
@@ -66,6 +67,7 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 func (m *model) evaluateResponses(g *group, i int) {
 	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined {
 		own := m.weakening.filterOwnState(m.buildState(m.getView(g, i)), r.disk.id)
+		own.IsVersion1 = slices.ContainsFunc(m.servers[:], func(s server) bool { return s.isReleased })
 		m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.Evaluate(keyspace.ReplicaID(r.disk.id), own) })
 	}
 }
