@@ -169,3 +169,17 @@ func TestStepIgnoresOnlyAResponseFromANonMember(t *testing.T) {
 	require.Empty(t, n.takeMessages(t))
 	require.Panics(t, func() { n.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(uint64(2))}) })
 }
+
+// Group.Propose lets its caller reuse the buffer. The Raft library does not document the copy that this relies on.
+func TestProposeCopiesItsData(t *testing.T) {
+	n, buffer := newTestLeader(t), []byte("first")
+	require.NoError(t, n.Propose(buffer))
+	copy(buffer, "later")
+	n.takeMessages(t)
+
+	lastIndex, err := n.storage.LastIndex()
+	require.NoError(t, err)
+	entries, err := n.storage.Entries(lastIndex, lastIndex+1, 1<<20)
+	require.NoError(t, err)
+	require.Equal(t, "first", string(entries[0].Data))
+}
