@@ -109,6 +109,9 @@ func stageFile(cmd *cobra.Command, path string, schemas []csvimport.Schema) (*cs
 	if len(staged.IgnoredColumns) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s: ignoring the columns %q\n", path, staged.IgnoredColumns)
 	}
+	if rows := staged.MultilineRows; rows.Count > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s: reading quoted text of several lines as one cell in %d rows, first on line %d\n", path, rows.Count, rows.FirstLine)
+	}
 	return staged, nil
 }
 

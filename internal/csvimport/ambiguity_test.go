@@ -51,6 +51,10 @@ func TestStageRefusesShiftedCells(t *testing.T) {
 		{Accounts, "shopper_id,balance,note\ncarol,100,,\ndave,19,99,,\n", "line 3: the row has 5 cells"},
 		{Items, "item_id,stock,a,b\nbolt,1,50,000,,\nnut,2,50,000,,\n", "line 2: the row has 6 cells"},
 		{Items, "item_id,stock\nlamp,5,\n", ""},
+		{Coupons, "coupon_code,redeemed,description\nA,no,10% off,\nB,,5% off,\nC,yes,gift,\n", ""},
+		{Coupons, "coupon_code,redeemed,redeemed_at,description\nA,no,,10% off,\n", ""},
+		{Items, "item_id,stock,paused,note\nlamp,5,,wool,\nrug,7,false,silk,\n", ""},
+		{Coupons, "coupon_code,owner,newsletter,redeemed,note\nA,Smith, John,no,yes,\nB,Doe, Jane,no,no,\n", "line 2: the row has 6 cells"},
 		{Items, "item_id,stock,note\nrug,20,wool,\nlamp,5,,\n", ""},
 	})
 }
@@ -69,7 +73,29 @@ func TestStageRefusesRowsThatStrayQuotesMerge(t *testing.T) {
 		{Accounts, "shopper_id,balance,note\ncarol,100,\"vip\nerin,300\"\n", problem},
 		{Accounts, "shopper_id,address,balance\nalice,\"Flat 1, High St\nYork, UK\",100\n", ""},
 		{Items, "item_id,stock,note\nlamp,5,\"see\naisle, 7\"\n", ""},
+		{Accounts, "shopper_id,balance,address\nalice,100,\"Mario Rossi\nVia Roma, 12, Milano, IT\"\n", ""},
+		{Accounts, "shopper_id,balance,address\n\"alice\",\"100\",\"Mario Rossi\nVia Roma, 12, Milano, IT\"\n", ""},
+		{Accounts, "shopper_id,address,balance\nalice,\"Via Roma, 12\nMilano, IT\",100\n", ""},
+		{Accounts, "shopper_id,balance,name\nerin, 100, \"Smith, Erin\nfrank, 200, Jones, Frank\"\n", problem},
+		{Accounts, "shopper_id, balance, note\ncarol, 100, \"vip\nerin, 300\"\n", problem},
+		{Accounts, "shopper_id,balance,name\nerin,100,\"Smith\nfrank,200,Jones, Frank\nguy\"\n", problem},
 		{Coupons, "coupon_code,note\nA-1,\"two\nlines\n\"\n", ""},
+	})
+}
+
+func TestStageCountsRowsOfSeveralLines(t *testing.T) {
+	staged, err := Stage(t.Context(), strings.NewReader("item_id,stock,note\nrug,1,\nlamp,5,\"two\nlines\"\nbed,2,\"two\nmore\"\n"), Items)
+	require.NoError(t, err)
+	defer staged.Close()
+	assert.Equal(t, MultilineRows{Count: 2, FirstLine: 3}, staged.MultilineRows)
+}
+
+func TestStageRefusesUnknownWordsForARedemption(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{Coupons, "coupon_code,redemption_status\nA,open\nB,complete\n", `line 3: column "redemption_status" is "complete"`},
+		{Coupons, "coupon_code,Redemption\nA,✓\n", `column "Redemption"`},
+		{Coupons, "coupon_code,uses\nA,once\n", `column "uses"`},
+		{Coupons, "coupon_code,redemption_status,redeemed_at\nA,complete,2030-01-01\nB,Active - not used yet,\nC,unused,\n", ""},
 	})
 }
 

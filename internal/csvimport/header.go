@@ -28,6 +28,8 @@ type Header struct {
 	restrictionColumns               []restrictionColumn
 	// cellCount also counts the unnamed cells after the last column.
 	cellCount int
+	// isPadded reports a space after a delimiter.
+	isPadded bool
 }
 
 // findHeader returns the first line of prefix that has every column of one of schemas, and the offset
@@ -52,7 +54,7 @@ func findHeader(prefix []byte, schemas []Schema) (header Header, dataOffset int,
 				return Header{}, 0, &LineError{Line: lineNumber, Cause: err}
 			}
 			if isHeader {
-				header.Line, header.delimiter = lineNumber, delimiter
+				header.Line, header.delimiter, header.isPadded = lineNumber, delimiter, bytes.Contains(line, []byte{byte(delimiter), ' '})
 				return header, dataOffset, nil
 			}
 		}

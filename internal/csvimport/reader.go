@@ -48,6 +48,8 @@ type rowReader struct {
 	footer   footerDetector
 	shifts   shiftDetector
 	hashSeed maphash.Seed
+	// multilineRows counts the rows with a line break in a cell.
+	multilineRows MultilineRows
 }
 
 func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
@@ -93,13 +95,15 @@ func (r *rowReader) readRow() (Row, error) {
 		}
 		line, _ := r.records.FieldPos(0)
 		r.lastLine = r.header.Line + int64(line)
+		r.multilineRows.addRow(cells, r.lastLine)
 		quotingError := r.checkNoRowIsQuoted(cells) // Trimming removes line breaks.
 		if trimCells(cells); !slices.ContainsFunc(cells, isNotEmpty) {
 			continue
 		}
 		row, err := r.parseRow(cells)
 		if err == nil {
-			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells))
+			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells),
+				checkRedemptionsAreClear(r.header.redemptionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])

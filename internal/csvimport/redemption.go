@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 type redemptionColumn struct {
 	index      int
 	isRedeemed func(cell string) bool
+	// strictName is set if the column can only be about redemptions, so that an unknown text in it may be a mark.
+	strictName string
 }
 
 const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consumed)`
@@ -29,30 +32,39 @@ var (
 	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|(to|can) be (redeemed|used))\b`)
 	negationPattern        = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
 	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
-	redeemedCellPattern    = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
+	// Under these names, a cell that is no mark must match spendableCellPattern.
+	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$`)
+	spendableCellPattern = regexp.MustCompile(`^(active|available|valid|open|new|issued|sent|unclaimed|redeemable|unlimited|(single|multi|multiple|one time|one)( use)?)$|\bper\b`)
+	redeemedCellPattern  = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
 )
 
 func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 	for index, cell := range headerCells {
 		name, words := normalizeColumnName(cell), joinWords(cell)
+		column := redemptionColumn{index: index}
+		if strictNamePattern.MatchString(words) {
+			column.strictName = strings.TrimSpace(cell)
+		}
 		switch {
 		case name == "redeemedbyorderid" || name == "orderid": // In Jorvik's exports, where "0" and "no" are order IDs.
-			columns = append(columns, redemptionColumn{index, isNotEmpty})
+			column.isRedeemed = isNotEmpty
 		case statusNamePattern.MatchString(words):
 			isFlag := redemptionNamePattern.MatchString(words)
-			columns = append(columns, redemptionColumn{index, func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }})
+			column.isRedeemed = func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }
 		case plainRedemptionPattern.MatchString(words) && !strings.Contains(words, " be "):
-			columns = append(columns, redemptionColumn{index, isRedemptionDetail})
+			column.isRedeemed = isRedemptionDetail
 		case !redemptionNamePattern.MatchString(words) || redemptionRulePattern.MatchString(words):
+			continue
 		case negationPattern.MatchString(words):
-			columns = append(columns, redemptionColumn{index, isFalse})
+			column.isRedeemed = isFalse
 		case redeemedCellPattern.MatchString(words):
-			columns = append(columns, redemptionColumn{index, isRedemptionDetail})
+			column.isRedeemed = isRedemptionDetail
 		default:
-			columns = append(columns, redemptionColumn{index, func(cell string) bool {
+			column.isRedeemed = func(cell string) bool {
 				return isSet(cell) && hasDigit(cell) && !usageRuleCellPattern.MatchString(cell) || isTrue(cell) || isRedeemedStatus(cell)
-			}})
+			}
 		}
+		columns = append(columns, column)
 	}
 	return columns
 }
@@ -63,6 +75,21 @@ func isRedeemedStatus(cell string) bool {
 
 func isRedemptionDetail(cell string) bool {
 	return isSet(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
+}
+
+// checkRedemptionsAreClear refuses a cell that is known neither as a mark nor as the absence of one, unless the row has a mark.
+func checkRedemptionsAreClear(columns []redemptionColumn, cells []string) error {
+	for _, column := range columns {
+		if column.strictName == "" || column.index >= len(cells) {
+			continue
+		}
+		cell := cells[column.index]
+		words := joinWords(cell)
+		if isRedemptionDetail(cell) && !spendableCellPattern.MatchString(words) && !negatedStatusPattern.MatchString(words) && !isMarkedRedeemed(columns, cells) {
+			return fmt.Errorf(`column %q is %.40q, which does not show whether the coupon is redeemed; write "yes" or "no", or delete the column`, column.strictName, cell)
+		}
+	}
+	return nil
 }
 
 func isMarkedRedeemed(columns []redemptionColumn, cells []string) bool {

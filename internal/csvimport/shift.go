@@ -24,11 +24,13 @@ func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error
 	}
 	d.paddedCount++
 	lastIndex, mayBeShifted := max(header.idIndex, header.targetIndex, header.valueIndex), isNotEmpty
+	hasEarlierText := lastIndex >= len(header.Schema.getColumns())
 	if lastIndex == header.valueIndex {
 		mayBeShifted = header.isNumber
+	} else if !hasEarlierText {
+		mayBeShifted = func(cell string) bool { return hasDigit(cell) || isSet(cell) && !isTrue(cell) }
 	}
 	isSuspect := slices.ContainsFunc(cells[lastIndex+1:][:surplusCount], mayBeShifted)
-	hasEarlierText := lastIndex >= len(header.Schema.getColumns())
 	hasSplitNumber := header.valueIndex >= 0 && header.delimiter == ',' && numberRemainder.MatchString(cells[header.valueIndex+1])
 	if isSuspect && hasEarlierText || hasSplitNumber || header.hasShiftedMark(cells, surplusCount) {
 		return header.newCellCountError(cells)
@@ -40,9 +42,15 @@ func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error
 }
 
 // hasShiftedMark reports whether a cell that follows a restriction or a redemption column would be a mark in it.
+// Only a delimiter in a cell of text shifts the later cells, so those up to the first such cell stay.
 func (h *Header) hasShiftedMark(cells []string, surplusCount int) bool {
+	textIndex := 0
+	for textIndex < h.columnCount-1 && (!isSet(cells[textIndex]) || slices.Contains([]int{h.idIndex, h.targetIndex, h.valueIndex}, textIndex)) {
+		textIndex++
+	}
 	for shift := 1; shift <= surplusCount; shift++ {
-		if checkRestrictions(h.restrictionColumns, cells[shift:]) != nil || isMarkedRedeemed(h.redemptionColumns, cells[shift:]) && !isMarkedRedeemed(h.redemptionColumns, cells) {
+		shifted := slices.Concat(cells[:textIndex+1], cells[textIndex+1+shift:])
+		if checkRestrictions(h.restrictionColumns, shifted) != nil || isMarkedRedeemed(h.redemptionColumns, shifted) && !isMarkedRedeemed(h.redemptionColumns, cells) {
 			return true
 		}
 	}

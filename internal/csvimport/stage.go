@@ -60,6 +60,7 @@ type StagedFile struct {
 	RowCount        int64 // Of distinct rows.
 	DuplicateCount  int64 // Of rows that are equal to an earlier row, and are skipped.
 	HasRedeemedRows bool
+	MultilineRows   MultilineRows
 
 	directory      string
 	rows           *rowFile
@@ -101,6 +102,7 @@ func (s *StagedFile) load(ctx context.Context, reader *rowReader) (err error) {
 	if err := s.copyRows(ctx, reader, partitions, problems); err != nil {
 		return err
 	}
+	s.MultilineRows = reader.multilineRows
 	s.duplicateLines = make([]atomic.Uint64, reader.lastLine/64+1)
 	if err := s.searchPartitions(ctx, partitions, problems); err != nil {
 		return err

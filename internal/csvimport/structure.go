@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -15,6 +16,15 @@ var (
 	calendarDate    = regexp.MustCompile(`^\d{1,4}[-./]\d\d?[-./]\d{1,4}(T[\d:.+Z-]+)?$`)
 	capitalizedWord = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 )
+
+// MultilineRows counts the rows with a line break in a quoted cell. No rule tells all of them from rows that stray quotes have merged.
+type MultilineRows struct{ Count, FirstLine int64 }
+
+func (m *MultilineRows) addRow(cells []string, line int64) {
+	if slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		m.Count, m.FirstLine = m.Count+1, cmp.Or(m.FirstLine, line)
+	}
+}
 
 func (h *Header) newCellCountError(cells []string) error {
 	return fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q", len(cells), h.columnCount, h.delimiter)
@@ -36,9 +46,35 @@ func (r *rowReader) resemblesRow(cells []string) bool {
 	return err == nil
 }
 
-// checkNoRowIsQuoted detects a stray pair of quotes, which makes the text between them part of one cell.
+// hasPaddedCells reports whether a space follows a delimiter in the header or in the last record, whose cells are cells.
+func (r *rowReader) hasPaddedCells(cells []string) bool {
+	for index := 1; index < len(cells); index++ {
+		previousLine, previousColumn := r.records.FieldPos(index - 1)
+		line, column := r.records.FieldPos(index)
+		// Quotes add two bytes.
+		if extraByteCount := column - previousColumn - len(cells[index-1]) - 1; line == previousLine && extraByteCount != 0 && extraByteCount != 2 {
+			return true
+		}
+	}
+	return r.header.isPadded
+}
+
+// splitOutsideProse splits line at each delimiter that no space follows.
+func splitOutsideProse(line, delimiter string) (cells []string) {
+	for _, part := range strings.Split(line, delimiter) {
+		if len(cells) > 0 && strings.HasPrefix(part, " ") {
+			cells[len(cells)-1] += delimiter + part
+		} else {
+			cells = append(cells, part)
+		}
+	}
+	return cells
+}
+
+// checkNoRowIsQuoted detects a stray pair of quotes, which makes the text between them part of one cell. It reads
+// the lines of a cell as the file's rows are written: where those have no space after a delimiter, one with a space is prose.
 func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
-	splitLine := func(line string) []string { return strings.Split(line, string(r.header.delimiter)) }
+	delimiter := string(r.header.delimiter)
 	isWholeRow := func(lineCells []string) bool {
 		return len(lineCells) >= min(len(cells), r.header.columnCount) && r.resemblesRow(lineCells)
 	}
@@ -46,7 +82,10 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 		if !strings.Contains(cell, "\n") {
 			continue
 		}
-		lines := strings.Split(cell, "\n")
+		lines, splitLine := strings.Split(cell, "\n"), splitOutsideProse
+		if delimiter == "\t" || r.hasPaddedCells(cells) {
+			splitLine = strings.Split
+		}
 		// removeSurplus takes further delimiters for a part of this cell. Only the row's number can confirm that.
 		removeSurplus := func(lineCells []string) []string {
 			if surplusCount := len(lineCells) - len(cells); surplusCount > 0 && r.header.valueIndex >= 0 {
@@ -54,12 +93,11 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 			}
 			return lineCells
 		}
-		startsInRow := r.resemblesRow(removeSurplus(slices.Concat(cells[:index], splitLine(lines[0]))))
+		startsInRow := r.resemblesRow(removeSurplus(slices.Concat(cells[:index], splitLine(lines[0], delimiter))))
 		for offset, line := range lines[1:] {
-			endsInRow := offset == len(lines)-2 && isWholeRow(removeSurplus(slices.Concat(splitLine(line), cells[index+1:])))
-			// Prose has a space after a delimiter.
-			isShortRow := r.header.valueIndex >= 0 && !strings.Contains(line, string(r.header.delimiter)+" ") && r.resemblesRow(splitLine(line))
-			if isWholeRow(splitLine(line)) || isShortRow || startsInRow && endsInRow {
+			endsInRow := offset == len(lines)-2 && isWholeRow(removeSurplus(slices.Concat(splitLine(line, delimiter), cells[index+1:])))
+			isShortRow := r.header.valueIndex >= 0 && r.resemblesRow(splitLine(line, delimiter))
+			if isWholeRow(strings.Split(line, delimiter)) || isShortRow || startsInRow && endsInRow {
 				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
 			}
 		}
