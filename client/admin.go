@@ -30,7 +30,8 @@ func (c *Client) Restore(ctx context.Context, snapshotTS uint64, rows [][]byte) 
 	return err
 }
 
-// FinishRestore opens the cluster. Call it once Restore has succeeded for every row.
+// FinishRestore opens the cluster. Call it once Restore has succeeded for every row. It gives
+// codes.FailedPrecondition, and the cluster stays closed, if a row that Backup has numbered is missing.
 func (c *Client) FinishRestore(ctx context.Context, snapshotTS uint64) error {
 	_, err := c.adminService.Restore(ctx, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true}, writeCall{})
 	return err

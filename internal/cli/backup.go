@@ -68,6 +68,11 @@ func writeBackup(cmd *cobra.Command, store *client.Client, file *os.File, snapsh
 	version := keyspace.ClusterVersion1
 	summary, err := backup.Write(io.MultiWriter(file, bar), snapshotTS, func(yield func([]byte, error) bool) {
 		for row, err := range store.Backup(cmd.Context(), snapshotTS) {
+			// The file's digest shows that it is complete, and earlier releases refuse row numbers.
+			row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
+			if !hasData {
+				continue
+			}
 			rowVersion, rowError := order.GetBackupRowVersion(keyspace.Timestamp(snapshotTS), row)
 			if version = max(version, rowVersion); !yield(row, cmp.Or(err, rowError)) {
 				return

@@ -87,13 +87,23 @@ func getRestoreTarget(ctx context.Context, store *client.Client) (restoreTarget,
 	return restoreTarget{status.GetClusterId(), max(keyspace.ClusterVersion(status.GetGatewayVersion()), keyspace.ClusterVersion1)}, err
 }
 
+// readDataRows is backup.Read without the row numbers, which the backup command of an earlier release keeps.
+func readDataRows(source io.Reader, visit func(snapshotTS uint64, row []byte) error) (backup.Summary, error) {
+	return backup.Read(source, func(snapshotTS uint64, row []byte) error {
+		if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row); hasData {
+			return visit(snapshotTS, row)
+		}
+		return nil
+	})
+}
+
 // verifyBackup applies the gateway's own validation, so that a restore does not fail halfway. It also
 // returns the version that the rows need.
 func verifyBackup(cmd *cobra.Command, file *os.File) (backup.Summary, keyspace.ClusterVersion, error) {
 	reader, bar := newProgressReader(cmd, "verifying", file)
 	defer bar.Finish()
 	version := keyspace.ClusterVersion1
-	summary, err := backup.Read(reader, func(snapshotTS uint64, row []byte) error {
+	summary, err := readDataRows(reader, func(snapshotTS uint64, row []byte) error {
 		rowVersion, err := order.GetBackupRowVersion(keyspace.Timestamp(snapshotTS), row)
 		version = max(version, rowVersion)
 		return cmp.Or(cmd.Context().Err(), err, order.ValidateBackupRow(keyspace.Timestamp(snapshotTS), row))
@@ -110,7 +120,7 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.SetLimit(bulkConcurrency)
 	var batch [][]byte
-	batchBytes := 0
+	batchBytes, hasRows := 0, false
 	sendBatch := func() {
 		rows := batch
 		batch, batchBytes = nil, 0
@@ -119,14 +129,17 @@ func restoreRows(cmd *cobra.Command, store *client.Client, file io.Reader, summa
 			return store.Restore(ctx, summary.SnapshotTS, rows)
 		})
 	}
-	sent, readError := backup.Read(file, func(snapshotTS uint64, row []byte) error {
+	sent, readError := readDataRows(file, func(snapshotTS uint64, row []byte) error {
 		order.AdaptBackupRow(keyspace.Timestamp(snapshotTS), row, target.gatewayVersion)
-		batch = append(batch, row)
+		batch, hasRows = append(batch, row), true
 		if batchBytes += len(row); len(batch) == bulkBatchSize || batchBytes >= maxRestoreBatchBytes {
 			sendBatch()
 		}
 		return ctx.Err()
 	})
+	if !hasRows && target.gatewayVersion >= keyspace.ClusterVersion3 {
+		batch = order.BuildEmptyBackup(keyspace.Timestamp(summary.SnapshotTS))
+	}
 	if readError == nil && len(batch) > 0 {
 		sendBatch()
 	}

@@ -52,7 +52,7 @@ func (f *fixture) startRowOmittingProxy(omittedRow *atomic.Value) (address strin
 		if err := stream.SetHeader(header); err != nil {
 			return err
 		}
-		page.Rows = slices.DeleteFunc(page.Rows, func(row []byte) bool { return removeChecksum(row) == omittedRow.Load() })
+		page.Rows = slices.DeleteFunc(page.Rows, func(row []byte) bool { return removeChecksum(page.SnapshotTs, row) == omittedRow.Load() })
 		return stream.SendMsg(response)
 	}))
 	listener := freeporttest.Listen(f.t)
@@ -88,7 +88,7 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 	for _, row := range backup.Rows {
 		var kind rowKind
 		require.NoError(t, order.VisitInternalRow(keyspace.Timestamp(backup.SnapshotTs), row, &kind))
-		if omittedRow.Store(removeChecksum(row)); kind.name != "" {
+		if omittedRow.Store(removeChecksum(backup.SnapshotTs, row)); kind.name != "" {
 			rowCounts[kind.name]++
 			assert.Len(t, listViolations(), 1, "without the %s %q", kind.name, row)
 		}
@@ -97,4 +97,7 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 }
 
 // removeChecksum returns the part of a backup's row that does not depend on the snapshot.
-func removeChecksum(row []byte) string { return string(row[:len(row)-crc32.Size]) }
+func removeChecksum(snapshotTS uint64, row []byte) string {
+	row, _ = order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
+	return string(row[:max(len(row)-crc32.Size, 0)])
+}

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
@@ -20,6 +21,9 @@ func (p *phaseGuard) roundEmptyCursor(timestamp, minTimestamp uint64) uint64 {
 
 // roundEmptySnapshot applies roundEmptyCursor to the snapshot_ts of response, if it has one.
 func (p *phaseGuard) roundEmptySnapshot(response any, minTimestamp uint64) {
+	if _, isBackup := response.(*jorvikv1.BackupResponse); isBackup {
+		return // The checksums of its rows cover the snapshot.
+	}
 	snapshotTS := getSnapshotTS(response)
 	if rounded := p.roundEmptyCursor(snapshotTS, minTimestamp); rounded != snapshotTS {
 		message := response.(proto.Message).ProtoReflect()

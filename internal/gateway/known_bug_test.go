@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 // Each test passes only while its bug exists. README.md lists them under "Known issues".
@@ -20,10 +22,13 @@ func TestKnownBugCursorOfAnotherClusterIsAcceptedWithoutTheClusterID(t *testing.
 	f.requireCursorCode(codes.OK, cursor)
 }
 
-func TestKnownBugRestoreCallFinishesWithoutAllRows(t *testing.T) {
+func TestKnownBugRestoreCallFinishesWithoutAllUnnumberedRows(t *testing.T) {
 	source := startFixture(t)
 	source.createCatalog(1, 1)
 	backup := source.readBackup(new(jorvikv1.BackupRequest))
+	for index, row := range backup.Rows {
+		backup.Rows[index], _ = order.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), row)
+	}
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows[1:], Finish: true})
 	require.Len(t, f.readBackup(new(jorvikv1.BackupRequest)).Rows, len(backup.Rows)-1)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -27,8 +28,15 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 			return encoded, 1, !isMarkerKey(rows[0].Key), nil
 		},
 	}
+	token, rowNumber, isNumbered := decodeNumberedToken(request.PageToken)
+	request = proto.CloneOf(request)
+	request.PageToken = token
 	respondWithPage(s, request, rows, done, func(p page[[]byte]) *jorvikv1.BackupResponse {
-		return &jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}
+		response := &jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}
+		if isNumbered || token == "" && s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 {
+			numberRows(request, response, rowNumber)
+		}
+		return response
 	})
 }
 
@@ -39,7 +47,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 		done(nil, newInvalidError("%v", err))
 		return
 	}
-	rows, err := decodeBackupRows(snapshotTS, request.Rows)
+	rows, runs, err := decodeBackupRows(snapshotTS, request.Rows)
 	if err != nil {
 		done(nil, err)
 		return
@@ -62,20 +70,41 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			respond(err)
 			return
 		}
-		if len(rows) == 0 && !request.Finish {
+		if len(runs) == 0 && !request.Finish {
 			s.checkRestoring(respond)
 			return
 		}
-		s.Coordinator.Restore(rows, snapshotTS, func(err error) {
+		s.writeRows(rows, runs, snapshotTS, func(err error) {
 			switch {
 			case err != nil:
 				respond(ConvertError(err))
 			case request.Finish:
-				s.finishRestore(snapshotTS, respond)
+				s.finishIfComplete(snapshotTS, respond)
 			default:
 				respond(nil)
 			}
 		})
+	})
+}
+
+// writeRows writes rows, and then the receipts for their numbers, which are runs.
+func (s *Service) writeRows(rows []kv.Row, runs []rowRun, snapshotTS keyspace.Timestamp, done func(error)) {
+	s.Coordinator.Restore(rows, snapshotTS, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.writeReceipts(runs, snapshotTS, done)
+	})
+}
+
+func (s *Service) finishIfComplete(snapshotTS keyspace.Timestamp, done func(error)) {
+	s.checkReceipts(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.finishRestore(snapshotTS, done)
 	})
 }
 

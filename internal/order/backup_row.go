@@ -61,18 +61,23 @@ func hasValidChecksum(snapshotTS keyspace.Timestamp, encoded []byte) bool {
 	return size > 0 && binary.LittleEndian.Uint32(encoded[size:]) == computeRowChecksum(snapshotTS, encoded[:size])
 }
 
-func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, error) {
+// decodeBackupRows returns the rows that have data, and the numbers of all.
+func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, []rowRun, error) {
 	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	rows := make([]kv.Row, len(encodedRows))
+	rows, numbers := make([]kv.Row, 0, len(encodedRows)), make([]rowRun, len(encodedRows))
 	for index, encoded := range encodedRows {
-		var err error
-		if rows[index], err = decodeBackupRow(snapshotTS, encoded); err != nil {
-			return nil, newInvalidError("rows[%d]: %v", index, err)
+		if numbers[index], encoded = splitNumberedRow(snapshotTS, encoded); len(encoded) == 0 && numbers[index] != (rowRun{}) {
+			continue
 		}
+		row, err := decodeBackupRow(snapshotTS, encoded)
+		if err != nil {
+			return nil, nil, newInvalidError("rows[%d]: %v", index, err)
+		}
+		rows = append(rows, row)
 	}
-	return rows, nil
+	return rows, numbers, nil
 }
 
 func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {

@@ -22,6 +22,10 @@ type InternalRowVisitor interface {
 
 // VisitInternalRow passes a row of the backup at snapshotTS to visitor, if it has a method for that kind.
 func VisitInternalRow(snapshotTS keyspace.Timestamp, encoded []byte, visitor InternalRowVisitor) error {
+	encoded, hasData := RemoveRowNumber(snapshotTS, encoded)
+	if !hasData {
+		return nil
+	}
 	row, err := decodeBackupRow(snapshotTS, encoded)
 	if err != nil || row.Kind == kv.RowFence {
 		return err

@@ -113,8 +113,9 @@ var (
 	markerKeys = append([][]byte{restoreMarkerKey}, openMarkerKeys...)
 )
 
+// isMarkerKey also matches the keys of receipts.
 func isMarkerKey(key []byte) bool {
-	return key[keyspace.PrefixSize] == 0 && slices.ContainsFunc(markerKeys, func(marker []byte) bool { return bytes.Equal(marker, key) })
+	return key[keyspace.PrefixSize] == 0 && slices.ContainsFunc(markerKeys, func(marker []byte) bool { return bytes.HasPrefix(key, marker) })
 }
 
 // GetClusterState returns a state that the cluster had at some time during the call.

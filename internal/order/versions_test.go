@@ -103,7 +103,9 @@ func TestRowsOfVersion2AreMarkedAndRefusedByVersion1(t *testing.T) {
 			_, source := newClusterFixture(1, version, row)
 			backup, err := callMethod(source.Backup, &jorvikv1.BackupRequest{})
 			require.NoError(t, err, name)
-			require.Equal(t, expectedMark, backup.Rows[0][0], name)
+			encoded, _ := RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), backup.Rows[0])
+			require.Equal(t, expectedMark, encoded[0], name)
+			require.Equal(t, version == keyspace.ClusterVersion3, backup.Rows[0][0] == numberedRowVersion, name)
 
 			// The fixture panics if the restore claims the cluster or writes.
 			_, target := newClusterFixture(2, keyspace.ClusterVersion1)

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/order"
 )
 
 // omission selects the backup rows that contain every string in required and none in excluded.
@@ -50,6 +52,7 @@ func TestAuditFindsMissingRowOfEachTable(t *testing.T) {
 	groups := make([][][]byte, len(omissions)+1)
 	for row, err := range source.store.Backup(t.Context(), snapshotTS) {
 		require.NoError(t, err)
+		row, _ = order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row) // Restore would notice the omissions.
 		index := slices.IndexFunc(omissions, func(o omission) bool { return o.matchesRow(row) })
 		if index < 0 {
 			index = len(omissions)

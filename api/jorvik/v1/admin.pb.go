@@ -552,10 +552,12 @@ func (x *BackupResponse) GetNextPageToken() string {
 }
 
 type RestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // Of the backup.
-	Rows          [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`                                // Up to 10,000, in any order.
-	Finish        bool                   `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`                           // Opens the cluster. Set it once the calls with all other rows have succeeded.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // Of the backup.
+	Rows       [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`                                // Up to 10,000, in any order.
+	// Opens the cluster. Set it once the calls with all other rows have succeeded. It gives FAILED_PRECONDITION,
+	// and the cluster stays closed, if no row has arrived, or if one is missing from a backup of gateway version 3.
+	Finish        bool `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+func TestRestoreDoesNotFinishWithoutAllRows(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(20, 1000)
+	source.placeOrders(newOrders("o", 10))
+	whole := source.readBackup(new(jorvikv1.BackupRequest))
+	snapshotTS := whole.SnapshotTs
+	// Most of 64 partitions are empty.
+	for _, partitionCount := range []uint32{0, 2, 64} {
+		var rows [][]byte
+		for index := range max(partitionCount, 1) {
+			request := &jorvikv1.BackupRequest{SnapshotTs: snapshotTS, PageSize: 3, PartitionIndex: index, PartitionCount: partitionCount}
+			for isLastPage := false; !isLastPage; {
+				page := callOK(source, source.Backup, request)
+				rows, request.PageToken, isLastPage = append(rows, page.Rows...), page.NextPageToken, page.NextPageToken == ""
+			}
+		}
+		for _, missingIndex := range []int{0, len(rows) / 2, len(rows) - 1} {
+			f := startGateway(t, startCluster(t, 1), func(*Config) {})
+			requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true})
+			sentRows := slices.Delete(slices.Clone(rows), missingIndex, missingIndex+1)
+			slices.Reverse(sentRows)
+			for batch := range slices.Chunk(sentRows, 7) {
+				callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: batch})
+			}
+			// Repeated rows do not count for the missing one.
+			requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: sentRows, Finish: true})
+			requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("early"))
+
+			other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+			callOK(other, other.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows[missingIndex:][:1], Finish: true})
+			require.Equal(t, whole.Rows, other.readBackup(&jorvikv1.BackupRequest{SnapshotTs: snapshotTS}).Rows)
+		}
+	}
+}
+
+func TestBackupOfAnEmptyClusterRestores(t *testing.T) {
+	backup := startFixture(t).readBackup(new(jorvikv1.BackupRequest))
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})
+	f.createCatalog(1, 1)
+}
