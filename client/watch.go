@@ -19,7 +19,8 @@ import (
 // response's ResolvedTs has been yielded, so store it with the response's effects and resume from it. An
 // order may come again, but never in an earlier state.
 //
-// It continues on another gateway after a failure. It ends with an error once no gateway has responded for
+// It continues on another gateway after a failure, also within a long catch-up. Store ResumeToken beside the cursor
+// to do that in a later call too. It ends with an error once no gateway has responded for
 // Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor or replaced the cluster.
 func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest) iter.Seq2[*jorvikv1.WatchOrdersResponse, error] {
 	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
@@ -32,7 +33,7 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 			return stream.Recv, nil
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
-			resumed.AfterTs = response.ResolvedTs
+			resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, response.ResumeToken
 			return yield(response, nil)
 		}); err != nil {
 			yield(nil, c.convertCursorError(err))

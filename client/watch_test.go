@@ -20,7 +20,10 @@ func (g *mockGateway) WatchOrders(request *jorvikv1.WatchOrdersRequest, stream j
 	if request.AfterTs == 5 {
 		return status.Error(codes.OutOfRange, "restored")
 	}
-	if err := stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: request.AfterTs + 1}); err != nil {
+	if request.AfterTs == 4 && request.ResumeToken != "xx" {
+		return status.Errorf(codes.InvalidArgument, "resume_token is %q, expected that of the last response", request.ResumeToken)
+	}
+	if err := stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: request.AfterTs + 1, ResumeToken: request.ResumeToken + "x"}); err != nil {
 		return err
 	}
 	return status.Error(codes.Unavailable, "draining")

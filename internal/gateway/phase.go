@@ -155,7 +155,7 @@ func (p *phaseGuard) checkSnapshot(message any) error {
 // checkCursor fails during a restore, and for a cursor that one has invalidated.
 func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
 	switch phase, err := p.getPhase(ctx); {
-	case err != nil || phase == order.PhaseEmpty:
+	case err != nil:
 		return err
 	case phase == order.PhaseRestoring:
 		return errReadDuringRestore
@@ -163,7 +163,16 @@ func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
 	if err := p.completeState(ctx, cursor); err != nil {
 		return err
 	}
-	return p.openState.Load().CheckCursor(keyspace.Timestamp(cursor))
+	return p.checkCursorOrigin(keyspace.Timestamp(cursor))
+}
+
+// checkCursorOrigin fails for a cursor of another cluster, or from before a restore. The state must be complete for cursor.
+func (p *phaseGuard) checkCursorOrigin(cursor keyspace.Timestamp) error {
+	state := cmp.Or(p.openState.Load(), new(order.ClusterState))
+	if cursor == state.BackupTS {
+		return nil
+	}
+	return cmp.Or(state.CheckCursor(cursor), p.orders.CheckCursorTag(cursor))
 }
 
 // guardRead returns the result of read, unless a restore may have overlapped it.

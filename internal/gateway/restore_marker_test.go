@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/txn"
@@ -19,7 +20,7 @@ func (unavailableCoordinator) Inspect(_ []byte, done func(txn.Result)) {
 
 func TestOnlyOldTimestampsNeedTheRestoreMarker(t *testing.T) {
 	runtime := simenv.New(1, simenv.Config{}).AddHost("gateway").Start()
-	guard := phaseGuard{orders: order.NewService(order.Config{Runtime: runtime, Coordinator: unavailableCoordinator{}})}
+	guard := phaseGuard{orders: order.NewService(order.Config{Runtime: runtime, Coordinator: unavailableCoordinator{}, Metadata: new(meta.Client)})}
 	guard.openState.Store(&order.ClusterState{Phase: order.PhaseOpen, IsIncomplete: true})
 	guard.openTS.Store(100)
 	for timestamp, needsMarker := range map[uint64]bool{0: false, 99: true, 100: false} {

@@ -92,8 +92,8 @@ func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSna
 
 func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
 	response, err := invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
-	if state := s.phase.openState.Load(); err == nil && state != nil {
-		err = state.CheckCursor(keyspace.Timestamp(request.ChangedAfterTs))
+	if err == nil {
+		err = s.phase.checkCursorOrigin(keyspace.Timestamp(request.ChangedAfterTs))
 	}
 	return response, err
 }

@@ -5,7 +5,7 @@ import "slices"
 const (
 	bandBits = LogicalBits - 2
 	// MaxBandCount is the most consecutive timestamps that Align keeps in a band.
-	MaxBandCount = 1<<bandBits - 1
+	MaxBandCount = tagRangeStart - 1
 )
 
 // Band is a quarter of each millisecond's logical counter. A restored cluster issues its timestamps in
@@ -25,10 +25,13 @@ func SelectBand(backupTS Timestamp, seed uint64) Band {
 // Contains reports whether a cluster with band b can have issued t.
 func (b Band) Contains(t Timestamp) bool { return b == 0 || t.GetBand() == b }
 
-// Align returns the lowest timestamp from t on at which min(count, MaxBandCount) timestamps lie in b. It skips
-// the band's first value, so that the snapshot just before a commit is in the band too.
+// Align returns the lowest timestamp from t on at which min(count, MaxBandCount) timestamps lie in b, below its
+// tags. It skips the band's first value, so that the snapshot just before a commit is in the band too.
 func (b Band) Align(t Timestamp, count uint64) Timestamp {
 	if b == 0 {
+		if offset := t.getBandOffset(); offset+Timestamp(min(count, MaxBandCount)) > tagRangeStart {
+			return t - offset + 1<<bandBits + 1
+		}
 		return t
 	}
 	first := t>>LogicalBits<<LogicalBits + Timestamp(b)<<bandBits + 1

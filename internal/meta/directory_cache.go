@@ -26,7 +26,8 @@ type directoryCache struct {
 	published   atomic.Pointer[routeTable]
 	isRequested atomic.Bool
 	// isForRestore is set before the first route is published.
-	isForRestore atomic.Bool
+	isForRestore  atomic.Bool
+	firstTaggedTS atomic.Uint64
 
 	positionMutex      sync.Mutex
 	requestedPositions []keyspace.Position
@@ -56,6 +57,12 @@ func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
 // IsForRestore reports whether InitializeForRestore created the cluster.
 // The result is valid once GetRoutes has returned a route.
 func (c *Client) IsForRestore() bool { return c.directory.isForRestore.Load() }
+
+// GetFirstTaggedTS returns the timestamp from which on the oracle issues none with a cluster's tag, or zero
+// below cluster version 3. A lazy client does not learn it.
+func (c *Client) GetFirstTaggedTS() keyspace.Timestamp {
+	return keyspace.Timestamp(c.directory.firstTaggedTS.Load())
+}
 
 // Refresh implements router.Directory.
 func (c *Client) Refresh(position keyspace.Position) {
@@ -155,6 +162,7 @@ func (c *Client) observeDirectoryTerm(r reply) (isRestarted bool) {
 }
 
 func (d *directoryCache) merge(changes directoryReply) {
+	d.firstTaggedTS.Store(max(d.firstTaggedTS.Load(), uint64(changes.FirstTaggedTS)))
 	// A deposed leader may answer with an older version.
 	if changes.Version < d.version || changes.Version == d.version && len(changes.Routes) == 0 {
 		return

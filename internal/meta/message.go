@@ -201,7 +201,8 @@ type directoryReply struct {
 	Term        uint64 `json:",omitzero"`
 	HasLostTerm bool   `json:",omitzero"`
 	// IsForRestore is in every reply, so that a client has it before it can reach a shard.
-	IsForRestore bool `json:",omitzero"`
+	IsForRestore  bool               `json:",omitzero"`
+	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
 
 type decommissionRequest struct {

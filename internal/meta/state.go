@@ -35,6 +35,8 @@ type state struct {
 	TimestampBand    keyspace.Band `json:",omitzero"`
 	SafePoint        keyspace.Timestamp
 	Versions         Versions `json:",omitzero"`
+	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
+	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
 
 // nodeRecord is the current identity at an address. A replica at that address with
@@ -104,6 +106,9 @@ func (s *state) apply(c command) {
 	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
 	s.SafePoint = max(s.SafePoint, c.SafePoint)
 	s.Versions = s.Versions.merge(c.Versions)
+	if s.FirstTaggedTS == 0 && s.Versions.Cluster >= keyspace.ClusterVersion3 {
+		s.FirstTaggedTS = s.TimestampBound + 1
+	}
 }
 
 func (s *state) initialize(initial *initialization) {
@@ -198,7 +203,7 @@ func (s *state) mergeShard(reported shardRecord) {
 
 // getDirectoryChanges returns the oldest page of the changes after afterVersion.
 func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
-	changes := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore}
+	changes := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
 	if afterVersion >= s.DirectoryVersion {
 		return changes
 	}

@@ -147,7 +147,18 @@ func listPage[T any](s *Service, request pageRequest, l listing[T], done func(pa
 		done(page[T]{}, err)
 		return
 	}
-	p.scanRows()
+	if p.snapshotTS != 0 || s.Metadata.GetFirstTaggedTS() == 0 {
+		p.scanRows()
+		return
+	}
+	s.readCursorSnapshot(func(fresh txn.ReadResult) {
+		if fresh.Err != nil {
+			done(page[T]{}, ConvertError(fresh.Err))
+			return
+		}
+		p.snapshotTS = fresh.SnapshotTS
+		p.scanRows()
+	})
 }
 
 // respondWithPage is listPage for a call whose response is built from the page alone.

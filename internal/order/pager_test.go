@@ -46,7 +46,8 @@ func (f *scanFixture) WallTime() time.Time { return fixtureTS.Time().Add(f.now +
 func (f *scanFixture) GetGatewayVersion() keyspace.ClusterVersion {
 	return keyspace.LatestClusterVersion
 }
-func (f *scanFixture) GetClusterID() meta.ClusterID { return 1 }
+func (f *scanFixture) GetClusterID() meta.ClusterID         { return 1 }
+func (f *scanFixture) GetFirstTaggedTS() keyspace.Timestamp { return 0 }
 
 func (f *scanFixture) HoldSnapshot(keyspace.Timestamp, func(error)) {
 	f.heldAt = append(f.heldAt, f.now)

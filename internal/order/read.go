@@ -22,7 +22,18 @@ func (s *Service) ReadSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(
 		done(nil, err)
 		return
 	}
-	s.readValidSnapshot(request, done)
+	if request.SizeVT() > 0 {
+		s.readValidSnapshot(request, done)
+		return
+	}
+	// The caller only selects a snapshot, as an export does.
+	s.readCursorSnapshot(func(fresh txn.ReadResult) {
+		if fresh.Err != nil {
+			done(nil, ConvertError(fresh.Err))
+			return
+		}
+		done(decodeReadResult(request, fresh))
+	})
 }
 
 func (s *Service) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*jorvikv1.ReadSnapshotResponse, error)) {

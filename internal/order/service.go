@@ -35,6 +35,7 @@ type Metadata interface {
 	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
 	IsForRestore() bool
 	GetClusterID() meta.ClusterID
+	GetFirstTaggedTS() keyspace.Timestamp
 	GetGatewayVersion() keyspace.ClusterVersion
 	GetRoutes() (routes []keyspace.Route, version uint64)
 }

@@ -50,6 +50,8 @@ type OrderWatch struct {
 	// scans cover the keys that the pass has yet to read.
 	scans      []txn.ScanRequest
 	unsentRows []kv.Row
+	// resumeToken has the scans as they were when unsentRows was last empty.
+	resumeToken string
 	// longestPageRows is the most rows in a recent page. It halves with each step.
 	longestPageRows int
 }
@@ -61,10 +63,14 @@ func (s *Service) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch
 		return nil, err
 	}
 	start := TableOrder.Range().Start
-	return &OrderWatch{
+	w := &OrderWatch{
 		service: s, partition: keyspace.Range{Start: start + hashes.Start, End: start + hashes.End},
 		resolvedTS: keyspace.Timestamp(request.AfterTs),
-	}, nil
+	}
+	if request.ResumeToken != "" {
+		err = w.resumePass(request.ResumeToken)
+	}
+	return w, err
 }
 
 // HasUnsentRows reports whether the watch keeps pages of a scan for its next responses.
@@ -97,12 +103,14 @@ func (w *OrderWatch) ReadNext(done func(*jorvikv1.WatchOrdersResponse, error)) {
 	case w.snapshotTS != 0:
 		w.scanRanges(respond)
 	default:
-		w.service.Coordinator.Read(0, nil, func(fresh txn.ReadResult) {
+		w.service.readCursorSnapshot(func(fresh txn.ReadResult) {
 			switch {
 			case fresh.Err != nil:
 				respond(fresh.Err)
 			case fresh.SnapshotTS < w.resolvedTS:
 				done(nil, newFutureCursorError("after_ts", w.resolvedTS, fresh.SnapshotTS))
+			case fresh.SnapshotTS < w.passTS:
+				done(nil, newFutureCursorError("the snapshot of resume_token", w.passTS, fresh.SnapshotTS))
 			default:
 				if w.snapshotTS = fresh.SnapshotTS; w.passTS == 0 {
 					w.passTS, w.passStartedAt, w.scans = fresh.SnapshotTS, w.service.Runtime.Now(), w.planScans()
@@ -192,7 +200,10 @@ func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, erro
 	if w.passTS != 0 && len(w.scans) == 0 && w.unsentRows == nil {
 		w.resolvedTS, w.passTS, w.snapshotTS, w.readyAt = w.passTS, 0, 0, w.passStartedAt+watchInterval
 	}
-	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS)}
+	if w.unsentRows == nil {
+		w.resumeToken = w.encodeResumeToken()
+	}
+	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS), ResumeToken: w.resumeToken}
 	var err error
 	w.service.runDecoder(rowCount, func() { response.Orders, err = decodeValues(rows, decodeOrderRow) }, func() { done(response, err) })
 }

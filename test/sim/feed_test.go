@@ -6,13 +6,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/order"
 )
 
-var pathFeedResolved = coverage.NewPath("sim_feed_resolved")
+var (
+	pathFeedResolved = coverage.NewPath("sim_feed_resolved")
+	pathFeedResumed  = coverage.NewPath("sim_feed_resumed")
+)
 
 // drawCursor returns a timestamp of any age, or 0.
 func (w *workload) drawCursor() uint64 {
@@ -81,7 +85,18 @@ func (w *workload) concatenateResponses(maxCount int, maxDelay time.Duration) me
 				done(all, nil)
 				return
 			}
-			consumerLoop.After(watch.GetDelay()+w.DrawDuration(0, maxDelay), func() { watch.ReadNext(receive) })
+			delay := watch.GetDelay() + w.DrawDuration(0, maxDelay)
+			// A new stream takes over every other step of a pass, and must miss nothing.
+			if token := response.ResumeToken; token != "" && !watch.HasUnsentRows() && count%2 == 1 {
+				pathFeedResumed.Record()
+				resumed := proto.CloneOf(request)
+				resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, token
+				if watch, err = service.WatchOrders(resumed); err != nil {
+					done(nil, err)
+					return
+				}
+			}
+			consumerLoop.After(delay, func() { watch.ReadNext(receive) })
 		}
 		watch.ReadNext(receive)
 	}

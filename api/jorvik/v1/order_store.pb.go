@@ -2517,12 +2517,15 @@ type WatchOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A resolved_ts or a snapshot_ts of any age, or 0 for all orders. One that the oracle has not reached
 	// gives OUT_OF_RANGE. So does one before the end of a restore or from the backup's source, except the
-	// backup's own.
+	// backup's own, and nearly every one of another cluster.
 	AfterTs        uint64 `protobuf:"varint,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
 	PartitionIndex uint32 `protobuf:"varint,2,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest.
 	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional. That of the response whose resolved_ts is after_ts. The stream then omits orders that were
+	// sent up to that response. One of another cluster, cursor or partition gives OUT_OF_RANGE.
+	ResumeToken   string `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchOrdersRequest) Reset() {
@@ -2576,10 +2579,18 @@ func (x *WatchOrdersRequest) GetPartitionCount() uint32 {
 	return 0
 }
 
+func (x *WatchOrdersRequest) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
 type WatchOrdersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`                            // May be empty.
-	ResolvedTs    uint64                 `protobuf:"varint,2,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"` // Every change up to it is in this response or an earlier one.
+	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`                              // May be empty.
+	ResolvedTs    uint64                 `protobuf:"varint,2,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`   // Every change up to it is in this response or an earlier one.
+	ResumeToken   string                 `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"` // The progress beyond resolved_ts. May be empty.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2626,6 +2637,13 @@ func (x *WatchOrdersResponse) GetResolvedTs() uint64 {
 		return x.ResolvedTs
 	}
 	return 0
+}
+
+func (x *WatchOrdersResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
 }
 
 type ListHoldsRequest struct {
@@ -3949,15 +3967,17 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12(\n" +
 	"\x06orders\x18\x02 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x81\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa4\x01\n" +
 	"\x12WatchOrdersRequest\x12\x19\n" +
 	"\bafter_ts\x18\x01 \x01(\x04R\aafterTs\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"`\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12!\n" +
+	"\fresume_token\x18\x04 \x01(\tR\vresumeToken\"\x83\x01\n" +
 	"\x13WatchOrdersResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
-	"resolvedTs\"\xc1\x01\n" +
+	"resolvedTs\x12!\n" +
+	"\fresume_token\x18\x03 \x01(\tR\vresumeToken\"\xc1\x01\n" +
 	"\x10ListHoldsRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1b\n" +

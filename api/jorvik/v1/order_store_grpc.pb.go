@@ -87,7 +87,7 @@ type OrderServiceClient interface {
 	ListOrders(ctx context.Context, in *ListOrdersRequest, opts ...grpc.CallOption) (*ListOrdersResponse, error)
 	// WatchOrders streams the orders that change after a cursor, until the call is cancelled.
 	// Delivery is at least once. An order's state never goes backward, but states may be skipped.
-	// After an error, call it again, on any gateway, with the last resolved_ts.
+	// After an error, call it again, on any gateway, with the last response's resolved_ts and resume_token.
 	WatchOrders(ctx context.Context, in *WatchOrdersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchOrdersResponse], error)
 	// ListHolds pages through the payment holds of one snapshot, as ListOrders does.
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
@@ -300,7 +300,7 @@ type OrderServiceServer interface {
 	ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error)
 	// WatchOrders streams the orders that change after a cursor, until the call is cancelled.
 	// Delivery is at least once. An order's state never goes backward, but states may be skipped.
-	// After an error, call it again, on any gateway, with the last resolved_ts.
+	// After an error, call it again, on any gateway, with the last response's resolved_ts and resume_token.
 	WatchOrders(*WatchOrdersRequest, grpc.ServerStreamingServer[WatchOrdersResponse]) error
 	// ListHolds pages through the payment holds of one snapshot, as ListOrders does.
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)

@@ -1,0 +1,22 @@
+package keyspace
+
+// The last tagRangeSize counters of each band are for the snapshots that callers keep as cursors. No oracle
+// of cluster version 3 issues them, and each cluster uses one, its tag, so it recognizes the cursors of another.
+const (
+	tagRangeSize  = 1 << 12
+	tagRangeStart = 1<<bandBits - tagRangeSize
+)
+
+func (t Timestamp) getBandOffset() Timestamp { return t & (1<<bandBits - 1) }
+
+// WithTag returns the timestamp of t's millisecond and band that has the tag of clusterID. The two counters
+// at each end of the range are no tags, so the neighbours of an issued timestamp and of a millisecond's end have none.
+func (t Timestamp) WithTag(clusterID uint64) Timestamp {
+	return t - t.getBandOffset() + tagRangeStart + 2 + Timestamp(clusterID%(tagRangeSize-4))
+}
+
+// HasForeignTag reports whether t has a tag other than that of clusterID. It allows for a caller that has added or subtracted 1.
+func (t Timestamp) HasForeignTag(clusterID uint64) bool {
+	offset, own := t.getBandOffset(), t.WithTag(clusterID)
+	return tagRangeStart+2 <= offset && offset < 1<<bandBits-2 && (t < own-1 || t > own+1)
+}
