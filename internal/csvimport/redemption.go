@@ -20,12 +20,16 @@ const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consume
 // usageRuleCellPattern matches a cell such as "1 per customer".
 var usageRuleCellPattern = regexp.MustCompile(`(?i)^\d+ ?(x|uses?|times?)? per \D*$`)
 
+var zeroAmountPattern = regexp.MustCompile(`^(\p{Sc} ?0([.,]00?)?|0([.,]00?)? ?(\p{Sc}|[A-Z]{3}))$`)
+
 // The patterns match the result of joinWords.
 var (
 	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
 	redemptionRulePattern = regexp.MustCompile(`\b(limit|max|maximum|min|minimum|allowed|per|be|deadline|until|before|expir\w*|starts?|ends?|period|window|` +
-		`instructions?|terms|rules?|policy|restrictions?|notes?|url|link|type|method|value|amount|valid)\b|^redemption (code|points|cost)$`)
+		`instructions?|terms|rules?|policy|restrictions?|valid)\b|^redemption (code|points|cost)$`)
+	// These describe a rule, as in redemption_value, unless the name is about the past, as in redeemed_value.
+	attributePattern = regexp.MustCompile(`\b(notes?|url|link|type|method|value|amount)\b`)
 	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
 	plainRedemptionPattern = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
 	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
@@ -53,7 +57,8 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			column.isRedeemed = func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }
 		case plainRedemptionPattern.MatchString(words) && !strings.Contains(words, " be "):
 			column.isRedeemed = isRedemptionDetail
-		case !redemptionNamePattern.MatchString(words) || redemptionRulePattern.MatchString(words):
+		case !redemptionNamePattern.MatchString(words) || redemptionRulePattern.MatchString(words),
+			attributePattern.MatchString(words) && !redeemedCellPattern.MatchString(words):
 			continue
 		case negationPattern.MatchString(words):
 			column.isRedeemed = isFalse
@@ -74,7 +79,7 @@ func isRedeemedStatus(cell string) bool {
 }
 
 func isRedemptionDetail(cell string) bool {
-	return isSet(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
+	return isSet(cell) && !zeroAmountPattern.MatchString(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
 }
 
 // checkRedemptionsAreClear refuses a cell that is known neither as a mark nor as the absence of one, unless the row has a mark.
