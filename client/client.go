@@ -70,6 +70,8 @@ type Client struct {
 	itemReads     coalescer[string, *jorvikv1.Item]
 
 	pendingOrderCount atomic.Int64
+	// inlineRefusalCount counts the running callbacks of orders that were refused before they were queued.
+	inlineRefusalCount atomic.Int64
 
 	lifetime   context.Context // Cancelled by Close.
 	cancel     context.CancelFunc

@@ -12,7 +12,8 @@ import (
 
 // ErrClusterMismatch matches the error of a call if Config.Addresses has gateways of two clusters, or if only
 // gateways of another cluster than the client's remain. A Client stays with the first cluster that it
-// reaches. To move to another, such as a restored copy, create a new Client.
+// reaches. To move to another, such as a restored copy, create a new Client. Its code is
+// codes.PermissionDenied, which says nothing about the request or the order, unlike codes.InvalidArgument.
 var ErrClusterMismatch = clusterpin.ErrMismatch
 
 // convertClusterRefusal returns err, unless g has refused a call because it serves another cluster. The
@@ -28,7 +29,7 @@ func (g *gateway) convertClusterRefusal(err error) error {
 	if g.client.selectGateway(g).isAvailable.Load() {
 		return clusterpin.NewMismatchError(codes.ResourceExhausted, message)
 	}
-	return clusterpin.NewMismatchError(codes.InvalidArgument, message)
+	return clusterpin.NewMismatchError(codes.PermissionDenied, message)
 }
 
 // convertCursorError gives codes.OutOfRange to the error of a listing or a watch whose cluster has been replaced.

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +17,9 @@ func (s *orderStream) removeUnsupportedOrders(orders []*pendingOrder) []*pending
 	if s.supportsHoldTimeout || !slices.ContainsFunc(orders, func(order *pendingOrder) bool { return order.hasHoldTimeout }) {
 		return orders
 	}
-	err := s.gateway.checkHoldTimeoutSupport()
+	// expireOrders does not see the orders meanwhile.
+	earliest := slices.MinFunc(orders, func(a, b *pendingOrder) int { return a.deadline.Compare(b.deadline) })
+	err := s.gateway.checkHoldTimeoutSupport(earliest.deadline)
 	if s.supportsHoldTimeout = err == nil; s.supportsHoldTimeout {
 		return orders
 	}
@@ -32,14 +34,14 @@ func (s *orderStream) removeUnsupportedOrders(orders []*pendingOrder) []*pending
 }
 
 // checkHoldTimeoutSupport sends an invalid request to RefundOrder, which is of the same release and role.
-func (g *gateway) checkHoldTimeoutSupport() error {
-	ctx, cancel := context.WithTimeout(g.getSession(), g.client.config.Timeout)
+func (g *gateway) checkHoldTimeoutSupport(deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(g.getSession(), deadline)
 	defer cancel()
 	_, err := jorvikv1.NewOrderServiceClient(g.connection).RefundOrder(ctx, &jorvikv1.RefundOrderRequest{})
 	switch err = g.convertError(err); {
 	case status.Code(err) == codes.Unimplemented:
 		return newOldGatewayError("hold_timeout_ms")
-	case status.Code(err) == codes.InvalidArgument && !errors.Is(err, ErrClusterMismatch):
+	case status.Code(err) == codes.InvalidArgument:
 		return nil
 	default:
 		return err

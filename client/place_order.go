@@ -15,6 +15,8 @@ import (
 // maxOrderBytes is far above any valid order. A larger one could fail the stream that it shares.
 const maxOrderBytes = 64 << 10
 
+const maxInlineRefusals = 1000
+
 var errTooManyOrders = status.Error(codes.ResourceExhausted, "the client has Config.MaxPendingOrders orders pending")
 
 // PlaceOrder places an order and waits for its result. It retries under the same order ID until the
@@ -35,7 +37,7 @@ func (c *Client) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderReq
 	}
 }
 
-// PlaceOrderAsync is PlaceOrder for high rates: it never blocks, and starts no goroutine or timer.
+// PlaceOrderAsync is PlaceOrder for high rates: it never blocks, and starts no goroutine or timer for an order that it accepts.
 // The caller may reuse request as soon as it returns.
 //
 // It calls done exactly once, possibly before it returns. Callbacks run concurrently on the client's
@@ -85,7 +87,7 @@ func (o *pendingOrder) newFailure(cause error) Result {
 
 func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderRequest) {
 	if c.pendingOrderCount.Add(1) > int64(c.config.MaxPendingOrders) {
-		c.failOrder(order, errTooManyOrders)
+		c.refuseOrder(order, errTooManyOrders)
 		return
 	}
 	encoded, err := request.MarshalVT()
@@ -93,19 +95,32 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 		err = status.Errorf(codes.InvalidArgument, "the order is %d bytes, and the limit is %d", len(encoded), maxOrderBytes)
 	}
 	if err != nil {
-		c.failOrder(order, err)
+		c.refuseOrder(order, err)
 		return
 	}
 	order.encoded, order.hasHoldTimeout = encoded, request.GetHoldTimeoutMs() != 0
 	order.deadline = time.Now().Add(c.config.Timeout)
-	c.dispatchOrder(order)
+	if !c.dispatchOrder(order) {
+		c.refuseOrder(order, ErrClosed)
+	}
 }
 
-func (c *Client) dispatchOrder(order *pendingOrder) {
-	order.lastGateway = c.selectOrderGateway(order.lastGateway)
-	if !order.lastGateway.sender.enqueue(order) {
-		c.failOrder(order, ErrClosed)
+// refuseOrder is failOrder within startOrder. A callback may place another order, which may be refused
+// too, so beyond maxInlineRefusals the callback gets a new goroutine instead of a deeper stack.
+func (c *Client) refuseOrder(order *pendingOrder, cause error) {
+	defer c.inlineRefusalCount.Add(-1)
+	c.pendingOrderCount.Add(-1)
+	if result := order.newFailure(cause); c.inlineRefusalCount.Add(1) > maxInlineRefusals {
+		go order.done(result)
+	} else {
+		order.done(result)
 	}
+}
+
+// dispatchOrder returns false, and leaves order to its caller, if the client is closed.
+func (c *Client) dispatchOrder(order *pendingOrder) bool {
+	order.lastGateway = c.selectOrderGateway(order.lastGateway)
+	return order.lastGateway.sender.enqueue(order)
 }
 
 // handleResult processes a gateway's answer to one send.

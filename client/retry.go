@@ -101,10 +101,10 @@ func (q *retryQueue) run() {
 		dueOrders, nextDelay := q.removeDueOrders(now)
 		timer.Reset(nextDelay)
 		for _, order := range dueOrders {
-			if now.Before(order.deadline) {
-				q.client.dispatchOrder(order)
-			} else {
+			if !now.Before(order.deadline) {
 				q.client.expireOrder(order)
+			} else if !q.client.dispatchOrder(order) {
+				q.client.failOrder(order, ErrClosed)
 			}
 		}
 	}

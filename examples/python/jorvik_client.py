@@ -31,7 +31,7 @@ REFUSAL_CODES = frozenset({3, 7, 12, 16})
 
 
 class RequestError(Exception):
-    """The store has refused the request for good. code is a gRPC status code."""
+    """No send of this call can take effect. code is a gRPC status code, and docs/api.md says whether a repeat may succeed."""
 
     def __init__(self, code, message):
         super().__init__(message)

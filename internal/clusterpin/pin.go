@@ -164,7 +164,7 @@ func (p *Pin) surveyGateways(ctx context.Context) error {
 		case firstIndex < 0:
 			firstIndex = index
 		case id != ids[firstIndex]:
-			return NewMismatchError(codes.InvalidArgument, fmt.Sprintf("%s serves cluster %s, and %s serves cluster %s; list the gateways of one cluster",
+			return NewMismatchError(codes.PermissionDenied, fmt.Sprintf("%s serves cluster %s, and %s serves cluster %s; list the gateways of one cluster",
 				p.addresses[firstIndex], ids[firstIndex], p.addresses[index], id))
 		}
 	}

@@ -48,6 +48,7 @@ func TestClientRefusesGatewaysOfTwoClusters(t *testing.T) {
 	result := store.PlaceOrder(t.Context(), newOrder("order"))
 	require.Equal(t, client.StatusRefused, result.Status)
 	require.ErrorIs(t, result.Err, client.ErrClusterMismatch)
+	require.Equal(t, codes.PermissionDenied, status.Code(result.Err), "callers take InvalidArgument for an invalid order")
 	for _, f := range []*fixture{first, second} {
 		require.ErrorContains(t, err, callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{}).ClusterId)
 		requireCode(f, codes.NotFound, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "order"})
@@ -68,6 +69,7 @@ func TestClientDoesNotContinueOnAReplacedCluster(t *testing.T) {
 	result := store.PlaceOrder(t.Context(), newOrder("order"))
 	require.Equal(t, client.StatusRefused, result.Status)
 	require.ErrorIs(t, result.Err, client.ErrClusterMismatch)
+	require.Equal(t, codes.PermissionDenied, status.Code(result.Err))
 	for _, err := range store.WatchOrders(t.Context(), &jorvikv1.WatchOrdersRequest{}) {
 		require.Equal(t, codes.OutOfRange, status.Code(err), "a watch in its first pass has the cursor 0")
 	}
