@@ -8,7 +8,7 @@
 
 **Fix.** While it sends, a watch [holds only its encoded responses and its unsent rows](bug-watch-keeps-memory-overdraft.md).
 
-Slow consumers that together hold over an eighth of an exhausted pool are still evicted, and any disconnection still restarts a pass.
+Slow consumers that together hold over an eighth of an exhausted pool are still evicted, and then [resume their pass](bug-disconnected-feed-repeats-its-pass.md).
 
 **Cost.** None.
 

@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -154,6 +156,7 @@ func (f *clientFlags) writeResult(cmd *cobra.Command, value any, text string) er
 // writeEffect is writeResult after a write. If the output fails, the caller has not learned of the
 // effect, so the command must not exit as a failure.
 func (f *clientFlags) writeEffect(cmd *cobra.Command, value any, text string) error {
+	signal.Ignore(syscall.SIGPIPE) // The runtime otherwise ends the process at a write to a closed pipe.
 	if err := f.writeResult(cmd, value, text); err != nil {
 		return &exitError{status: exitUnknown, cause: fmt.Errorf("the command has run, but its result could not be printed; repeating it is safe: %w", err)}
 	}

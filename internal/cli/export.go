@@ -31,7 +31,7 @@ type exportTable[Message proto.Message] struct {
 	list       func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[Message, error]
 	getRecords func(Message) [][]string
 	// follow, if not nil, replaces the export when --follow is set.
-	follow func(cmd *cobra.Command, store *client.Client, table exportTable[Message], asJSON bool) error
+	follow func(cmd *cobra.Command, store *client.Client, table exportTable[Message], flags *clientFlags) error
 }
 
 func newExportCommand() *cobra.Command {
@@ -70,8 +70,8 @@ func newExportOrdersCommand() *cobra.Command {
 			return store.ListOrders(ctx, snapshotTS, *filter)
 		},
 		getRecords: getOrderRecords,
-		follow: func(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], asJSON bool) error {
-			return followOrders(cmd, store, table, *filter, asJSON)
+		follow: func(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], flags *clientFlags) error {
+			return followOrders(cmd, store, table, *filter, flags)
 		},
 	}.newCommand()
 	cmd.Long += "\nCSV has one row per order line. The order's amounts are on line_number 1, and 0 on the others."
@@ -111,7 +111,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) (err error) {
 		if isFollowing {
-			return t.follow(cmd, store, t, flags.outputJSON)
+			return t.follow(cmd, store, t, flags)
 		}
 		if snapshotTS == 0 {
 			if snapshotTS, err = store.GetSnapshotTimestamp(cmd.Context()); err != nil {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"encoding/csv"
 	"fmt"
 	"slices"
@@ -17,8 +19,8 @@ import (
 const cursorReportInterval = time.Second
 
 // followOrders writes changed orders until the command is interrupted. A cursor is printed only after its orders.
-func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], filter client.OrderFilter, asJSON bool) error {
-	if !asJSON {
+func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], filter client.OrderFilter, flags *clientFlags) error {
+	if !flags.outputJSON {
 		if err := csv.NewWriter(cmd.OutOrStdout()).WriteAll([][]string{table.header}); err != nil {
 			return err
 		}
@@ -30,15 +32,23 @@ func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*j
 		fmt.Fprintf(cmd.ErrOrStderr(), "resolved_ts %d\n", cursor)
 	}
 	defer reportCursor()
-	for response, err := range store.WatchOrders(cmd.Context(), &jorvikv1.WatchOrdersRequest{AfterTs: cursor}) {
+	// The client waits as long as a gateway is reachable. A feed with available shards responds several times a second.
+	ctx, cancel := context.WithCancelCause(cmd.Context())
+	defer cancel(nil)
+	timer := time.AfterFunc(flags.timeout, func() {
+		cancel(fmt.Errorf("the feed has not responded within --timeout %v; the gateways or an order shard are unavailable", flags.timeout))
+	})
+	defer timer.Stop()
+	for response, err := range store.WatchOrders(ctx, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}) {
+		timer.Stop()
 		if err != nil {
 			if cmd.Context().Err() != nil {
 				break
 			}
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		orders := slices.DeleteFunc(response.Orders, func(changed *jorvikv1.Order) bool { return !order.MatchesFilters(changed, filters) })
-		encoded, err := table.encodeMessages(orders, asJSON)
+		encoded, err := table.encodeMessages(orders, flags.outputJSON)
 		if err != nil {
 			return err
 		}
@@ -48,6 +58,7 @@ func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*j
 		if cursor = response.ResolvedTs; time.Since(reportedAt) >= cursorReportInterval {
 			reportCursor()
 		}
+		timer.Reset(flags.timeout)
 	}
 	return nil
 }

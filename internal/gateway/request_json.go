@@ -24,11 +24,17 @@ type requiredNumbers struct {
 	Accounts []requiredNumbers `json:"accounts"`
 }
 
-// decodeRequestJSON is protojson.Unmarshal, except that it refuses a request without
-// one of its requiredNumbers. Only a request that has a 0 there is parsed twice.
+// decodeRequestJSON is protojson.Unmarshal, except that it refuses all invalid JSON, and a request without
+// one of its requiredNumbers. Only a request that has a 0 there is decoded twice.
 func decodeRequestJSON(data []byte, request proto.Message) error {
-	if err := protojson.Unmarshal(data, request); err != nil || !hasZeroInRequiredNumber(request) {
+	if err := protojson.Unmarshal(data, request); err != nil {
 		return err
+	}
+	if !json.Valid(data) { // protojson reads a number with an empty exponent, such as 1e, as 1.
+		return json.Unmarshal(data, new(json.RawMessage))
+	}
+	if !hasZeroInRequiredNumber(request) {
+		return nil
 	}
 	if proto.Size(request) == 0 {
 		return nil // Like an empty body, it fails the validation of its ID.

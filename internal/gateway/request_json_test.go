@@ -49,6 +49,13 @@ func TestJSONRequiresNumbersWhoseDefaultIsHarmful(t *testing.T) {
 	}
 }
 
+func TestJSONNumberWithAnEmptyExponentIsRefused(t *testing.T) {
+	for _, amount := range []string{`1e`, `1E`, `1e `, `1.0e`, `1e+`, `"1e"`, `"1e "`} {
+		require.Error(t, decodeRequestJSON([]byte(`{"order_id": "o", "amount": `+amount+`}`), new(jorvikv1.PlaceOrderRequest)), amount)
+	}
+	require.NoError(t, decodeRequestJSON([]byte(`{"order_id": "o", "amount": 1e2}`), new(jorvikv1.PlaceOrderRequest)))
+}
+
 func TestGRPCAcceptsFreeOrders(t *testing.T) {
 	f := startFixture(t)
 	f.createCatalog(2, 0)

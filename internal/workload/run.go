@@ -151,12 +151,18 @@ func (r *run) close() {
 	}
 }
 
+// limitTimeout returns timeout, or the caller's if that is shorter.
+func (r *run) limitTimeout(timeout time.Duration) time.Duration {
+	return min(timeout, cmp.Or(r.Connection.Timeout, timeout))
+}
+
 func (r *run) abortWhenUnreachable(ctx context.Context, abort context.CancelCauseFunc) {
-	for reachedAt := r.schedule.duration; gatewaypool.Sleep(ctx, unreachableTimeout/20); {
+	timeout := r.limitTimeout(unreachableTimeout)
+	for reachedAt := r.schedule.duration; gatewaypool.Sleep(ctx, timeout/20); {
 		if now := r.getElapsed(); r.gateways.IsReachable() {
 			reachedAt = max(reachedAt, now)
-		} else if now-reachedAt > unreachableTimeout {
-			abort(fmt.Errorf("no gateway of %v has been reachable for %v, so the answers cannot be checked", r.Connection.Addresses, unreachableTimeout))
+		} else if now-reachedAt > timeout {
+			abort(fmt.Errorf("no gateway of %v has been reachable for %v, so the answers cannot be checked", r.Connection.Addresses, timeout))
 		}
 	}
 }
@@ -263,7 +269,7 @@ func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
-	defer time.AfterFunc(r.schedule.duration+drainTimeout-r.getElapsed(), cancel).Stop()
+	defer time.AfterFunc(r.schedule.duration+r.limitTimeout(drainTimeout)-r.getElapsed(), cancel).Stop()
 	if r.httpPool != nil {
 		context.AfterFunc(r.ctx, r.httpPool.close)
 	}

@@ -72,6 +72,15 @@ func TestRunEndsWhenNoGatewayIsLeft(t *testing.T) {
 	require.ErrorContains(t, err, "no gateway of")
 }
 
+func TestBenchStopsWaitingAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	address, stop := referencestore.New().Serve(t)
+	config := newTestConfig(t, "", nil)
+	config.Interface, config.Connection.Addresses, config.Connection.Timeout = InterfaceUnary, []string{address}, 4*time.Second
+	_, err := Run(t.Context(), config, func(string) { stop() })
+	require.ErrorContains(t, err, "has been reachable for 4s")
+}
+
 func TestRunAcceptsCorrectStore(t *testing.T) {
 	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceClient} {
 		t.Run(string(name), func(t *testing.T) {
