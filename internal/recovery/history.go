@@ -10,6 +10,9 @@ import (
 // disks that runs by itself starts with such an election, so it commits in no term of the original (S28).
 const MaxTermSkip = 1 << 20
 
+// ColdStartTermSkip is the least skip of a cold start: an election among processes of which none has known a leader, as in a copy. Other skips are lower.
+const ColdStartTermSkip = MaxTermSkip / 2
+
 // ErrDiverged reports replicas of one group that have committed different entries at one index (S28).
 var ErrDiverged = errors.New("a replica has another history")
 
@@ -123,7 +126,7 @@ func (g *group) checkHistories() error {
 			}
 		}
 	}
-	return nil
+	return g.checkWitnesses()
 }
 
 // haveDiverged also compares the other shards of two servers, unless an operator has named one. A copy's

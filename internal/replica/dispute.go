@@ -8,9 +8,10 @@ import (
 )
 
 // isDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from
-// a peer's (S28). The disk may be a copy that has run, whose commits look like later ones in a shard that has been idle.
+// a peer's, or has no witness (S28). The disk may be a copy that has run, whose commits look like later ones in a shard that has been idle.
 func (r *replica) isDisputed() bool {
-	return r.rejoin.Stage == recovery.StageWaiting && r.hasOtherReplica(func(state publishedState) bool { return state.divergence != nil })
+	return r.rejoin.Stage == recovery.StageWaiting &&
+		(r.checkWitness() != nil || r.hasOtherReplica(func(state publishedState) bool { return state.divergence != nil }))
 }
 
 func (r *replica) hasOtherReplica(matches func(publishedState) bool) bool {

@@ -113,7 +113,10 @@ func TestRestartsInTurnDropTheMembershipOfAStoppedCopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	own := c.copyDisks()
 	copies := c.runCopy(own, func() { c.changeMember(Remove, c.nodes[1]) })
-	c.Intercept(func(message simenv.Message) bool { return getKind(message) != kindRaft })
+	// Node 0 gets no rejoin response, from which it would learn that it has no witness.
+	c.Intercept(func(message simenv.Message) bool {
+		return getKind(message) != kindRaft && (getKind(message) != kindRejoinResponse || message.To != c.nodes[0].Address())
+	})
 	c.nodes[0].isStray = true
 	c.nodes[0].restoreDisk(copies[0])
 	for _, n := range c.nodes {

@@ -142,7 +142,7 @@ func (r *replica) checkDivergences() error {
 		}
 	}
 	if len(addresses) == 0 {
-		return nil
+		return r.checkWitness()
 	}
 	return fmt.Errorf("%w: the commits at %v do not continue those at %s", recovery.ErrDiverged, addresses, r.config.Network.LocalAddress())
 }

@@ -407,16 +407,3 @@ func TestTombstoneOfAnotherHistoryDoesNotBlockItsSuccessor(t *testing.T) {
 	c.addVoter(n)
 	c.waitForConvergence()
 }
-
-// This test passes while the limit exists. The two intact disks are exactly old copies of node 0's history.
-func TestKnownBugStoppedClusterTakesOverTheCommitsOfItsCopy(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.nodes[0].restoreDisk(c.runCopy(c.copyDisks(), func() {})[0])
-	c.nodes[0].isStray = true
-	own := c.history
-	for _, n := range c.nodes {
-		n.start()
-	}
-	c.RunFor(5 * time.Second)
-	require.NotEqual(t, own, c.history, "the limit is gone; update docs/histories.md")
-}

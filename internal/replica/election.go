@@ -117,9 +117,11 @@ func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
 	wasPreCandidate := r.node.BasicStatus().RaftState == raft.StatePreCandidate
 	r.node.step(message)
 	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
-		r.callWithDiskReads(func() {
-			r.node.campaignAfterTerm(status.GetTerm() + 1 + r.config.Runtime.Uint64()%recovery.MaxTermSkip)
-		})
+		skip := 1 + r.config.Runtime.Uint64()%recovery.ColdStartTermSkip
+		if !r.witness.isWarm {
+			skip += recovery.ColdStartTermSkip - 1
+		}
+		r.callWithDiskReads(func() { r.node.campaignAfterTerm(status.GetTerm() + skip) })
 	}
 }
 

@@ -22,6 +22,8 @@ type evidence struct {
 	isRelayed bool
 	// isDisputed is the sender's result of isDisputed.
 	isDisputed bool
+	// isWarm is the sender's witnessState.isWarm.
+	isWarm bool
 }
 
 func appendHistory(buffer []byte, h recovery.History) []byte {
@@ -40,7 +42,7 @@ func (h *Host) appendEvidence(message []byte, e evidence) []byte {
 	if !h.usesVersion3() {
 		return message
 	}
-	return appendBool(appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed), e.isDisputed)
+	return appendBool(appendBool(appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed), e.isDisputed), e.isWarm)
 }
 
 // handleBodyWithEvidence is handleBody for a message that may end with evidence.
@@ -49,7 +51,7 @@ func handleBodyWithEvidence[T any](e envelope, read func(*wire.Reader) T, handle
 	handleBody(e, func(reader *wire.Reader) T {
 		body := read(reader)
 		if reader.Len() > 0 {
-			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
+			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
 		}
 		return body
 	}, func(body T) { handle(body, attached) })
@@ -89,7 +91,7 @@ func (g *machineGroup) GetHistory() recovery.History { return g.replica.getHisto
 // getEvidence returns the history that has committed r.membership, whose entry the log may lack.
 func (r *replica) getEvidence() evidence {
 	if own := r.getHistory(); own.Contains(r.membership.Entry) {
-		return evidence{history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed()}
+		return evidence{history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed(), isWarm: r.witness.isWarm}
 	}
 	return evidence{history: r.reportedHistory, isRelayed: true}
 }

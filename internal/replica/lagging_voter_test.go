@@ -72,15 +72,6 @@ func TestOldCopyOfOneOfTwoVotersWaitsForTheLearner(t *testing.T) {
 	}
 }
 
-// This test passes while the limit exists. The two disks equal those of a group that has removed node 1, and whose node 2 is an old copy.
-func TestKnownBugLaggingVoterJoinsACopyThatHasRemovedTheThird(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.startCopyBesideLaggingNode(Remove)
-	c.nodes[2].isStray = true
-	c.RunFor(15 * time.Second)
-	require.True(t, c.nodes[0].getStatus(firstShard).IsLeader, "the limit is gone; update docs/histories.md")
-}
-
 // Node 2 has the group's only entry since the copy, but does not know that it has committed.
 func TestRunningVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})

@@ -34,6 +34,8 @@ type faultRun struct {
 	images      map[*testNode][]diskImage
 	// mayLoseData allows one erased, old or corrupt disk until the next repair.
 	mayLoseData bool
+	// restoredNode has got an old disk since the last repair, or is nil.
+	restoredNode *testNode
 	// openedReplicas holds the replicas that have had a store.
 	openedReplicas map[raftlog.GroupID]bool
 }
@@ -91,7 +93,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 }
 
 func (r *faultRun) injectFaults() {
-	r.mayLoseData = true
+	r.mayLoseData, r.restoredNode = true, nil
 	if r.DrawBool(0.6) {
 		r.SetNetworkConditions(simenv.NetworkConditions{
 			DropRate: r.Random().Float64() * 0.1, ReorderRate: r.Random().Float64() * 0.1, DuplicateRate: r.Random().Float64() * 0.1,
@@ -172,6 +174,7 @@ func (r *faultRun) loseData(n *testNode) {
 	case choice == 1 || len(images) == 0:
 		n.eraseDisk()
 	default:
+		r.restoredNode = n
 		n.restoreDisk(images[max(r.Random().IntN(len(images)), r.Random().IntN(len(images)))])
 	}
 	n.start()
@@ -199,7 +202,7 @@ func (r *faultRun) repair() {
 	r.SetNetworkConditions(simenv.NetworkConditions{})
 	defer r.repeat(100*time.Millisecond, func() { r.changePlacement(false) })()
 	for position := range keyspace.Position(positionCount) {
-		if !r.tryWrite(position, waitTimeout) {
+		if !r.tryWrite(position, waitTimeout) && (!r.eraseOldCopy() || !r.tryWrite(position, waitTimeout)) {
 			r.recoverSkippedSplits()
 			r.write(position)
 		}
@@ -209,6 +212,22 @@ func (r *faultRun) repair() {
 		r.RunFor(50 * time.Millisecond)
 		return r.hasConverged() && r.isFullyReplicated()
 	})
+}
+
+// eraseOldCopy is the operator for the documented wait of a replica without a witness, and reports whether
+// one says that it waits. Only an old disk may cause that. Every commit is still required afterwards.
+func (r *faultRun) eraseOldCopy() bool {
+	if !slices.ContainsFunc(r.nodes, func(n *testNode) bool {
+		return slices.ContainsFunc(n.host.GetReplicas(), func(status Status) bool { return errors.Is(status.Obstacle, recovery.ErrNoWitness) })
+	}) {
+		return false
+	}
+	require.NotNil(r.t, r.restoredNode, "an undocumented wait\n%s", r.describeState())
+	r.t.Logf("erasing the old copy of %s", r.restoredNode.Address())
+	r.restoredNode.eraseDisk()
+	r.restoredNode.start()
+	r.restoredNode = nil
+	return true
 }
 
 // recoverSkippedSplits is the operator for one documented wait: a split's child lacks two voters,

@@ -40,6 +40,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
 	r.node, r.term, r.commitIndex = &raftNode{node, r.scheduleFlush}, state.GetTerm(), state.GetCommit()
+	r.witness.isFound = true
 	r.rejoin.ObserveCommit(r.membership.Entry, r.summarizeLog())
 	r.commitKnownEntry(r.membership.Entry)
 	r.startElectionTimer(0)
@@ -293,7 +294,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	switch {
 	case r.leaderID != 0:
 		r.stopElectionTimer()
-		r.election, r.needsUniqueTerm = election{}, false
+		r.election, r.needsUniqueTerm, r.witness.isWarm = election{}, false, true
 	case isNewTerm && (formerLeader != r.id || status.GetVote() != raft.None):
 		r.awaitElectionResult()
 	case formerLeader != 0:

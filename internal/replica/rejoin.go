@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -33,9 +35,15 @@ func (r *replica) restartRejoin() {
 // repeatRejoinRequests also asks the voters that have responded: one may have lost
 // an unsynced entry since, or have demoted the voter that is awaited.
 func (r *replica) repeatRejoinRequests() {
-	if r.evaluateRejoin(); r.needsRejoinResponses() {
-		r.sendRejoinRequests(r.rejoin.required)
+	if r.evaluateRejoin(); !r.needsRejoinResponses() {
+		return
 	}
+	members := r.rejoin.required
+	if r.getUnwitnessedTerm() != 0 {
+		// A learner may be the witness.
+		members = slices.Concat(members, slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return slices.Contains(members, member) }))
+	}
+	r.sendRejoinRequests(members)
 }
 
 func (r *replica) sendRejoinRequests(members []keyspace.Replica) {
@@ -79,7 +87,9 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRe
 }
 
 func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e evidence) {
-	if isAccepted := r.receiveMembership(sender, response.Membership, e); r.withholdLaterTerms(sender, response) || !isAccepted {
+	isAccepted := r.receiveMembership(sender, response.Membership, e)
+	r.witness.isWarm = r.witness.isWarm || isAccepted && e.isWarm
+	if r.observeWitness(sender, response, isAccepted); r.withholdLaterTerms(sender, response) || !isAccepted {
 		return
 	}
 	state, isValid := r.readLoadedState()
@@ -115,6 +125,9 @@ func (r *replica) evaluateRejoin() {
 	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
 	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
 	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
+		return
+	}
+	if r.getUnwitnessedTerm() != 0 {
 		return
 	}
 	r.rejoin.Evaluate(r.id, state)

@@ -110,7 +110,8 @@ type replica struct {
 	// bufferedBytes is this replica's part of Host.bufferedBytes.
 	bufferedBytes int
 
-	rejoin rejoinState
+	rejoin  rejoinState
+	witness witnessState
 	// stop is nil unless a recovery has stopped the replica.
 	stop *recoveryStop
 	// verificationExpiry is until when the last read of the whole store counts for a forced membership.
@@ -158,6 +159,7 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 		goneReplicas:    map[keyspace.ReplicaID]bool{},
 		heardPeers:      map[keyspace.Address]bool{},
 		consistentPeers: map[keyspace.Address]bool{},
+		witness:         witnessState{lastDenialTicks: map[keyspace.ReplicaID]int64{}},
 		published:       publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
 	}
 	r.flushTask = r.flush

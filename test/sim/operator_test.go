@@ -39,6 +39,7 @@ type operator struct {
 }
 
 func (o *operator) superviseShards() {
+	o.eraseOldCopy()
 	if len(o.removedServers) == 0 && !o.scenario.damagesManyStores && !slices.ContainsFunc(o.replicaMonitor.refreshShards(), (*shardHistory).hasUncreatedVoter) {
 		for _, shard := range o.replicaMonitor.refreshShards() {
 			shard.confirmTime = o.Now()

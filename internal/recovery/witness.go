@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+)
+
+// ErrNoWitness reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
+var ErrNoWitness = fmt.Errorf("%w, or the others include an old copy", ErrDiverged)
+
+// FindWitnessTerm returns the term of the last cold start in h, or zero if there is none or h ends with the forced entry of m.
+// Another member's log must reach that term (R2), unless h is that of a copy that has run, or a disk is faulty.
+func (h History) FindWitnessTerm(m Membership) (term uint64) {
+	previous, beforeLast := h.Start, h.Start
+	for _, end := range h.TermEnds {
+		if end.Term-previous.Term >= ColdStartTermSkip {
+			term = end.Term
+		}
+		beforeLast, previous = previous, end
+	}
+	// A leader's first entry is never a membership, and only an accepted loss forces several entries in one term.
+	if previous == m.Entry && (beforeLast.Term < previous.Term && beforeLast.Index+1 == previous.Index || previous.Term-beforeLast.Term >= UnseenTermCount) {
+		return 0
+	}
+	return term
+}
+
+// checkWitnesses keeps an automatic recovery from passing a member without a witness, unless a missing voter's disk is empty or corrupt.
+// A copy that has moved a replica lists a voter that is absent from the cluster's disks, and so looks lost.
+func (g *group) checkWitnesses() error {
+	if g.authority.IsOperator || len(g.missing) != 1 {
+		return nil
+	}
+	voter := g.missing[0]
+	server := g.survey.findServer(voter.Address)
+	report := server.findReplica(g.shard)
+	if isOlderState := report == nil && server.NodeID == voter.NodeID || report != nil && report.ID < voter.ID; !isOlderState {
+		return nil
+	}
+	for _, m := range g.members {
+		term := m.Report.History.FindWitnessTerm(m.Report.Membership)
+		isWitness := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
+		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !slices.ContainsFunc(g.members, isWitness) {
+			return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and %s lacks replica %d", ErrNoWitness, m.Address, voter.Address, voter.ID)
+		}
+	}
+	return nil
+}
