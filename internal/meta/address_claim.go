@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const announcedToSeed keyspace.NodeID = 2
 const claimExpiryHeartbeats = 5
 
 // addressClaim records that a cluster lists a server's address as one of its nodes, or an empty server's as
-// a seed, although the server's directory does not belong to it. It lasts until the process exits.
+// a seed, although the server's directory does not belong to it. It lasts until an operator deletes ClaimFile.
 type addressClaim struct {
 	ClusterID ClusterID
 	Sender    keyspace.Address
@@ -25,6 +26,7 @@ type addressClaim struct {
 // expiringClaim is a claim that ends unless it is repeated.
 type expiringClaim struct {
 	addressClaim
+	// expiresAt is zero until the leader has denied a claim on the cluster.
 	expiresAt time.Duration
 }
 
@@ -55,7 +57,14 @@ func (s *Server) handleAnnouncement(from keyspace.Address, announcement reply) {
 		s.config.Logger.Warn("another cluster lists this server's address as one of its nodes; check --join and --data-dir, or decommission the address there",
 			"cluster_id", own.String(), "other_cluster_id", claiming.String(), "sender", from)
 	}
-	s.claim.Store(&addressClaim{ClusterID: claiming, Sender: from})
+	claim := addressClaim{ClusterID: claiming, Sender: from}
+	if s.claim.Store(&claim); s.checkOnlyServerClaim() != nil {
+		// After a restart, that check passes until the server leads the metadata group.
+		s.clusterClaim.Store(&expiringClaim{addressClaim: claim})
+	}
+	if s.client.locator.getHint().ClusterID != claiming {
+		s.recordClaims()
+	}
 }
 
 // findMajorityClaim returns the claim of a cluster on more than half of servers,
@@ -88,7 +97,8 @@ func (s *Server) getProbedClaim() addressClaim {
 	return claim
 }
 
-// findClusterClaim returns the claim of another cluster on most nodes, or zero.
+// findClusterClaim returns the claim of another cluster on most nodes, or zero. A node also counts if
+// most of its --join is claimed, as in a cluster that would not have been created had the claim come in time.
 func (l *leader) findClusterClaim() addressClaim {
 	var nodes []probeReply
 	for _, node := range l.state.Nodes {
@@ -97,7 +107,7 @@ func (l *leader) findClusterClaim() addressClaim {
 		}
 		var report probeReply
 		if s := l.sessions[node.Address]; s != nil {
-			report.Claim = s.report.Claim
+			report.Claim = cmp.Or(s.report.Claim, l.findSeedClaim(s.report.Seeds))
 		}
 		nodes = append(nodes, report)
 	}
@@ -105,28 +115,46 @@ func (l *leader) findClusterClaim() addressClaim {
 	return claim
 }
 
+func (l *leader) findSeedClaim(seeds []keyspace.Address) addressClaim {
+	servers := make([]probeReply, len(seeds))
+	for i, seed := range seeds {
+		if s := l.sessions[seed]; s != nil {
+			servers[i].Claim = s.report.Claim
+		}
+	}
+	claim, _ := findMajorityClaim(servers)
+	return claim
+}
+
 // observeClusterClaim takes the leader's result of findClusterClaim. A new leader lacks the reports at first.
 func (s *Server) observeClusterClaim(claim addressClaim) {
-	former := s.clusterClaim.Load()
-	if claim.ClusterID != 0 {
-		if s.clusterClaim.Store(s.newExpiringClaim(claim)); former == nil {
+	switch former := s.clusterClaim.Load(); {
+	case claim.ClusterID != 0:
+		if s.clusterClaim.Store(&expiringClaim{addressClaim: claim}); former == nil {
 			s.config.Logger.Error("this server has stopped serving", "error", s.CheckClaim())
 		}
-	} else if former != nil && s.config.Runtime.Now() >= former.expiresAt {
+	case former == nil:
+	case former.expiresAt == 0:
+		s.clusterClaim.Store(s.newExpiringClaim(former.addressClaim))
+	case s.config.Runtime.Now() >= former.expiresAt:
 		s.clusterClaim.Store(nil)
 	}
+	s.recordClaims()
 }
 
 // CheckClaim fails if another cluster claims the addresses of most nodes of this server's cluster. An
 // initialization on a replaced disk leaves that state if no other server could reach it at the
 // time, and the gateways that join through the address would then answer from the wrong cluster.
 func (s *Server) CheckClaim() error {
-	if claim := s.clusterClaim.Load(); claim != nil {
-		return fmt.Errorf("%w: cluster %s serves nothing because %s lists most of its servers as nodes of cluster %s; "+
-			"if `jorvik init` was repeated on replaced disks, restart its servers on an empty --data-dir; otherwise decommission their addresses in cluster %[4]s, and restart them",
-			ErrWrongCluster, s.getMembership().ClusterID, claim.Sender, claim.ClusterID)
+	if err := s.checkOnlyServerClaim(); err != nil {
+		return err
 	}
-	return s.checkOnlyServerClaim()
+	if claim := s.clusterClaim.Load(); claim != nil {
+		return fmt.Errorf("%w: cluster %s serves nothing because %s lists most of its servers, or of those in their --join, as nodes of cluster %s; "+
+			"if `jorvik init` was repeated on replaced disks, stop all its servers and then start them on an empty --data-dir; otherwise decommission their addresses in cluster %[4]s if that still runs, %[5]s",
+			ErrWrongCluster, s.getMembership().ClusterID, claim.Sender, claim.ClusterID, endClaimRemedy)
+	}
+	return nil
 }
 
 // checkOnlyServerClaim needs no heartbeat, because the server is its cluster's only node.
@@ -140,8 +168,8 @@ func (s *Server) checkOnlyServerClaim() error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is the only server of cluster %s, and serves nothing because %s lists it as a node of cluster %s; "+
-		"if `jorvik init` was repeated on a replaced disk, restart the server on an empty --data-dir; otherwise decommission the address in cluster %[5]s, and restart the server",
-		ErrWrongCluster, address, hint.ClusterID, claim.Sender, claim.ClusterID)
+		"if `jorvik init` was repeated on a replaced disk, restart the server on an empty --data-dir; otherwise decommission the address in cluster %[5]s if that still runs, stop the server, delete %[6]s in its data directory, and start it",
+		ErrWrongCluster, address, hint.ClusterID, claim.Sender, claim.ClusterID, ClaimFile)
 }
 
 // announceToMember sends an announcement to address if it shares a group with this server, and reports whether it does.

@@ -200,19 +200,19 @@ func (a seedAnswers) listUnclaimedServers(id ClusterID) []keyspace.Address {
 	return slices.DeleteFunc(a.groupByCluster()[id], func(address keyspace.Address) bool { return slices.Contains(claimed, address) })
 }
 
-// checkSeeds fails if another cluster may have more of the seeds than cluster id, or as many while it claims
-// one of them and another is silent. A claimed seed counts for the other cluster, and so does a silent one that is no node of id.
+// checkSeeds fails if another cluster may have more of the seeds than cluster id, or as many while one
+// of those is silent. A claimed seed counts for the other cluster, and so does a silent one that is no node of id.
 func (a seedAnswers) checkSeeds(id ClusterID, nodes []keyspace.Address) error {
 	claimed, claim := a.listClaimedServers(id)
 	unknown := a.listUnknownSeeds(id, nodes)
 	ownCount := len(a.listUnclaimedServers(id)) + len(a.seeds) - len(a.replies) - len(unknown)
-	if otherCount := len(claimed) + len(unknown); ownCount > otherCount || ownCount == otherCount && (len(claimed) == 0 || len(unknown) == 0) {
+	if otherCount := len(claimed) + len(unknown); ownCount > otherCount || ownCount == otherCount && len(unknown) == 0 {
 		return nil
 	}
 	var reasons []string
 	if len(claimed) > 0 {
-		reasons = append(reasons, fmt.Sprintf("%s claims %v for cluster %s; correct --join, or the --join and --data-dir of those servers, or decommission them in that cluster and restart them",
-			claim.Sender, claimed, claim.ClusterID))
+		reasons = append(reasons, fmt.Sprintf("%s claims %v for cluster %s; correct --join, or the --join and --data-dir of those servers, or decommission them in that cluster if it still runs, %s",
+			claim.Sender, claimed, claim.ClusterID, endClaimRemedy))
 	}
 	if len(unknown) > 0 {
 		reasons = append(reasons, fmt.Sprintf("there is no answer from %v, which are not known as its nodes and may belong to another cluster; start them, or remove them from --join", unknown))

@@ -141,8 +141,8 @@ func (i *initializer) listSeedServers() (servers []probeReply) {
 // select the new cluster. A minority may be the reused addresses of dead nodes.
 func checkUnclaimed(seeds []probeReply) error {
 	if claim, addresses := findMajorityClaim(seeds); claim.ClusterID != 0 {
-		return fmt.Errorf("%w: %s has claimed the empty servers %v for cluster %s, which they will join; if that cluster is gone, restart them",
-			ErrUnavailable, claim.Sender, addresses, claim.ClusterID)
+		return fmt.Errorf("%w: %s has claimed the empty servers %v for cluster %s, which they will join; if that cluster is gone, %s",
+			ErrUnavailable, claim.Sender, addresses, claim.ClusterID, endClaimRemedy)
 	}
 	return nil
 }

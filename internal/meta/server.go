@@ -40,6 +40,9 @@ type ServerConfig struct {
 	Membership   Membership
 	Versions     Versions
 	SaveIdentity func(Membership, Versions) error
+	// Claims is what ClaimFile holds. SaveClaims replaces it, and may block on the disk.
+	Claims     ClaimRecord
+	SaveClaims func(ClaimRecord) error
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
 	// Monitor is the process's, and is also Network.
@@ -70,6 +73,8 @@ type Server struct {
 	// The client's loop also owns these.
 	recordedVersions    Versions
 	isRecordingVersions bool
+	recordedClaims      ClaimRecord
+	isRecordingClaims   bool
 
 	searcherMutex sync.Mutex
 	searchedAt    map[keyspace.Address]time.Duration
@@ -87,6 +92,7 @@ func NewServer(config ServerConfig) *Server {
 		config.Network.SetClusterID(uint64(pending))
 	}
 	s.recordedVersions = config.Versions
+	s.restoreClaims(config.Claims)
 	s.client.locator.observe(leaderHint{ClusterID: config.Membership.ClusterID, Versions: config.Versions})
 	return s
 }

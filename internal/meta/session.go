@@ -23,6 +23,8 @@ type session struct {
 	report           nodeReport
 	readySince       time.Duration
 	recordedVersions Versions
+	// hasDeferredShard reports a leadership in report that overrulesQuorum has kept out of the directory.
+	hasDeferredShard bool
 	// nextBalancingAt is the earliest time of another balancing step on the node.
 	nextBalancingAt time.Duration
 }
@@ -64,6 +66,8 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 	l.raiseVersions(beat.RecordedVersions)
 	if beat.Report != nil && beat.ReportVersion > s.reportVersion {
 		l.acceptReport(from, s, beat)
+	} else if s.hasDeferredShard {
+		l.mergeLeaderships(from, s)
 	}
 	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), Claim: l.clusterClaim}
 	if beat.IsStarting {
@@ -77,10 +81,19 @@ func (l *leader) acceptReport(from keyspace.Address, s *session, beat *heartbeat
 		s.readySince = l.runtime.Now()
 	}
 	s.report, s.reportVersion = *beat.Report, beat.ReportVersion
+	l.mergeLeaderships(from, s)
+}
+
+func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
+	s.hasDeferredShard = false
 	var changed []shardRecord
 	for _, hosted := range s.report.Replicas {
 		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
-			if record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); l.state.isNewer(record) {
+			switch record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
+			case !l.state.isNewer(record):
+			case l.overrulesQuorum(led.Descriptor):
+				s.hasDeferredShard = true
+			default:
 				changed = append(changed, record)
 			}
 		}

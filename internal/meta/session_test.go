@@ -20,11 +20,3 @@ func TestDirectoryRefusesLeadersOfAnotherHistory(t *testing.T) {
 	assert.False(t, s.mayFollow(describeShard(2, 9, 1)), "a copy of the only server that has split by itself")
 	assert.False(t, s.mayFollow(describeShard(3, 9, 1)), "the child of that copy")
 }
-
-// This test passes while the limit exists: a copy whose voters all run on their copied disks enters the directory.
-func TestKnownBugDirectoryAcceptsACopyWithAllItsVoters(t *testing.T) {
-	own := keyspace.Descriptor{ID: 2, Epoch: 5, Replicas: []keyspace.Replica{{ID: 4, NodeID: 1}, {ID: 5, NodeID: 2}}}
-	copied := keyspace.Descriptor{ID: 2, Epoch: 9, Replicas: []keyspace.Replica{{ID: 6, NodeID: 3}, {ID: 7, NodeID: 4}}}
-	s := &state{Shards: []shardRecord{{Route: keyspace.Route{Descriptor: own}}}}
-	assert.True(t, s.mayFollow(copied), "the limit is gone; update docs/histories.md")
-}

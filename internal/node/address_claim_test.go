@@ -1,6 +1,7 @@
 package node
 
 import (
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -99,27 +100,87 @@ func TestClusterStopsServingWhileAnotherClaimsMostOfItsNodes(t *testing.T) {
 		_, err := c.readRows(snapshotTS)
 		require.Error(t, err)
 
-		for _, s := range c.servers[:5] {
+		for _, s := range c.servers {
 			s.Kill()
 		}
-		c.start(c.servers[3])
-		c.start(c.servers[4])
+		for _, s := range c.servers[3:] {
+			c.start(s)
+		}
+		for range 150 {
+			require.ErrorContains(t, c.servers[5].node.CheckReady(), original)
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.restartWithoutClaims(c.servers[3])
+		c.restartWithoutClaims(c.servers[4])
 		c.waitUntilHealthy()
 		c.requireRows()
 	})
 }
 
-// This test passes while the limit exists. The second cluster equals one that has reused one address of a dead node.
-func TestKnownBugSecondClusterWithMostlyNewAddressesKeepsServing(t *testing.T) {
+func TestClusterStopsServingOnceAnotherClaimsMostOfItsSeeds(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.seeds = c.seeds[:1]
 		c.bootstrap(3)
 		c.servers = append(c.servers, &server{Host: c.AddHost("server-3")}, &server{Host: c.AddHost("server-4")})
 		c.createSecondCluster([]*server{c.servers[0], c.servers[3], c.servers[4]}, c.seeds...)
+		snapshotTS := c.getTimestamp()
 		c.RunFor(10 * time.Second)
 		_, err := c.getStatusThrough(c.seeds...)
 		require.ErrorContains(t, err, "claims [server-0]")
-		c.requireRows()
+		_, err = c.readRows(snapshotTS)
+		require.Error(t, err)
+		require.ErrorIs(t, c.servers[4].node.CheckReady(), meta.ErrWrongCluster)
+	})
+}
+
+// The claiming cluster is down, so only the data directory has the claim.
+func TestClaimOnAnAddressOutlastsARestart(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		c.moveToOtherCluster(c.servers[0])
+		c.RunFor(3 * time.Second)
+		for _, s := range c.servers {
+			s.LosePower()
+		}
+		c.seeds = []keyspace.Address{"other-server"}
+		c.start(c.servers[0])
+		_, err := c.getStatusThrough("server-0")
+		require.ErrorContains(t, err, "claims [server-0]")
+
+		c.restartWithoutClaims(c.servers[0])
+		_, err = c.getStatusThrough("server-0")
+		require.NoError(t, err)
+	})
+}
+
+func (c *cluster) restartWithoutClaims(s *server) {
+	s.Kill()
+	require.NoError(c.t, s.Disk().FS().Remove(path.Join(testDirectory, meta.ClaimFile)))
+	c.start(s)
+}
+
+func TestReplacedDiskKeepsNoClaimOfItsOwnCluster(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.restartEmpty(c.servers[0], "server-3")
+		c.RunFor(5 * time.Second)
+		claimPath := path.Join(testDirectory, meta.ClaimFile)
+		require.NotEmpty(t, c.servers[0].Disk().ListFiles(claimPath))
+		c.addServers(1)
+		c.waitUntilHealthy()
+		require.Empty(t, c.servers[0].Disk().ListFiles(claimPath))
+	})
+}
+
+func TestForeignSeedBesideOneSilentSeedIsNotSelected(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.moveToOtherCluster(c.servers[0])
+		_, err := c.getStatusThrough("server-0", "server-1")
+		require.ErrorContains(t, err, "no answer from [server-1]")
 	})
 }
 

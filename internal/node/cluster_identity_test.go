@@ -279,10 +279,8 @@ func TestProcessesSelectNoClusterFromAmbiguousSeeds(t *testing.T) {
 		_, err = c.getStatusThrough(c.seeds[:2]...)
 		require.ErrorContains(t, err, "no answer from [server-1]")
 
-		// The restart removes the server's memory of the first cluster's announcements.
-		c.servers[0].Kill()
 		c.seeds = []keyspace.Address{"other-server"}
-		c.start(c.servers[0])
+		c.restartWithoutClaims(c.servers[0])
 		c.waitUntil(c.servers[0].node.CheckReady)
 		_, err = c.getStatusThrough("server-0", "server-1", "server-2")
 		require.ErrorContains(t, err, "no answer from [server-1 server-2]")
@@ -302,7 +300,7 @@ func TestOneRunningSeedIsEnough(t *testing.T) {
 		for _, seed := range seeds[1:] {
 			c.findServer(seed).Kill()
 		}
-		for _, join := range [][]keyspace.Address{seeds, {"mistyped", seeds[0]}} {
+		for _, join := range [][]keyspace.Address{seeds, seeds[:2], {"mistyped", seeds[0], seeds[1]}} {
 			status, err := c.getStatusThrough(join...)
 			require.NoError(t, err)
 			require.Equal(t, expected.ClusterID, status.ClusterID)

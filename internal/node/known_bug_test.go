@@ -22,15 +22,12 @@ func TestKnownBugInitializeThroughEmptySeedsOfAStoppedClusterCreatesAnother(t *t
 	})
 }
 
-func TestKnownBugForeignSeedBesideOneSilentSeedIsSelected(t *testing.T) {
+func TestKnownBugOneRunningSeedBesideSilentAliasesIsNotEnough(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(3)
-		original := c.getStatus().ClusterID
-		c.servers[1].Kill()
-		c.servers[2].Kill()
-		c.moveToOtherCluster(c.servers[0])
-		status, err := c.getStatusThrough("server-0", "server-1")
-		require.NoError(t, err)
-		require.NotEqual(t, original, status.ClusterID)
+		c.servers[0].Kill()
+		// No lookup shows that the first entry was a forwarded port of the dead server.
+		_, err := c.getStatusThrough("forwarded-0", "server-1")
+		require.ErrorContains(t, err, "no answer from [forwarded-0]")
 	})
 }

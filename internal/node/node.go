@@ -110,6 +110,10 @@ func (n *Node) start(config *Config) error {
 	if err != nil {
 		return err
 	}
+	claims, err := loadClaims(config)
+	if err != nil {
+		return err
+	}
 	n.id = loaded.NodeID
 	n.loop = config.Runtime.NewLoop("node")
 	// Raft alone uses config.Network directly.
@@ -132,6 +136,7 @@ func (n *Node) start(config *Config) error {
 		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
 		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, Versions: loaded.Versions,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
+		Claims: claims, SaveClaims: func(record meta.ClaimRecord) error { return saveClaims(config, record) },
 		SaveIdentity: func(membership meta.Membership, versions meta.Versions) error {
 			loaded.Address, loaded.Membership, loaded.Versions = config.Network.LocalAddress(), membership, versions
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
