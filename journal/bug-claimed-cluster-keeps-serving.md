@@ -9,10 +9,11 @@
 **Fix.** Nodes report claims in their heartbeats. If one cluster claims most nodes, the leader's replies make every server refuse
 metadata, timestamp and shard requests. Heartbeats continue, and end that state 5 s after the majority is gone.
 
-**What remains.** A second cluster of mostly new addresses keeps serving its running gateways. It receives the same messages as a
-correct cluster that has reused one address of another's dead node, so a rule that stops one stops both. One mistake on one server would then stop a whole cluster.
+A second cluster of mostly new addresses still served its running gateways. Stopping at any claimed node would let one reused address stop a correct cluster. A node now also
+counts as claimed if most of its `--join` is, which is the rule by which `init` would have refused. That needs `--join` entries that equal advertised addresses. A correct
+cluster whose only seed is another running cluster's dead node stops too.
 
 **Cost.** Two atomic loads for each message to the shards (not measured), and two JSON fields that older servers ignore.
 
 **Tests.** In `internal/node`: `TestClusterStopsServingWhileAnotherClaimsMostOfItsNodes`, and
-`TestKnownBugSecondClusterWithMostlyNewAddressesKeepsServing` for what remains.
+`TestClusterStopsServingOnceAnotherClaimsMostOfItsSeeds`.

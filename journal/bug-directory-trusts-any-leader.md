@@ -12,9 +12,14 @@ sole voter of a range that has more. A sole voter restarts Raft to step down. A 
 On real processes, such a copy also took a running gateway's write before any peer had reached it. A sole voter now waits for 2 s after a start. That only narrows
 the race, which R1 exempts: its disk is exactly that of a one-server cluster.
 
-**What remains.** If every voter of a copy's membership runs on that copy, the directory accepts their leader. It holds no recent commit of a shard to compare with. Refusing
-by a recorded term was considered: it detects the copy only after a real election, and would leave a shard without placement after an unnoticed loss.
+**A copy with all its voters** had a leader, which the directory accepted. Refusing by a recorded term was considered: it detects the copy only after a real election, and would leave a shard
+without placement after an unnoticed loss. The directory now defers a descriptor that has removed a majority of the listed voters, while those may still hold intact replicas. A step of placement
+removes one voter, and a real removal deletes its replica, so only `--accept-loss` can wait for this, until the command has marked the nodes as dead.
+
+**What remains.** The copy's voters include a majority of the listed ones, or those have been dead for `--dead-node-delay`. The cluster has then lost that majority, and the
+directory's reports equal those after a recovery that it has missed.
 
 **Cost.** A removed replica needs one more round trip before it frees its space. A one-server cluster restarts 2 s later.
 
-**Tests.** `TestDirectoryOfAnotherHistoryDeletesNoStore`, `TestCopyFromThePeriodWithOneVoterStopsLeading`, `TestCopyFromThePeriodWithOneVoterCatchesUp`, `TestDirectoryRefusesLeadersOfAnotherHistory`.
+**Tests.** `TestDirectoryOfAnotherHistoryDeletesNoStore`, `TestCopyFromThePeriodWithOneVoterStopsLeading`, `TestCopyFromThePeriodWithOneVoterCatchesUp`, `TestDirectoryRefusesLeadersOfAnotherHistory`,
+`TestDirectoryRefusesACopyWhileItsOwnQuorumMayRun`.

@@ -10,7 +10,8 @@
 **Fix.** A claimed seed counts against its own cluster (`checkSeeds`), for those commands too. A decommissioned seed reports a claim
 while another cluster's nodes join through it. A selection that rests on one server waits until that has run for 2.5 s, in which a claim arrives.
 
-**What remains.** A cluster without a metadata leader claims nothing. The only seed's answer then equals that of a correct `--join`.
+**What remains, and why no fix exists.** The only seed has joined another cluster, and the first cluster has had no metadata leader since, so it has claimed nothing. A gateway has no disk. Its flags, and
+every answer that it gets, equal those of a gateway that is meant for the other cluster and names one of its servers. That one must start, or no cluster could be reached through one seed.
 
 **Cost.** Up to 2.5 s at a start. No process starts through claimed addresses alone.
 

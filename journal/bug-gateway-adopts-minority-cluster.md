@@ -15,16 +15,16 @@ empty servers and commands share.
 |---|---|
 | Most seeds belong to one cluster | That cluster, at once |
 | Two clusters, and neither has most seeds | A wait that names each cluster's seeds |
-| One cluster, and other seeds are silent | That cluster, unless the silent seeds that it does not know as its nodes outnumber its own seeds. A tie waits only if another cluster has announced itself to a seed. |
+| One cluster, and other seeds are silent | That cluster, unless the silent seeds that it does not know as its nodes are at least as many as its own seeds. |
 
 **Rejected.** Requiring answers from most seeds breaks the promise that one running seed is enough. Waiting a fixed time
 for a contradiction fails whenever the right seeds are down for longer.
 
-**What remains.** With two seeds, one of another cluster and one silent since before that server started, the answers
-equal those of a correct seed beside a mistyped one, which has to work.
+A tie at first waited only if another cluster had announced itself, so that a correct seed beside a mistyped one worked. Those answers equal the ones of a foreign seed
+beside a dead correct one, so both now wait.
 
-**Cost.** One more round trip at a start, and up to 2 s if most seeds are silent. A process waits if most of its
+**Cost.** One more round trip at a start, and up to 2 s if most seeds are silent. A process waits if half of its
 `--join` is silent and has never been in the cluster.
 
 **Tests.** In `internal/node`: `TestProcessesSelectTheClusterOfMostSeeds` and `TestProcessesSelectNoClusterFromAmbiguousSeeds`.
-`TestOneRunningSeedIsEnough` guards the promise.
+`TestForeignSeedBesideOneSilentSeedIsNotSelected` has the tie. `TestOneRunningSeedIsEnough` guards the promise.

@@ -10,7 +10,7 @@
 
 **Rejected.** Counting any silent seed as one of the cluster's dead nodes. One dead node in a foreign cluster would then let a single foreign seed of three decide.
 
-**Cost.** A process still waits if most seeds are silent, no server's `--join` has them, and they are forwarded ports or names that no longer
-resolve. Nothing tells those from another cluster's servers. While it waits, it sends each node one message per attempt.
+**Cost.** A process still waits if half of the seeds are silent, no server's `--join` has them, and they are forwarded ports or names that no longer
+resolve. Its flags and answers then equal those of a process whose answering seed has joined another cluster, which must wait, so no fix exists. While it waits, it sends each node one message per attempt.
 
-**Test.** `TestOneRunningSeedIsEnoughUnderOtherNames` in `internal/node`.
+**Tests.** In `internal/node`: `TestOneRunningSeedIsEnoughUnderOtherNames`, and `TestKnownBugOneRunningSeedBesideSilentAliasesIsNotEnough` for the wait.

@@ -16,7 +16,7 @@ divergence. It then relayed that history, so the copy's own check saw no differe
 **Rejected.** Making a running replica wait until all its other shards have compared with a new process. A split's child that the peer has yet to create would
 never answer, and servers that share no busy shard would stay unprotected.
 
-**What remains.** If no peer with a commit since the copy answers, nothing shows the divergence. `TestKnownBugStoppedClusterTakesOverTheCommitsOfItsCopy` has that case.
+If no peer with a commit since the copy answers, nothing shows the divergence. The copy then [waits for a witness](bug-stopped-cluster-takes-commits-of-copy.md).
 
 **Cost.** Up to 1 s at a restart for a replica that is a term ahead of a peer, while another peer is silent. One byte of evidence.
 

@@ -15,11 +15,11 @@ A first version returned to S15 at every report of that membership, and so never
 
 The model runs the new rule. The wait blocked the stored counterexamples of `never_mutes` and `asks_muted_voter`, and the search found new ones.
 
-**What remains.** If the copy has removed server 1, no learner is left to ask. The two disks then equal those of a group that has removed
-server 1 and whose server 2 is an old copy. Only a wait for removed servers could separate the two. That was not attempted: S15 has no response
-from a replica that is no member, and such a server may have been erased long ago.
+**A copy that had removed server 1** left no learner to ask. A wait for removed servers was designed: it needs the former voters in every survey, an exception for forced
+memberships, and a second `declare-lost` for servers that are long gone, and it misses a copy with three voters. Instead, the copy's own replica now
+[waits for a witness](bug-stopped-cluster-takes-commits-of-copy.md), whatever its membership.
 
 **Cost.** An old copy of one of two voters waits for a silent learner, or for `declare-lost`.
 
 **Tests.** In `internal/replica`: `TestLaggingVoterFormsNoQuorumWithACopy`, `TestRunningVoterFormsNoQuorumWithACopy`,
-`TestOldCopyOfOneOfTwoVotersWaitsForTheLearner`, and `TestKnownBugLaggingVoterJoinsACopyThatHasRemovedTheThird` for what remains.
+`TestOldCopyOfOneOfTwoVotersWaitsForTheLearner`, and `TestLaggingVoterJoinsNoCopyThatHasRemovedTheThird`.

@@ -33,7 +33,8 @@ complete. There are two parts.
 
 **What remains.** If all seeds are empty and no other server can reach them, `init` creates a cluster, which serves until
 one does. For a cluster of several servers, see [bug-claimed-cluster-keeps-serving.md](bug-claimed-cluster-keeps-serving.md). Three servers in `--join` exclude this with
-one faulty disk.
+one faulty disk. No fix exists: the command's flags, the seeds' disks and all their messages equal those of a first `init`, which must create a cluster. A claim that a slow
+nameserver or link delays by more than 2.5 s is the same case for any finite wait. It stops the second cluster when it arrives, and [a restart keeps it](bug-restart-forgets-address-claim.md).
 
 **Cost.** The first `init` returns no sooner than 2.5 s after the seeds' start. A one-server cluster at the address of
 another running cluster's dead node serves nothing until that node is decommissioned.

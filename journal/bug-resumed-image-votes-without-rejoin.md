@@ -17,8 +17,11 @@ two voters from appending in its old term, which the test showed it to do.
 - Rejoining after a jump of the wall clock. The clock is often corrected only after the first vote.
 - Rejoining after every pause. A paused server and a dead one would then stop a shard that has a sound majority.
 
-**What remains.** If the only answering peer has heard nothing since the image, and the monotonic clock was advanced, both servers have the state and the messages
-of a pause beside a dead third server. Only the last option covers that.
+**What remains, and why no fix exists.** In run A, server 2 is cut off, server 0 is imaged and commits with server 1, server 1 fails, and server 0 is resumed from the image with its clock advanced.
+In run B, server 2 is cut off, server 0 is paused for the same time, and server 1 fails. Server 0 has the same memory, disk and clock in both, server 2 has received the same messages, and
+connections break in both. A must wait. B has a majority with every commit, and no faulty disk, so it must serve: a wait would let one dead server stop a cluster whenever
+another stalls before the demotion. `TestPausedProcessDoesNotRejoin` is B, and `TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing` is A. Only the hypervisor
+knows the difference. A virtual machine generation ID would tell, but Linux gives it to no process except as a uevent, which may arrive after the first vote.
 
 **Cost.** About 22 bytes in each heartbeat, and one round trip after a broken connection. A machine that was suspended for over a second waits for every voter, as after a restart.
 

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/referencestore"
 )
 
@@ -33,4 +35,18 @@ func TestFulfilmentStartsAgainAfterAnInvalidOrEmptyCursor(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, cursor)
 	}
+}
+
+func TestCheckoutStopsAtAnotherCluster(t *testing.T) {
+	var addresses []string
+	for _, id := range []string{"0000000000000001", "0000000000000003"} {
+		address, _ := referencestore.New().Serve(t, grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if err := grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, id)); err != nil {
+				return nil, err
+			}
+			return handle(ctx, request)
+		}))
+		addresses = append(addresses, address)
+	}
+	require.ErrorIs(t, serveCheckout(addresses, "127.0.0.1:0", time.Minute, filepath.Join(t.TempDir(), "cursor")), client.ErrClusterMismatch)
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"math"
 	"net/http"
@@ -30,15 +31,11 @@ func main() {
 	if maxTimeout := math.MaxUint32 * time.Millisecond; *paymentTimeout < 0 || *paymentTimeout > maxTimeout {
 		log.Fatalf("--payment-timeout is %v, expected 0 to %v", *paymentTimeout, maxTimeout)
 	}
-	// A client stays with one cluster, so a restored copy needs a new one.
-	for ; ; time.Sleep(time.Second) {
-		if err := serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath); !errors.Is(err, http.ErrServerClosed) {
-			log.Fatal(err)
-		}
-	}
+	log.Fatal(serveCheckout(strings.Split(*addresses, ","), *listenAddress, *paymentTimeout, *cursorPath))
 }
 
-// serveCheckout returns http.ErrServerClosed once the gateways serve another cluster.
+// serveCheckout returns client.ErrClusterMismatch once the gateways serve another cluster. It creates no new client,
+// because only an operator can tell a restored copy from a wrong cluster.
 func serveCheckout(addresses []string, listenAddress string, paymentTimeout time.Duration, cursorPath string) error {
 	// One client serves all requests, so that it can batch their orders. Timeout is how long a shopper
 	// waits before the page says "pending".
@@ -48,19 +45,21 @@ func serveCheckout(addresses []string, listenAddress string, paymentTimeout time
 	}
 	defer store.Close()
 	server := &http.Server{Addr: listenAddress, Handler: newHandler(store, paymentTimeout), ReadTimeout: 10 * time.Second}
+	stopErrors := make(chan error, 2)
 	go func() {
 		for ; ; time.Sleep(time.Second) {
 			err := fulfilOrders(context.Background(), store, cursorPath, func(order *jorvikv1.Order) error {
 				log.Printf("shipping order %s to %s", order.OrderId, order.ShopperId)
 				return nil
 			})
-			log.Printf("fulfilment stopped, and will resume: %v", err)
 			if errors.Is(err, client.ErrClusterMismatch) {
-				_ = server.Close() // It returns only the error of a listener.
+				stopErrors <- fmt.Errorf("%w; if that cluster is a restored copy, start this service again", err)
 				return
 			}
+			log.Printf("fulfilment stopped, and will resume: %v", err)
 		}
 	}()
 	log.Printf("listening on %s", listenAddress)
-	return server.ListenAndServe()
+	go func() { stopErrors <- server.ListenAndServe() }()
+	return errors.Join(<-stopErrors, server.Close())
 }
