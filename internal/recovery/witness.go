@@ -40,7 +40,10 @@ func (g *group) checkWitnesses() error {
 	for _, m := range g.members {
 		term := m.Report.History.FindWitnessTerm(m.Report.Membership)
 		isWitness := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
-		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !slices.ContainsFunc(g.members, isWitness) {
+		hasOtherLog := slices.ContainsFunc(g.members, func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Index > 0 })
+		// A new child has only its parent's commits, and a voter that has skipped the split is absent too.
+		mayBeNewChild := !hasOtherLog && m.Report.Commit == m.Report.Membership.Entry
+		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isWitness) {
 			return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and %s lacks replica %d", ErrNoWitness, m.Address, voter.Address, voter.ID)
 		}
 	}

@@ -25,7 +25,12 @@ func (r *replica) getUnwitnessedTerm() uint64 {
 	if r.witness.isFound || r.phase != phaseLoaded || r.rejoin.Stage != recovery.StageWaiting || !r.host.usesVersion3() || len(r.membership.ListVoters()) < 2 {
 		return 0
 	}
-	return r.getHistory().FindWitnessTerm(r.membership)
+	history := r.getHistory()
+	if r.registration.parent != 0 && history.GetLast() == r.registration.membership.Entry {
+		// A child without commits of its own may have its second copy in a replica of its parent.
+		return 0
+	}
+	return history.FindWitnessTerm(r.membership)
 }
 
 // observeWitness takes in a response of S15. isAccepted is the result of receiveMembership.
