@@ -21,7 +21,7 @@ two voters from appending in its old term, which the test showed it to do.
 In run B, server 2 is cut off, server 0 is paused for the same time, and server 1 fails. Server 0 has the same memory, disk and clock in both, server 2 has received the same messages, and
 connections break in both. A must wait. B has a majority with every commit, and no faulty disk, so it must serve: a wait would let one dead server stop a cluster whenever
 another stalls before the demotion. `TestPausedProcessDoesNotRejoin` is B, and `TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing` is A. Only the hypervisor
-knows the difference. A virtual machine generation ID would tell, but Linux gives it to no process except as a uevent, which may arrive after the first vote.
+knows the difference.
 
 **Cost.** About 22 bytes in each heartbeat, and one round trip after a broken connection. A machine that was suspended for over a second waits for every voter, as after a restart.
 

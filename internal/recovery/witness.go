@@ -6,7 +6,7 @@ import (
 )
 
 // ErrNoWitness reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
-var ErrNoWitness = fmt.Errorf("%w, or the others include an old copy", ErrDiverged)
+var ErrNoWitness = fmt.Errorf("%w, or another server runs on an old copy and needs a new directory", ErrDiverged)
 
 // FindWitnessTerm returns the term of the last cold start in h, or zero if there is none or h ends with the forced entry of m.
 // Another member's log must reach that term (R2), unless h is that of a copy that has run, or a disk is faulty.
