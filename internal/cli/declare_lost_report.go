@@ -71,7 +71,8 @@ func (p *declarationPrinter) writeFailures(progress recovery.Progress) {
 		} else {
 			message += "\n  what helps: read the servers' logs, and repeat the command"
 		}
-		if errors.Is(result.Err, recovery.ErrCommitsMissing) || errors.Is(result.Err, recovery.ErrMajorityMissing) || errors.Is(result.Err, recovery.ErrOldCopy) {
+		if errors.Is(result.Err, recovery.ErrCommitsMissing) || errors.Is(result.Err, recovery.ErrMajorityMissing) || errors.Is(result.Err, recovery.ErrOldCopy) ||
+			errors.Is(result.Err, recovery.ErrIncompleteLogs) {
 			message += "\n  --accept-loss would continue " + describePlan(result.Plan)
 		}
 		failures.add(result.Shard, message)
@@ -126,6 +127,9 @@ func findMemberReport(survey *recovery.Survey, shard keyspace.ShardID, member ke
 	}
 	for _, report := range survey.Servers[index].Replicas {
 		if report.Membership.ID == shard && report.ID == member.ID {
+			if report.PrefixCondition.HasLog() {
+				return "incomplete", report
+			}
 			return conditionNames[report.Condition], report
 		}
 	}

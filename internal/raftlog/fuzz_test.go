@@ -68,8 +68,8 @@ func FuzzDecodeFormatFile(f *testing.F) {
 	})
 }
 
-// FuzzOpen overwrites part of a log. The group must be corrupt, or hold only
-// consecutive entries that were written.
+// FuzzOpen overwrites part of a log. The group must hold only consecutive entries
+// that were written, and be corrupt unless they reach the last one.
 func FuzzOpen(f *testing.F) {
 	f.Add(uint8(0), uint16(0), []byte{1})
 	f.Add(uint8(1), uint16(3*blockSize+100), make([]byte, sectorSize))
@@ -82,7 +82,9 @@ func FuzzOpen(f *testing.F) {
 		n.modifyRange(s.file.path, start, min(int64(len(replacement)), s.size-start), func(content []byte) { copy(content, replacement) })
 		require.NoError(t, n.open())
 		if actual := readModel(t, n.log)[id]; len(actual.entries) > 0 {
-			require.NoError(t, n.log.OpenGroup(id).CheckIntegrity())
+			if int(actual.truncated.Index)+len(actual.entries) < len(expected) {
+				require.ErrorIs(t, n.log.OpenGroup(id).CheckIntegrity(), ErrCorrupt)
+			}
 			require.Equal(t, expected[actual.truncated.Index:][:len(actual.entries)], actual.entries)
 		}
 	})

@@ -21,6 +21,8 @@ type Write struct {
 	// Reset discards every entry and restarts the log after the given one. It also
 	// ends the errors of CheckIntegrity and CheckRecoverable.
 	Reset *EntryID
+	// AcceptsLoss ends the error of a group that RevertTo has left incomplete, and keeps its entries.
+	AcceptsLoss bool
 	// Entries are consecutive, and replace all entries from the first one's index
 	// on. They must not be modified afterwards.
 	Entries   []*raftpb.Entry
@@ -68,8 +70,10 @@ type Group struct {
 	version   uint64
 	isStored  bool
 	isDropped bool
-	// corruption is not nil if damage may have hidden a change to the group.
+	// corruption is not nil if damage may have hidden a change to the group. Its entries are then those of an earlier time.
 	corruption error
+	// fragments is guarded by Log.mutex.
+	fragments []fragment
 	// lostIndex is the last entry that damage has destroyed, or zero. The entries
 	// through it pin no segment.
 	lostIndex uint64
@@ -108,6 +112,10 @@ func (g *Group) applyWrite(write Write, checksums []uint32) (needsSync bool) {
 		g.reset(*write.Reset)
 		pending.appendEntryID(recordReset, g.id, g.truncated)
 	}
+	if write.AcceptsLoss {
+		g.corruption, g.fragments = nil, nil
+		pending.appendRecordHeader(recordAcceptedLoss, g.id)
+	}
 	for i, entry := range write.Entries {
 		if index := entry.GetIndex(); index <= g.entryOffset || index > g.getLastIndex()+1 {
 			panic(fmt.Sprintf("raftlog: group %v appends index %d to entries (%d, %d]", g.id, index, g.entryOffset, g.getLastIndex()))
@@ -130,7 +138,7 @@ func (g *Group) applyWrite(write Write, checksums []uint32) (needsSync bool) {
 		g.metadata = slices.Clone(write.Metadata)
 		pending.appendMetadata(g.id, g.metadata)
 	}
-	return needsSync || write.Sync || write.Reset != nil || len(write.Entries) > 0 || write.Metadata != nil
+	return needsSync || write.Sync || write.Reset != nil || write.AcceptsLoss || len(write.Entries) > 0 || write.Metadata != nil
 }
 
 func (g *Group) appendEntry(entry *raftpb.Entry, checksum uint32) {
@@ -190,7 +198,7 @@ func (g *Group) discardThrough(index uint64) {
 func (g *Group) reset(after EntryID) {
 	g.discard(g.entries)
 	g.entries, g.entryOffset, g.truncated = nil, after.Index, after
-	g.corruption, g.lostIndex = nil, 0
+	g.corruption, g.lostIndex, g.fragments = nil, 0, nil
 	g.extendDigest(after.Index, after.Term)
 }
 

@@ -22,6 +22,24 @@ func (g *Group) CheckRecoverable(checkpointIndex uint64) error {
 	return g.checkEntriesAfter(checkpointIndex)
 }
 
+// IsIncomplete reports that the group's state may be an earlier one than it has acknowledged.
+func (g *Group) IsIncomplete() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.corruption != nil
+}
+
+// GetLostIndex returns the last entry that damage has destroyed, or zero.
+func (g *Group) GetLostIndex() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.lostIndex
+}
+
+func (g *Group) newEarlierDamageError() error {
+	return fmt.Errorf("%w: a start has found damage in %s", ErrCorrupt, g.log.config.Directory)
+}
+
 func (g *Group) checkEntriesAfter(index uint64) error {
 	if g.corruption == nil && g.lostIndex > index {
 		return g.newLostEntriesError()

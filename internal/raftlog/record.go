@@ -23,6 +23,8 @@ const (
 	recordSummary  // see appendSummary; the IDs are zero
 	recordSeal     // the only record of the frame after a segment; the IDs are zero
 	recordFileSize // the size of the file before the segment, in 8 bytes; it ends the first frame, and the IDs are zero
+	recordRevert   // the index and term before the first entry, and those of the last; see Group.RevertTo
+	recordAcceptedLoss
 )
 
 const (

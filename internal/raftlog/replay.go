@@ -37,6 +37,8 @@ type replayedGroup struct {
 	// suffixStart precedes the entries that were written after gap, if hasSuffix.
 	suffixStart EntryID
 	hasSuffix   bool
+	// commitBeforeGap is the commit index at the first gap since gap was nil.
+	commitBeforeGap uint64
 	// offsetTerm is the term at entryOffset, or zero if that is unknown.
 	offsetTerm uint64
 	// lastFrame is the value of frameCount at the group's last record.
@@ -51,6 +53,9 @@ func newReplayer(l *Log) *replayer {
 func (r *replayer) addGap(gap error) {
 	r.openGap = gap
 	for _, g := range r.groups {
+		if g.gap == nil {
+			g.commitBeforeGap = g.hardState.commit
+		}
 		g.gap, g.hasSuffix = gap, false
 	}
 }
@@ -95,9 +100,14 @@ func (r *replayer) replayFrame(payload []byte, start position, startsSegment boo
 			g.hardState = readHardState(&reader)
 		case recordTruncate:
 			g.replayTruncation(readEntryID(&reader))
+			g.truncateFragments()
 		case recordReset:
 			g.reset(readEntryID(&reader))
 			g.gap, g.offsetTerm = nil, g.truncated.Term
+		case recordRevert:
+			g.replayRevert(readEntryID(&reader), readEntryID(&reader))
+		case recordAcceptedLoss:
+			g.corruption, g.fragments = nil, nil
 		case recordMetadata:
 			g.metadata = slices.Clone(reader.Bytes())
 		case recordDrop:
@@ -142,6 +152,11 @@ func (g *replayedGroup) replayEntry(reader *wire.Reader, previousTerm uint64, pa
 		return
 	}
 	previous := EntryID{Index: index - 1, Term: previousTerm}
+	// Version 1 lacks the previous term, but entries of one term come from one leader's log.
+	if current := g.getCurrentFragment(); g.gap != nil && !g.hasSuffix && current.getEntryID(previous.Index).Term != cmp.Or(previousTerm, term) {
+		g.keepFragment(current)
+		g.restartAfter(previous)
+	}
 	if index <= g.entryOffset || previous.Index > g.getLastIndex() {
 		// The entries before this one were in a gap, or in a segment that has been released.
 		g.restartAfter(previous)
@@ -167,6 +182,13 @@ func (g *replayedGroup) discardPrefix(through EntryID) {
 	}
 }
 
+func (g *replayedGroup) discardBeforeSuffix() {
+	if g.entryOffset < g.suffixStart.Index {
+		g.keepFragment(g.getCurrentFragment())
+	}
+	g.discardPrefix(g.suffixStart)
+}
+
 func (g *replayedGroup) restartAfter(previous EntryID) {
 	g.discard(g.entries)
 	g.entries, g.entryOffset, g.offsetTerm = nil, previous.Index, previous.Term
@@ -176,23 +198,30 @@ func (g *replayedGroup) applySummary(summary groupSummary) {
 	if g.gap != nil && g.digest != summary.digest {
 		// The gap held entries of this group, which may have replaced earlier ones.
 		if g.hasSuffix {
-			g.discardPrefix(g.suffixStart)
+			g.discardBeforeSuffix()
 		} else {
+			g.keepFragment(g.getCurrentFragment())
 			g.restartAfter(summary.last)
 		}
 	}
-	g.replayTruncation(summary.truncated)
+	if summary.lostIndex > g.entryOffset || summary.isCorrupt && summary.last.Index != g.getLastIndex() {
+		// An earlier start has discarded these entries.
+		g.keepFragment(g.getCurrentFragment())
+	}
+	if g.replayTruncation(summary.truncated); !summary.isCorrupt && summary.lostIndex < summary.truncated.Index {
+		g.truncateFragments()
+	}
 	if len(g.entries) == 0 || g.getLastIndex() != summary.last.Index {
 		g.restartAfter(summary.last)
 	}
 	g.hardState, g.metadata, g.digest, g.lostIndex = summary.hardState, summary.metadata, summary.digest, summary.lostIndex
 	g.gap, g.corruption = nil, nil
 	if summary.isCorrupt {
-		g.corruption = fmt.Errorf("%w: an earlier start found damage in %s", ErrCorrupt, g.log.config.Directory)
+		g.corruption = g.newEarlierDamageError()
 	}
 }
 
-// finish leaves every group either with proven contents or with an error.
+// finish leaves every group either with proven contents, or with an error and the entries of an earlier time.
 func (r *replayer) finish() {
 	r.log.groupListError = r.openGap
 	for _, g := range r.groups {
@@ -202,20 +231,18 @@ func (r *replayer) finish() {
 
 func (g *replayedGroup) finish(openGap error) {
 	corruption := cmp.Or(openGap, g.corruption)
-	if g.gap != nil && g.hasSuffix {
-		g.discardPrefix(g.suffixStart)
-	} else {
-		corruption = cmp.Or(corruption, g.gap)
+	if g.gap != nil && g.hasSuffix && corruption == nil {
+		g.discardBeforeSuffix()
+	} else if g.gap != nil {
+		// A later commit index may refer to entries that have replaced the remaining ones.
+		corruption, g.hardState.commit = cmp.Or(corruption, g.gap), min(g.hardState.commit, g.commitBeforeGap)
 	}
-	if corruption == nil && g.entryOffset < g.truncated.Index {
-		corruption = fmt.Errorf("%w: group %v in %s is truncated through index %d, but has entry %d",
-			ErrCorrupt, g.id, g.log.config.Directory, g.truncated.Index, g.entryOffset+1)
+	if g.entryOffset < g.truncated.Index {
+		corruption = cmp.Or(corruption, fmt.Errorf("%w: group %v in %s is truncated through index %d, but has entry %d",
+			ErrCorrupt, g.id, g.log.config.Directory, g.truncated.Index, g.entryOffset+1))
+		g.truncated = EntryID{Index: g.entryOffset, Term: g.offsetTerm}
 	}
-	switch {
-	case corruption != nil:
-		g.reset(EntryID{})
-		g.corruption = corruption
-	case g.entryOffset > g.truncated.Index:
+	if g.corruption = corruption; g.entryOffset > g.truncated.Index {
 		if g.offsetTerm == 0 && len(g.entries) > 0 {
 			// A version 1 entry lacks the previous term, which a truncation point needs.
 			g.discardPrefix(EntryID{Index: g.entryOffset + 1, Term: g.entries[0].term})

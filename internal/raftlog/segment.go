@@ -61,7 +61,7 @@ func (l *Log) linkNextSegment() segmentLink {
 		previous := l.segments[len(l.segments)-1]
 		link.previousSequence, link.previousSize = previous.link.sequence, previous.size
 	}
-	if oldest, isPinned := l.findOldestEntry(); isPinned && oldest <= l.pending.start {
+	if oldest, isPinned := l.findOldestPin(); isPinned && oldest <= l.pending.start {
 		i := l.findSegment(oldest)
 		// Recovery needs a summary before the entries to prove that later damage spared them.
 		for i > 0 && !l.segments[i].hasFirstFrame() {

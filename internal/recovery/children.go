@@ -36,7 +36,7 @@ func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descript
 func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
 		report := server.findReplica(shard)
-		return report != nil && (report.Condition == ConditionUnavailable || report.canSurvive())
+		return report != nil && (report.Condition == ConditionUnavailable || report.canSurvive() || report.getPrefix().canSurvive())
 	})
 }
 

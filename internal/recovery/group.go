@@ -37,6 +37,8 @@ type group struct {
 	survey    *Survey
 	authority Authority
 	known     Membership
+	// isStoppedOnly marks the second survey.
+	isStoppedOnly bool
 	// members take part in the recovery. overruled have answered too, but the operator has named them.
 	members, overruled []Member
 	required           []keyspace.Replica
@@ -45,7 +47,7 @@ type group struct {
 }
 
 func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isStoppedOnly bool) *group {
-	g := &group{shard: shard, survey: survey, authority: authority, known: survey.FindMembership(shard)}
+	g := &group{shard: shard, survey: survey, authority: authority, known: survey.FindMembership(shard), isStoppedOnly: isStoppedOnly}
 	var pending []keyspace.Descriptor
 	for _, replica := range g.known.Replicas {
 		server, report := g.findReport(replica)

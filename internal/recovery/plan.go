@@ -78,7 +78,11 @@ func (g *group) plan() (Plan, error) {
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	incompleteShard := g.findOldCopy()
 	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0
-	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss) {
+	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listPrefixes()) > 0) {
+		if err := g.admitPrefixes(); err != nil {
+			return Plan{}, err
+		}
+		plan.Members = g.members
 		// No other replica is kept then, so the newest log of any member loses least.
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
@@ -86,7 +90,7 @@ func (g *group) plan() (Plan, error) {
 		return Plan{}, g.explainNoSurvivor()
 	}
 	plan.Survivor = survivor
-	plan.PassesOverVoters = !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
+	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
 		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
 			plan.NewerLogs = append(plan.NewerLogs, m)
@@ -94,7 +98,7 @@ func (g *group) plan() (Plan, error) {
 	}
 	switch {
 	case plan.LacksKnownCommits && !g.authority.AcceptsLoss:
-		return plan, ErrCommitsMissing
+		return plan, g.explainIncompleteLogs(ErrCommitsMissing)
 	case g.isMajorityMissing() && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
 	case plan.LosesCommits && !g.authority.AcceptsLoss:
@@ -146,7 +150,7 @@ func (g *group) checkSurvey() error {
 	case len(g.silent) > 0:
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
-		return fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing))
+		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
 		return g.newSilenceError(g.listSilentWitnesses())
 	case !g.mayBeObsolete():

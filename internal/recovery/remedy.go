@@ -10,11 +10,13 @@ func GetRemedy(err error) string {
 	case isSilence && silence.Cause != nil:
 		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address"
 	case errors.Is(err, ErrDiverged):
-		return "no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a new one"
+		return "no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a new one; if there is no such directory, give a new one to the server whose directory is an old copy"
 	case errors.Is(err, ErrNeedsDirectory):
 		return "bring back the metadata group first"
 	case errors.Is(err, ErrNeedsOperator):
 		return "if their disks cannot be brought back, run `jorvik node declare-lost` with their addresses, and with --accept-loss if they are a majority"
+	case errors.Is(err, ErrIncompleteLogs):
+		return "no file has been deleted: bring back an intact disk, or continue from the newest remaining log with `jorvik node declare-lost --accept-loss` and no address"
 	case errors.Is(err, ErrMajorityMissing):
 		return "bring back one of their disks, or give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrCommitsMissing), errors.Is(err, ErrOldCopy):

@@ -83,7 +83,7 @@ const (
 	ConditionIntact
 	// ConditionDamaged has a corrupt store and a readable log.
 	ConditionDamaged
-	// ConditionLost has an unreadable log, or has been removed. Only its Membership is valid.
+	// ConditionLost has an unreadable or incomplete log, or has been removed. Only its Membership can be relied on.
 	ConditionLost
 	// ConditionRepaired was damaged when a recovery stopped it, and has a usable store again. That
 	// recovery may have replaced it, so it counts as damaged, except that it can be the survivor.
@@ -99,6 +99,8 @@ func (c Condition) hasStore() bool { return c == ConditionIntact || c == Conditi
 type ReplicaReport struct {
 	ID        keyspace.ReplicaID
 	Condition Condition
+	// PrefixCondition is the condition of what remains of an incomplete replica (MarkIncomplete), which State then describes.
+	PrefixCondition Condition `json:",omitzero"`
 	State
 	MissingCommit EntryID `json:",omitzero"`
 	// History has committed Membership.

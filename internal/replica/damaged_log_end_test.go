@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
@@ -53,17 +56,144 @@ func TestOnlyServerContinuesOnceItsLostLogEndIsAccepted(t *testing.T) {
 	}
 }
 
-// The recovery is expected to fail. See journal/bug-damaged-last-frame-stops-single-server.md.
-func TestKnownBugDamagedLogEndsOfAllVotersNeedABackup(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.write(0)
-	c.waitForConvergence()
+// useOneSegment keeps a short test's log in one file, so that killAndTruncateLog cuts one frame.
+func useOneSegment(config *Config) { config.Log.SegmentSize = 1 << 20 }
+
+// requireWaitForAcceptedLoss restarts every node several times. The group must wait, and say why.
+func (c *cluster) requireWaitForAcceptedLoss() {
+	c.t.Helper()
+	for range 3 {
+		require.False(c.t, c.tryWrite(0, 15*time.Second))
+		for _, n := range c.nodes {
+			require.ErrorIs(c.t, n.host.CheckReadiness(), recovery.ErrIncompleteLogs)
+		}
+		_, err := c.tryDeclareLost(false)
+		require.ErrorIs(c.t, err, recovery.ErrIncomplete)
+		for _, n := range c.nodes {
+			n.LosePower()
+			n.start()
+		}
+	}
+}
+
+// acceptLoss requires that the group continues with every value of cluster.history, also after a restart.
+func (c *cluster) acceptLoss(named ...*testNode) {
+	c.t.Helper()
+	progress, err := c.tryDeclareLost(true, named...)
+	require.NoError(c.t, err, "%+v", progress.Results)
+	c.writeMany(positionCount)
 	for _, n := range c.nodes {
-		n.killAndTruncateLog()
+		n.LosePower()
 		n.start()
 	}
-	require.False(t, c.tryWrite(0, 30*time.Second))
-	_, err := c.tryDeclareLost(true)
-	require.Error(t, err)
-	require.False(t, c.tryWrite(0, 10*time.Second))
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+}
+
+// killAndTruncateEmptyFrame loses the end of the log, but no entry.
+func (n *testNode) killAndTruncateEmptyFrame() {
+	n.host.log.Probe(0)
+	n.cluster.RunFor(20 * time.Millisecond)
+	n.killAndTruncateLog()
+}
+
+func TestAcceptedLossContinuesFromTheNewestOfThreeLostLogEnds(t *testing.T) {
+	for name, test := range map[string]struct{ namesNodes, corruptsStore bool }{
+		"no node is named": {}, "every node is named": {namesNodes: true}, "the newest logs have no store": {corruptsStore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{tune: useOneSegment})
+			c.nodes[0].killAndTruncateEmptyFrame()
+			c.writeMany(positionCount)
+			c.RunFor(100 * time.Millisecond)
+			for _, n := range c.nodes[1:] {
+				directory := n.host.getStoreDirectory(firstShard, n.host.replicas[firstShard].id)
+				if n.killAndTruncateEmptyFrame(); test.corruptsStore {
+					n.Disk().Delete(directory)
+				}
+			}
+			for _, n := range c.nodes {
+				n.start()
+			}
+			c.requireWaitForAcceptedLoss()
+			if test.namesNodes {
+				c.acceptLoss(c.nodes...)
+			} else {
+				c.acceptLoss()
+			}
+		})
+	}
+}
+
+func TestAcceptedLossPrefersALostLogEndToALaggingIntactLog(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	c.nodes[2].Kill()
+	c.writeMany(positionCount)
+	for _, n := range c.nodes[:2] {
+		n.killAndTruncateEmptyFrame()
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	require.False(t, c.tryWrite(0, 15*time.Second))
+	c.acceptLoss()
+}
+
+// Checkpoints do not follow the log's fsyncs, so a store can have entries that no log has left.
+func TestAcceptedLossContinuesFromAStoreThatIsAheadOfItsLog(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	var images []diskImage
+	for _, n := range c.nodes {
+		images = append(images, n.copyDisk())
+	}
+	c.writeMany(positionCount)
+	c.RunFor(2 * c.nodes[0].host.config.IdleCheckpointDelay)
+	for i, n := range c.nodes {
+		n.Kill()
+		for _, path := range n.Disk().ListFiles("/data/log") {
+			if strings.HasSuffix(path, ".segment") {
+				content := images[i].disk.ReadFile(path)
+				n.Disk().Truncate(path, 0)
+				n.Disk().Overwrite(path, content, 0)
+			}
+		}
+		n.start()
+	}
+	c.requireWaitForAcceptedLoss()
+	c.acceptLoss()
+}
+
+func TestAcceptedLossContinuesFromTheEntriesBeforeDamageInEveryLog(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	c.lastValue = 0x1122334455667700
+	c.writeMany(positionCount)
+	kept := c.history
+	c.write(0)
+	c.waitForConvergence()
+	// The leader is last, so that no election appends an entry.
+	for _, n := range slices.Backward(c.nodes) {
+		n.flipBitInLastEntry()
+	}
+	c.history = kept
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.requireWaitForAcceptedLoss()
+	c.acceptLoss()
+}
+
+func TestAcceptedLossKeepsAnIncompleteChildItsRows(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	c.splitShard(4, 3)
+	c.writeMany(2 * positionCount)
+	c.waitForConvergence()
+	for _, n := range c.nodes {
+		n.killAndTruncateEmptyFrame()
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.requireWaitForAcceptedLoss()
+	c.acceptLoss()
+	c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3})
 }

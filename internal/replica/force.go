@@ -146,8 +146,9 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 		entries = append(entries, newForcedEntry(split.Membership, split.Child))
 	}
 	write := raftlog.Write{
-		Entries:   append(entries, newForcedEntry(next, keyspace.Descriptor{})),
-		HardState: &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
+		AcceptsLoss: r.log.IsIncomplete(),
+		Entries:     append(entries, newForcedEntry(next, keyspace.Descriptor{})),
+		HardState:   &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
 	}
 	if r.registration.isCorrupt {
 		pathRepairedSurvivor.Record()

@@ -184,13 +184,15 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 	}
 	err := r.checkStateRecord(loaded.record)
 	if err == nil {
-		err = r.log.alignWithCheckpoint(loaded.record.applied)
+		err = r.alignLog(loaded.record.applied)
 	}
 	if err != nil {
 		loaded.view.Release()
 		return err
 	}
-	if r.phase = phaseLoaded; r.registration.isCorrupt {
+	if r.phase = phaseLoaded; r.log.IsIncomplete() {
+		r.phase = phaseRepaired
+	} else if r.registration.isCorrupt {
 		pathStoreRepaired.Record()
 		r.logger.Warn("a store that was damaged is readable; it is rebuilt from its peers, unless the shard needs it to recover")
 		r.phase = phaseRepaired

@@ -81,7 +81,7 @@ func TestReplicaLoadsOnlyIfItsCheckpointCoversTheDamage(t *testing.T) {
 	require.NotErrorIs(t, err, storage.ErrCorrupt)
 	require.NoError(t, log.alignWithCheckpoint(last))
 
-	c.waitUntil("the replica is lost", func() bool { return n.host.replicas[firstShard].getPublishedState().phase == phaseLost })
+	c.waitUntil("the replica is lost", func() bool { return n.getStatus(firstShard).IsCorrupt && c.findFollowerStatus(0, n).IsLost })
 	c.writeMany(5)
 }
 

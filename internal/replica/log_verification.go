@@ -26,7 +26,7 @@ func (c *Config) verifyLog(log *raftlog.Log) error {
 		return nil
 	}
 	if log.HasLostEnd() && len(ids) > 0 && !hasPeers(log) {
-		// A start would discard every entry, and nothing could rebuild the replicas.
+		// Every replica would be incomplete, and a recovery needs a second server.
 		return fmt.Errorf("%w, and no other server has a replica: %w", raftlog.ErrLostEnd, cause)
 	}
 	directory := c.FS.PathJoin(c.Directory, "stores")

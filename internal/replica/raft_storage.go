@@ -85,6 +85,14 @@ func (s *raftStorage) checkWithoutStore() error {
 	return s.CheckRecoverable(min(s.getTruncatedIndex(), s.HardState().GetCommit()))
 }
 
+// isReadableWithoutStore is checkWithoutStore, except that the log may be incomplete.
+func (s *raftStorage) isReadableWithoutStore() bool {
+	if s.IsIncomplete() {
+		return s.getLastIndex() > 0 && s.GetLostIndex() <= min(s.getTruncatedIndex(), s.HardState().GetCommit())
+	}
+	return s.checkWithoutStore() == nil
+}
+
 func (s *raftStorage) getTruncatedIndex() uint64 {
 	firstIndex, _ := s.FirstIndex()
 	return firstIndex - 1
@@ -134,12 +142,16 @@ func (s *raftStorage) alignWithCheckpoint(applied entryID) error {
 		return fmt.Errorf("continue the checkpoint at index %d: %w", applied.Index, err)
 	}
 	if truncatedIndex := s.getTruncatedIndex(); truncatedIndex > applied.Index {
-		return fmt.Errorf("%w: the log starts after index %d, but the checkpoint is at index %d", storage.ErrCorrupt, truncatedIndex, applied.Index)
+		return newOldCheckpointError(truncatedIndex, applied.Index)
 	}
 	if s.getEntryID(applied.Index) != applied {
 		s.Append(raftlog.Write{Reset: &applied}, nil)
 	}
 	return nil
+}
+
+func newOldCheckpointError(truncatedIndex, checkpointIndex uint64) error {
+	return fmt.Errorf("%w: the log starts after index %d, but the checkpoint is at index %d", storage.ErrCorrupt, truncatedIndex, checkpointIndex)
 }
 
 // listMemberships returns the memberships of the commands after appliedIndex.

@@ -43,7 +43,7 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 			report.CommittedRange = m.Range
 		}
 	}
-	if err != nil || log.checkWithoutStore() != nil {
+	if err != nil || !log.isReadableWithoutStore() {
 		report.Condition = recovery.ConditionLost
 	}
 	h.mutex.Lock()

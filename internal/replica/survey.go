@@ -146,6 +146,9 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}
+	if r.log.IsIncomplete() {
+		report.MarkIncomplete()
+	}
 	return report
 }
 

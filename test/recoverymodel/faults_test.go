@@ -59,9 +59,14 @@ const (
 	damageKeepsLog damageKind = iota
 	damageTruncatesLog
 	damageLosesLog
+	// damageLosesLogEnd leaves the store intact.
+	damageLosesLogEnd
 )
 
 func (m *model) damageStore(g *group, i int, kind damageKind) bool {
+	if kind == damageLosesLogEnd {
+		return m.loseLogEnd(g, i)
+	}
 	disk, fault := &g.replicas[i].disk, &g.faults[i]
 	if disk.last == 0 || disk.isDamaged || kind == damageTruncatesLog && m.get(disk.commit).parent == 0 {
 		return false

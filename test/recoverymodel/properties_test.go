@@ -40,6 +40,8 @@ const (
 	propertyChildRows
 	// propertyOneHistory: no two replicas have diverged, so S28 makes no group wait.
 	propertyOneHistory
+	// propertyPrefix: an accepted loss lets the groups commit again, with every commit that a member with a store still has.
+	propertyPrefix
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
@@ -51,7 +53,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows", "one history"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows", "one history", "prefix"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}

@@ -19,7 +19,7 @@ type recoverFunc func(g *group, running serverSet) bool
 
 // findUnreachable returns the checked reachability properties that the state violates.
 func (m *model) findUnreachable() (violated property) {
-	if m.checked&(reachability|propertyChildRows) == 0 {
+	if m.checked&(reachability|propertyPrefix|propertyChildRows) == 0 {
 		return 0
 	}
 	start, entryCount, maxStopCount := m.state, len(m.entries), m.maxStopCount
@@ -31,6 +31,7 @@ func (m *model) findUnreachable() (violated property) {
 		m.state = start
 	}
 	check(propertyAutomatic, func() bool { return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() })
+	check(propertyPrefix, m.continuesFromBestPrefix)
 	for dead := range m.serverCount {
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAll(m.getServers()&^makeSet(dead), nil) })
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAfterAbandonedCommand(dead) })
@@ -89,7 +90,7 @@ func (m *model) mayNeedOperator() bool {
 			hasKnown = hasKnown || m.hasEntry(g.replicas[j].last, known)
 			for _, membership := range []entryID{known, g.replicas[j].last} {
 				for i := range m.get(membership).voters.all() {
-					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost) {
+					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost || g.replicas[i].disk.isIncomplete) {
 						lost |= makeSet(i)
 					}
 				}

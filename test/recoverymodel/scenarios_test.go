@@ -30,12 +30,15 @@ const (
 
 	withTruncatedLogs
 	withUnreadableLogs
+	withLostLogEnds
 	// withDiskFaults makes a damaged replica's server report a disk fault, so that a recovery prefers another spare.
 	withDiskFaults
 	// withUncountedDamage leaves damaged stores out of the limit of R1, which turns R1 into R6.
 	withUncountedDamage
 	// withTwoFaults exceeds the limit of R1 by one disk.
 	withTwoFaults
+	// withAllFaults has no such limit.
+	withAllFaults
 	// withDecommission erases a disk only after its decommission, and leaves it out of the limit of R1.
 	withDecommission
 	// withForgottenChild copies a disk before the split, and restores it after an erasure that follows
@@ -90,6 +93,11 @@ func (s scenario) limitTerm(maxTerm uint32) scenario {
 
 func (s scenario) limitEntries(entryCount uint8) scenario {
 	s.limits.entries = entryCount
+	return s
+}
+
+func (s scenario) omitFeatures(omitted feature) scenario {
+	s.features &^= omitted
 	return s
 }
 
@@ -163,6 +171,11 @@ var (
 	damagedPartner     = newScenario("damaged_partner", 2, 0, 3, 3, counts{entries: 3, restarts: 1, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns|withPhases)
 	repairedStore      = newScenario("repaired_store", 2, 0, 3, 4, counts{entries: 4, restarts: 1, restores: 1, damages: 2, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns)
 	damagedWithLearner = newScenario("damaged_with_learner", 2, 1, 3, 3, counts{entries: 3, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, 0)
+
+	lostLogEnd     = newScenario("lost_log_end", 3, 0, 3, 2, counts{entries: 2, damages: 1, runs: 1}, withLostLogEnds|withCommitIndexes|withOperator|withAtomicRuns)
+	allLogEnds     = newScenario("all_log_ends", 3, 0, 3, 2, counts{entries: 2, damages: 3, runs: 1}, withLostLogEnds|withAllFaults|withCommitIndexes|withAtomicRuns)
+	logEndWalks    = newWalks("walks_4_servers_log_end", 3, 4, damageLimits, withLostLogEnds)
+	allLogEndWalks = newWalks("walks_4_servers_all_log_ends", 3, 4, counts{entries: 22, changes: 12, restarts: 4, damages: 8, runs: 8, delays: 4}, withLostLogEnds|withAllFaults).omitFeatures(withOperator | withTruncatedLogs | withUnreadableLogs)
 
 	split          = newScenario("split", 3, 0, 3, 2, counts{entries: 3, changes: 2}, withSplit|withRemoval)
 	splitOldDisk   = newScenario("split_old_disk", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1}, withSplit|withPhases).restrictTargets(serverB, 0)

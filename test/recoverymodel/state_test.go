@@ -23,6 +23,8 @@ type replicaDisk struct {
 	hasSplit bool
 	// isDamaged marks a corrupt store, and isRetired the record that it runs again only as a survivor (S27 step 2).
 	isDamaged, isRetired bool
+	// isIncomplete marks a log that has lost its end.
+	isIncomplete bool
 }
 
 type role uint8
@@ -203,7 +205,7 @@ type replicaView struct {
 	term, missingTerm              uint32
 	last, commit, known, truncated entryID
 	id, token, missingIndex        uint8
-	condition                      recovery.Condition
+	condition, prefixCondition     recovery.Condition
 	hasRejoined                    bool
 }
 
@@ -222,6 +224,11 @@ func (m *model) getView(g *group, i int) replicaView {
 		if r.disk.isRetired {
 			view.condition = recovery.ConditionRepaired
 		}
+	}
+	if r.disk.isIncomplete {
+		report := recovery.ReplicaReport{Condition: view.condition}
+		report.MarkIncomplete()
+		view.condition, view.prefixCondition = report.Condition, report.PrefixCondition
 	}
 	return view
 }

@@ -109,6 +109,8 @@ func (s step) String() string {
 	switch {
 	case s.kind == stepChange && changeKinds[s.argument] == withSplit:
 		return actor + " proposes the split"
+	case s.kind == stepDamage && damageKind(s.argument) == damageLosesLogEnd:
+		return fmt.Sprintf("%s loses the end of its log of group %d", actor, s.group)
 	case s.group == childGroup:
 		return "child: " + text
 	}
@@ -180,6 +182,7 @@ func (l *stepList) addReplicaSteps(g *group) {
 	l.addIf(canDamage, stepDamage, i, uint32(damageKeepsLog))
 	l.addIf(canDamage && l.includes(withTruncatedLogs), stepDamage, i, uint32(damageTruncatesLog))
 	l.addIf(canDamage && l.includes(withUnreadableLogs), stepDamage, i, uint32(damageLosesLog))
+	l.addIf(canDamage && l.includes(withLostLogEnds), stepDamage, i, uint32(damageLosesLogEnd))
 	needsResponses := l.needsResponses(g, i)
 	for j := range (l.getServers() &^ makeSet(i)).all() {
 		peer := &g.replicas[j]
@@ -306,7 +309,7 @@ func (m *model) takeStep(next step) (isEnabled, isWithinLimit bool) {
 		return false, false
 	}
 	faultCount := m.findFaultyServers().count()
-	return true, faultCount <= 1 || faultCount == 2 && m.includes(withTwoFaults)
+	return true, faultCount <= 1 || faultCount == 2 && m.includes(withTwoFaults) || m.includes(withAllFaults)
 }
 
 func (m *model) executeStep(next step) bool {

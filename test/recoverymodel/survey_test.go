@@ -99,7 +99,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 		return reports
 	}
 	return append(reports, recovery.ReplicaReport{
-		ID: keyspace.ReplicaID(view.id), Condition: view.condition, State: m.buildState(view), Token: encodeToken(i, view.token),
+		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		HasRejoined:    view.hasRejoined,
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
@@ -256,7 +256,7 @@ func (m *model) forceMembership(r *run) bool {
 		m.violated |= propertyR3
 	}
 	m.recordEntry(request.entry)
-	survivor.disk.isRetired = false
+	survivor.disk.isRetired, survivor.disk.isIncomplete = false, false
 	survivor.last, survivor.commit, survivor.known, survivor.reportedCommit = request.entry, request.entry, request.entry, 0
 	survivor.disk.term, r.phase = uint32(forced.id.Term), phaseIdle
 	m.syncDisk(survivor)
