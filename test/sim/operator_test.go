@@ -36,6 +36,8 @@ type operator struct {
 	silentAddresses []keyspace.Address
 	// lastResults is the outcome of the last round of a command.
 	lastResults []recovery.Result
+	// witnessedAt is the last time at which eraseOldCopy had no wait to end.
+	witnessedAt time.Duration
 }
 
 func (o *operator) superviseShards() {

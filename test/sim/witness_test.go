@@ -6,19 +6,25 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
 var pathOldCopyErased = coverage.NewPath("sim_old_copy_erased")
 
 // eraseOldCopy ends the wait of a replica that reports no witness, if another server's disk is faulty for that shard.
+// A shorter wait than declarationDelay must end by itself.
 func (o *operator) eraseOldCopy() {
-	if o.isActive {
+	lacksWitness := func(status replica.Status) bool { return errors.Is(status.Obstacle, recovery.ErrNoWitness) }
+	if o.isActive || !slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), lacksWitness) }) {
+		o.witnessedAt = o.Now()
+	}
+	if o.Now()-o.witnessedAt <= declarationDelay {
 		return
 	}
 	for _, waiting := range o.servers {
 		for _, status := range waiting.getReplicas() {
-			if !errors.Is(status.Obstacle, recovery.ErrNoWitness) {
+			if !lacksWitness(status) {
 				continue
 			}
 			o.updateDiskFaults()
@@ -30,6 +36,7 @@ func (o *operator) eraseOldCopy() {
 				pathOldCopyErased.Record()
 				s := o.servers[index]
 				o.logFault("erase old copy", "host", s.Address())
+				o.witnessedAt = o.Now()
 				s.Kill()
 				s.replaceDisk(simenv.NewDisk())
 				o.startServer(s)
