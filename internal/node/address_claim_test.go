@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/simenv"
@@ -170,6 +171,19 @@ func TestReplacedDiskKeepsNoClaimOfItsOwnCluster(t *testing.T) {
 		c.addServers(1)
 		c.waitUntilHealthy()
 		require.Empty(t, c.servers[0].Disk().ListFiles(claimPath))
+	})
+}
+
+func TestCorruptClaimFileClaimsNothing(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		s := c.servers[0]
+		for _, text := range []string{"", `{"claims":{"cluster_claim":{"ClusterID":1}},"checksum":1}`} {
+			s.Kill()
+			require.NoError(t, durable.ReplaceFile(s.Disk().FS(), path.Join(testDirectory, meta.ClaimFile), []byte(text)))
+			c.start(s)
+			require.NoError(t, s.node.metaServer.CheckClaim())
+		}
 	})
 }
 

@@ -4,20 +4,33 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/meta"
 )
 
-// loadClaims returns zero if there is no file.
+// claimFile is the content of meta.ClaimFile.
+type claimFile struct {
+	Claims json.RawMessage `json:"claims"`
+	// Checksum is the CRC-32 of Claims.
+	Checksum uint32 `json:"checksum"`
+}
+
+// loadClaims returns zero if there is no file. It ignores a damaged one, since every replaced disk
+// has the file for a moment. A running cluster repeats its claim.
 func loadClaims(config *Config) (record meta.ClaimRecord, err error) {
 	encoded, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, meta.ClaimFile))
-	if err == nil {
-		err = json.Unmarshal(encoded, &record)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record, nil
+	} else if err != nil {
+		return record, fmt.Errorf("read %s: %w", meta.ClaimFile, err)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return meta.ClaimRecord{}, fmt.Errorf("%w: %w", errUnreadableClaims, err)
+	var file claimFile
+	if json.Unmarshal(encoded, &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Claims) || json.Unmarshal(file.Claims, &record) != nil {
+		config.Logger.Warn("ignoring a corrupt file; check that no other cluster lists this server's address, and delete it", "file", meta.ClaimFile)
+		return meta.ClaimRecord{}, nil
 	}
 	return record, nil
 }
@@ -31,7 +44,11 @@ func saveClaims(config *Config, record meta.ClaimRecord) error {
 		}
 		return nil
 	}
-	encoded, err := json.Marshal(record)
+	claims, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(claimFile{claims, crc32.ChecksumIEEE(claims)})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/jorvik-market/jorvik/internal/durable"
-	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
@@ -17,8 +16,6 @@ var (
 	errNoHardLinks  = errors.New("its file system has no hard links, which the split of a shard needs")
 	errNewerFormat  = errors.New("unsupported format")
 	errWrongAddress = errors.New("wrong address")
-
-	errUnreadableClaims = errors.New("cannot read " + meta.ClaimFile)
 )
 
 // rebuildRemedy is the last resort, because the directory may hold the only copy of a commit.
@@ -56,8 +53,6 @@ func getRemedy(err error) string {
 		return "make the directory and its files readable and writable for the server's user"
 	case isAny(syscall.ENOSPC, syscall.EDQUOT):
 		return "free space on that disk without deleting files of the directory"
-	case isAny(errUnreadableClaims):
-		return "check that no other cluster lists this server's address, and delete that file"
 	case isAny(syscall.EIO):
 		return "check the disk and start the server again. If the error lasts, " + rebuildRemedy
 	case isAny(syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM):
