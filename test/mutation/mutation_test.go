@@ -72,7 +72,7 @@ func checkWeakenedRule(t *testing.T, rule weakenedRule, runsTest bool) {
 		}
 		t.Parallel()
 		directory, name := path.Split(rule.test)
-		output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+directory, "-run=^"+name+"$").CombinedOutput()
+		output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=0", "../../"+directory, "-run=^"+name+"$").CombinedOutput()
 		require.Contains(t, string(output), "--- FAIL: "+name)
 		t.Logf("%s", output)
 	})
