@@ -27,6 +27,7 @@ type election struct {
 	attemptCount, termCount int
 	// preferredLeader campaigns first in a new group.
 	preferredLeader keyspace.ReplicaID
+	degradation     degradationRecord
 }
 
 // getElectionStagger returns the delay between the first campaigns of two voters.

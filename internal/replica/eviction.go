@@ -70,7 +70,7 @@ func (r *replica) isPoorLeader(address keyspace.Address) bool {
 // shouldHandOver is false in a term's first second. Two servers' views may differ for
 // a while, and each would return the leadership at once.
 func (r *replica) shouldHandOver() bool {
-	return r.isPoorLeader(r.config.Network.LocalAddress()) && r.host.hasTimedOut(r.leadership.startTick)
+	return r.isPoorLeader(r.config.Network.LocalAddress()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
 }
 
 // defersCandidate lets the healthy voters campaign first. An evicted leader that has not heard
@@ -82,6 +82,7 @@ func (r *replica) defersCandidate(id keyspace.ReplicaID) bool {
 
 // checkLeaderHealth makes a leader look for a successor, and a follower evict a degraded leader.
 func (r *replica) checkLeaderHealth() {
+	r.recordDegradedFollower()
 	if r.leadership != nil {
 		r.scheduleFlush()
 		return
@@ -89,7 +90,7 @@ func (r *replica) checkLeaderHealth() {
 	leader, _ := r.findContact(r.leaderID)
 	verdict, isDegraded := r.host.healthView.Load().FindVerdict(leader.Address)
 	now := r.config.Runtime.Now()
-	if !isDegraded || r.node == nil || now < r.nextEvictionTime || !r.canCampaign() || r.isReplaying() {
+	if !isDegraded || r.mayLeaderFinishSnapshot(verdict) || r.node == nil || now < r.nextEvictionTime || !r.canCampaign() || r.isReplaying() {
 		return
 	}
 	voters := r.appliedMembership.ListVoters()
