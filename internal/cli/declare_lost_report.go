@@ -146,6 +146,9 @@ func describePlan(plan recovery.Plan) string {
 		text += "\n  its voters are now " + formatAddresses(keyspace.ListAddresses(voters))
 	}
 	for _, split := range plan.Force.Splits {
+		if split.Child.ID == 0 {
+			continue
+		}
 		text += fmt.Sprintf("\n  shard %s has no store left, and continues from the survivor's rows from before its split", formatShard(split.Child.ID))
 	}
 	for _, member := range plan.NewerLogs {

@@ -36,7 +36,7 @@ func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descript
 func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
 		report := server.findReplica(shard)
-		return report != nil && (report.Condition == ConditionUnavailable || report.canSurvive() || report.getPrefix().canSurvive())
+		return report != nil && (report.Condition == ConditionUnavailable || report.HasSplitRows || report.canSurvive() || report.getPrefix().canSurvive())
 	})
 }
 
@@ -67,10 +67,16 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 }
 
 // restoreChildren makes the survivor split each lost child off again, with the forced members.
-func (f *ForceRequest) restoreChildren(lost []keyspace.Descriptor) {
+func (f *ForceRequest) restoreChildren(lost []keyspace.Descriptor, survivor Member, server *ServerReport) {
 	for _, child := range lost {
 		split := ForcedSplit{Membership: f.Membership, Child: f.Membership.Descriptor}
 		split.Membership.Range.End, split.Child.ID, split.Child.Range = child.Range.Start, child.ID, child.Range
+		if former := server.findReplica(child.ID); former != nil && (former.ID > survivor.ID || former.ID == survivor.ID && former.Condition != ConditionIntact) {
+			// The server would not give that ID a store again, and the split would discard the rows.
+			split.Child.Replicas = slices.Clone(split.Child.Replicas)
+			split.Child.Replicas[slices.IndexFunc(split.Child.Replicas, func(member keyspace.Replica) bool { return member.ID == survivor.ID })].ID = split.Child.NextReplicaID
+			split.Child.NextReplicaID++
+		}
 		f.Splits = append(f.Splits, split)
 		f.Membership.Epoch++
 		f.Membership.Entry.Index++

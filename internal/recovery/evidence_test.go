@@ -140,9 +140,9 @@ func TestUnreportedShardNamesItsSilentServers(t *testing.T) {
 func TestSpareIsNoDecommissionedServer(t *testing.T) {
 	departed, active := newErasedReport(replicaC), newErasedReport(replicaD)
 	active.HeldRanges = []HeldRange{{Range: keyspace.Range{Start: 20, End: 30}}}
-	for _, directory := range []*Directory{nil, {Decommissioning: []keyspace.NodeID{departed.NodeID}}} {
-		survey := &Survey{Directory: directory, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, newState(dataShardID, replicaA, replicaB)), departed, active}}
-		plan, err := NewPlan(dataShardID, survey, newOperator(replicaB))
+	for shard, directory := range map[keyspace.ShardID]*Directory{keyspace.MetaShardID: nil, dataShardID: {Decommissioning: []keyspace.NodeID{departed.NodeID}}} {
+		survey := &Survey{Directory: directory, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, newState(shard, replicaA, replicaB)), departed, active}}
+		plan, err := NewPlan(shard, survey, newOperator(replicaB))
 		require.NoError(t, err)
 		assert.Equal(t, []keyspace.Address{replicaA.Address, active.Address}, keyspace.ListAddresses(plan.Force.Membership.Replicas))
 	}
@@ -151,7 +151,7 @@ func TestSpareIsNoDecommissionedServer(t *testing.T) {
 // The named voter may have been decommissioned since the survivor's disk was copied.
 func TestDeclarationAwaitsASilentLearnerUnlessAVoterHasRejoined(t *testing.T) {
 	state := newState(dataShardID, replicaA, replicaB, learnerC)
-	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaD)}}
+	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaD)}}
 	_, err := NewPlan(dataShardID, survey, newOperator(replicaB))
 	require.Equal(t, &SilenceError{Addresses: []keyspace.Address{learnerC.Address}}, err)
 	_, err = NewPlan(dataShardID, survey, newOperator(replicaB, learnerC))

@@ -22,6 +22,8 @@ type Member struct {
 	keyspace.Replica
 	Process ProcessID
 	Report  ReplicaReport
+	// rewritesEntry marks a log that chooseRewriter has extended.
+	rewritesEntry bool
 }
 
 func (m Member) getLastEntry() EntryID { return m.Report.Log.GetLast() }
@@ -54,7 +56,7 @@ func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isSto
 		if report == nil || !report.Condition.HasLog() {
 			continue
 		}
-		if member := (Member{replica, server.Process, *report}); g.isNamed(replica) {
+		if member := (Member{Replica: replica, Process: server.Process, Report: *report}); g.isNamed(replica) {
 			g.overruled = append(g.overruled, member)
 		} else if report.Token != 0 || !isStoppedOnly {
 			g.members, pending = append(g.members, member), append(pending, report.Pending...)
@@ -107,13 +109,12 @@ func (g *group) isLost(replica keyspace.Replica) bool {
 	}
 }
 
-// hasManyLostVoters reports whether two disks that may have shared a commit are gone. A voter that has
-// skipped the group's split counts too, because a copy of a disk from before the split looks the same.
-func (g *group) hasManyLostVoters() bool { return len(g.missing) > 1 }
+// hasManyLostVoters reports whether two disks that may have shared a commit are gone.
+func (g *group) hasManyLostVoters() bool { return len(g.listLostVoters()) > 1 }
 
 // isMajorityMissing reports whether the missing voters could have committed by themselves, under the
 // known membership or a pending one. No other log can then be shown to have every commit.
-func (g *group) isMajorityMissing() bool { return g.hasQuorumOf(g.missing) }
+func (g *group) isMajorityMissing() bool { return g.hasQuorumOf(g.listLostVoters()) }
 
 func (g *group) hasQuorumOf(replicas []keyspace.Replica) bool {
 	isListed := func(voter keyspace.Replica) bool {
@@ -139,9 +140,10 @@ func (g *group) isRequired(id keyspace.ReplicaID) bool {
 	return slices.ContainsFunc(g.required, func(voter keyspace.Replica) bool { return voter.ID == id })
 }
 
-// isRecoveryNeeded reports whether a required voter will never answer S15.
+// isRecoveryNeeded reports whether a required voter will never answer S15, or no voter may campaign.
 func (g *group) isRecoveryNeeded() bool {
-	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) }) || g.awaitsMissingLearner()
+	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) }) ||
+		g.awaitsMissingLearner() || g.hasUnreplicatedEntry()
 }
 
 // awaitsMissingLearner reports whether a voter needs a learner that will never answer S15, and no silent one.
@@ -158,7 +160,8 @@ func (g *group) awaitsMissingLearner() bool {
 // voter may have been replaced long ago, beside a member that is an old copy. And an earlier recovery may
 // have dropped a damaged member without telling it. An operator vouches only for the voters that the command names.
 func (g *group) mayBeObsolete() bool {
-	return slices.ContainsFunc(g.members, Member.isDamaged) || slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isNamed(voter) })
+	return slices.ContainsFunc(g.members, Member.isDamaged) || g.hasUnreplicatedEntry() ||
+		slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isNamed(voter) })
 }
 
 // needsEveryMember reports whether the learners must answer too. They need not if the operator has named the one missing voter,
@@ -263,7 +266,7 @@ func (g *group) listRetainedLogs() (former []Member) {
 	for _, server := range g.survey.Servers {
 		for _, report := range server.RetainedLogs {
 			if replica := (keyspace.Replica{ID: report.ID, NodeID: server.NodeID, Address: server.Address}); report.Membership.ID == g.known.ID && !g.isNamed(replica) {
-				former = append(former, Member{replica, server.Process, report})
+				former = append(former, Member{Replica: replica, Process: server.Process, Report: report})
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (r *ReplicaReport) getPrefix() *ReplicaReport {
 func (g *group) listPrefixes() (prefixes []Member) {
 	for _, replica := range g.known.Replicas {
 		if server, report := g.findReport(replica); report != nil && report.PrefixCondition.HasLog() && !g.isNamed(replica) {
-			prefixes = append(prefixes, Member{replica, server.Process, *report.getPrefix()})
+			prefixes = append(prefixes, Member{Replica: replica, Process: server.Process, Report: *report.getPrefix()})
 		}
 	}
 	return prefixes

@@ -56,6 +56,8 @@ type Plan struct {
 	LacksKnownCommits bool
 	// PassesOverVoters reports a survivor that is compared only because commits are lost anyway.
 	PassesOverVoters bool
+	// Reverted is all of a plan that comes with ErrOnlySplitRows.
+	Reverted []Member
 }
 
 // NewPlan plans the recovery of shard from a first survey.
@@ -74,7 +76,10 @@ func (g *group) plan() (Plan, error) {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
-	survivor, source, isFound := g.chooseSurvivor(candidates)
+	survivor, source, isFound := g.chooseRewriter(candidates)
+	if !isFound {
+		survivor, source, isFound = g.chooseSurvivor(candidates)
+	}
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	incompleteShard := g.findOldCopy()
 	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0
@@ -87,7 +92,7 @@ func (g *group) plan() (Plan, error) {
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
 	if !isFound {
-		return Plan{}, g.explainNoSurvivor()
+		return g.planWithoutSurvivor()
 	}
 	plan.Survivor = survivor
 	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
@@ -136,7 +141,10 @@ func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (f
 	if len(force.Membership.Replicas) < minVoterCount {
 		err = g.addSpare(&force.Membership, survivor)
 	}
-	force.restoreChildren(lostChildren)
+	if source.rewritesEntry {
+		force.Splits = []ForcedSplit{{Membership: g.known}}
+	}
+	force.restoreChildren(lostChildren, survivor, g.survey.findServer(survivor.Address))
 	return force, err
 }
 
@@ -153,6 +161,8 @@ func (g *group) checkSurvey() error {
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
 		return g.newSilenceError(g.listSilentWitnesses())
+	case g.shard != keyspace.MetaShardID && g.survey.Directory == nil && g.isTied():
+		return ErrNeedsDirectory
 	case !g.mayBeObsolete():
 		return nil
 	case g.shard == keyspace.MetaShardID:

@@ -49,6 +49,8 @@ type Rejoin struct {
 	InitialCommit EntryID
 	// Excused need not respond. Only Restart sets it.
 	Excused Excuse
+	// WasCurrent reports that a recovery has stopped this process while it could campaign, so that its disk is no old copy.
+	WasCurrent bool
 
 	// lastSequence numbers the requests. Those through obsoleteSequence preceded Restart.
 	lastSequence, obsoleteSequence uint64
@@ -75,6 +77,13 @@ func (r *Rejoin) Restart(excused Excuse) {
 		next.Excused, next.InitialCommit = excused, chooseNewer(r.Floor, r.InitialCommit)
 	}
 	*r = next
+}
+
+// RestartAfterStop is Restart for a replica whose process has forgotten nothing.
+func (r *Rejoin) RestartAfterStop(excused Excuse) {
+	wasCurrent := r.WasCurrent || r.MayCampaign()
+	r.Restart(excused)
+	r.WasCurrent = wasCurrent
 }
 
 // NextSequence returns the sequence of a new round of requests.

@@ -181,7 +181,10 @@ func (r *Run) Recover(first *Survey, done func([]Result)) {
 			r.forcePlans(second, results, stops, addresses, done)
 		})
 	})
-	for _, result := range results {
+	for i, result := range results {
+		if errors.Is(result.Err, ErrOnlySplitRows) && result.authority.AcceptsLoss {
+			calls.revertReplicas(&results[i])
+		}
 		if result.Err != nil {
 			continue
 		}

@@ -12,6 +12,7 @@ type Request struct {
 	Stop   *StopRequest   `json:",omitzero"`
 	Resume *Stop          `json:",omitzero"`
 	Force  *ForceRequest  `json:",omitzero"`
+	Revert *RevertRequest `json:",omitzero"`
 }
 
 // Response answers a Request.
@@ -67,7 +68,8 @@ type ForceRequest struct {
 	VerifiesStore bool `json:",omitzero"`
 }
 
-// ForcedSplit is a forced membership that also creates Child from the survivor's rows.
+// ForcedSplit is a forced membership that also creates Child from the survivor's rows. Without
+// a Child, it is an earlier recovery's entry, which the survivor writes again.
 type ForcedSplit struct {
 	Membership Membership
 	Child      keyspace.Descriptor
@@ -111,6 +113,10 @@ type ReplicaReport struct {
 	CommittedRange keyspace.Range `json:",omitzero"`
 	// HasRejoined is Rejoin.HasRejoined.
 	HasRejoined bool `json:",omitzero"`
+	// WasCurrent is Rejoin.WasCurrent.
+	WasCurrent bool `json:",omitzero"`
+	// HasSplitRows reports a lost replica beside which its split has kept the shard's first rows.
+	HasSplitRows bool `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.
@@ -133,7 +139,9 @@ type ServerReport struct {
 	HasDiskFault  bool
 	// HeldRanges is the argument of ClassifyAbsence.
 	HeldRanges []HeldRange
-	Replicas   []ReplicaReport
+	// UnsplitRanges had no child when this process started.
+	UnsplitRanges []keyspace.Range `json:",omitzero"`
+	Replicas      []ReplicaReport
 	// RetainedLogs are those of damaged replicas that have been removed. They never change, so they need no stop.
 	RetainedLogs []ReplicaReport `json:",omitzero"`
 }

@@ -36,17 +36,3 @@ func TestSurvivorWithUnnoticedDamageRetiresNoStore(t *testing.T) {
 		})
 	}
 }
-
-// The remaining voter has every write. See journal/bug-unreplicated-forced-entry-needs-accept-loss.md.
-func TestKnownBugUnreplicatedForcedEntryNeedsAnAcceptedLoss(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.writeMany(positionCount)
-	c.waitForConvergence()
-	c.removeByUnreplicatedMembership(c.nodes[0])
-	survivor, remaining := c.nodes[1], c.nodes[2]
-	survivor.eraseDisk()
-	survivor.start()
-	c.Intercept(nil)
-	require.False(t, c.tryWrite(0, 20*time.Second))
-	require.ErrorIs(t, remaining.host.CheckReadiness(), recovery.ErrCommitsMissing)
-}

@@ -48,6 +48,7 @@ type Host struct {
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor
+	unsplit         unsplitRanges
 	healthView      atomic.Pointer[health.View]
 
 	// mutex guards the fields below. No message is sent while it is held.

@@ -79,6 +79,11 @@ func (r *replica) initialize(request initialization) {
 		switch {
 		case r.phase == phaseClosed:
 			complete(ErrClosed)
+		case r.yieldToChild(request.membership):
+			r.host.loop.After(r.config.HeartbeatInterval, func() { r.host.initializeReplica(request) })
+			finish()
+		case r.id == request.id && r.phase == phaseLost && r.registration.parent != 0 && r.registration.membership.Entry == request.membership.Entry:
+			r.keepSplitRows(request, complete)
 		case r.id != request.id || r.isTerminated() || r.isInitialized():
 			pathInitializationSkipped.Record()
 			complete(nil)

@@ -93,6 +93,7 @@ func (h *Host) startStoredReplicas(stored []storedReplica) {
 	defer h.mutex.Unlock()
 	for _, s := range stored {
 		r := h.addReplicaLocked(s.id, s.registration)
+		r.hasSplitRows.Store(h.hasSplitRows(r.shard, r.id))
 		r.loop.Post(r.reopen)
 	}
 }

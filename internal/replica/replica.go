@@ -112,6 +112,8 @@ type replica struct {
 
 	rejoin  rejoinState
 	witness witnessState
+	// hasRecordedRange reports that Host.unsplit covers this replica.
+	hasRecordedRange bool
 	// stop is nil unless a recovery has stopped the replica.
 	stop *recoveryStop
 	// verificationExpiry is until when the last read of the whole store counts for a forced membership.
@@ -141,6 +143,8 @@ type replica struct {
 	leaderlessTicks atomic.Int64
 	// failedSnapshotIndex is that of the last snapshot that the disk did not take.
 	failedSnapshotIndex atomic.Uint64
+	// hasSplitRows reports the directory that keepSplitRows creates.
+	hasSplitRows atomic.Bool
 	// obstacle is why the group cannot recover by itself, or nil.
 	obstacle atomic.Pointer[error]
 	// schedule and commitAtTick belong to the host loop.

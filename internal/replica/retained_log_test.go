@@ -90,6 +90,10 @@ func TestAcceptedLossCopiesARetainedLog(t *testing.T) {
 			c.removeByUnreplicatedMembership(damaged)
 			survivor.eraseDisk()
 			survivor.start()
+			// Otherwise its process shows that nothing was lost.
+			lagging.Kill()
+			lagging.start()
+			c.RunFor(time.Second)
 			if restarts {
 				damaged.LosePower()
 				damaged.start()

@@ -24,6 +24,7 @@ func (h *Host) disposeReplica(id raftlog.GroupID, tombstone registration) {
 	if err := remove(h.getStoreDirectory(id.Shard, id.Replica)); err != nil {
 		h.config.Logger.Warn("cannot delete the store of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
 	}
+	h.destroySplitRows(id.Shard, id.Replica)
 	if tombstone.isCorrupt {
 		h.loadRetiredStores()
 		h.retainLog(id, tombstone.membership)

@@ -74,6 +74,14 @@ func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 			require.Len(t, survivor.getStatus(child).Descriptor.ListVoters(), 3)
 
 			faulty.eraseDisk()
+			if !isRemoved {
+				// Only its process could show that it never had the child.
+				skipping.Kill()
+				for _, file := range skipping.Disk().ListFiles(skipping.getFirstStoreDirectory()) {
+					skipping.Disk().Overwrite(file, []byte("bad block"), 0)
+				}
+				skipping.start()
+			}
 			c.Intercept(nil)
 			c.Heal()
 			faulty.start()

@@ -85,10 +85,13 @@ func (r *replica) createChild(split command, machineState []byte, done func(erro
 		done(nil)
 		return
 	}
-	store, owner := r.store, r.host.getStoreOwner(split.child.ID, r.id)
+	// An accepted loss may give this server's child a new ID.
+	member, _ := split.child.FindMemberOnNode(r.config.NodeID)
+	id := max(r.id, member.ID)
+	store, owner := r.store, r.host.getStoreOwner(split.child.ID, id)
 	r.host.initializeReplica(initialization{
 		registration: registration{parent: r.shard, membership: record.membership},
-		id:           r.id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(entry),
+		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(entry),
 		createStore: func(directory string) error { return store.Clone(directory, owner, split.child.Range, record.encode()) },
 		done:        func(err error) { r.loop.Post(func() { done(err) }) },
 	})
@@ -136,6 +139,7 @@ func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin r
 		r.requestMembership(leader)
 		return
 	}
+	r.host.postToReplica(child.ID, func(former *replica) { former.yieldToChild(child) })
 	r.host.mutex.Lock()
 	defer r.host.mutex.Unlock()
 	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, rejoin) {

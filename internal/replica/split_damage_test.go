@@ -12,22 +12,60 @@ import (
 	"github.com/jorvik-market/jorvik/internal/transport"
 )
 
-// One store and every log of the parent are intact, but two of the child's voters have no log.
-func TestChildAwaitsACommandIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T) {
-	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
-	c := newCluster(t, clusterOptions{})
+// damageTwoParentsBeforeTheSplitApplies leaves one store and every log of the parent intact, but two of the child's voters without a log.
+func (c *cluster) damageTwoParentsBeforeTheSplitApplies() {
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	leader := c.nodes[0]
 	splitIndex := leader.getLog().getLastIndex() + 2
-	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: childPosition, ChildID: child}, ignoreResult)
-	require.True(t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
+	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: lostChildPosition, ChildID: lostChild}, ignoreResult)
+	require.True(c.t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
 	for _, n := range c.nodes[1:] {
-		require.Nil(t, n.host.replicas[child])
+		require.Nil(c.t, n.host.replicas[lostChild])
 		n.failMachine(firstShard, storage.ErrCorrupt)
 	}
-	c.recoverWithoutMajority(childPosition, leader)
+}
+
+func TestChildRecoversIfTwoParentsAreDamagedBeforeTheyApplyTheSplit(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.damageTwoParentsBeforeTheSplitApplies()
+	c.writeMany(positionCount)
+}
+
+// After a restart, the two disks may be copies from before they acknowledged the child's commits.
+func TestChildAwaitsACommandIfTwoDamagedParentsRestart(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.damageTwoParentsBeforeTheSplitApplies()
+	c.RunFor(100 * time.Millisecond)
+	for _, n := range c.nodes[1:] {
+		n.Kill()
+		for _, file := range n.Disk().ListFiles(n.getFirstStoreDirectory()) {
+			n.Disk().Overwrite(file, []byte("bad block"), 0)
+		}
+		n.start()
+	}
+	c.recoverWithoutMajority(lostChildPosition, c.nodes[0])
 	c.write(0)
+}
+
+// Node 2 is cut off while its parent is removed, and its process never has the child.
+func TestVoterWhoseProcessSkippedTheSplitIsNoSecondLoss(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	faulty, skipping := c.nodes[0], c.nodes[2]
+	c.partition(skipping)
+	c.splitShard(lostChildPosition, lostChild)
+	c.writeMany(positionCount)
+	c.addVoter(c.nodes[3])
+	c.changeMember(Remove, skipping)
+	c.blockShard(lostChild, skipping)
+	c.Heal()
+	c.waitUntil("the tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 3 })
+	require.Nil(t, skipping.host.replicas[lostChild])
+	require.Len(t, c.nodes[1].getStatus(lostChild).Descriptor.ListVoters(), 3)
+	faulty.eraseDisk()
+	faulty.start()
+	c.Intercept(nil)
+	c.writeMany(positionCount)
 }
 
 // Node 2 is removed from the parent before it applies the split, and so never creates the child.

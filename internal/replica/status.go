@@ -92,6 +92,7 @@ func (r *replica) hasLeader() bool {
 
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
+	r.recordUnsplitRange()
 	if r.unconfirmedParent != 0 && r.hasReplicatedCommit() {
 		r.unconfirmedParent = 0
 	}

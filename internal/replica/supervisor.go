@@ -60,6 +60,9 @@ func (h *Host) superviseGroups() {
 		if state.hasLeader {
 			r.leaderlessTicks.Store(0)
 			r.obstacle.Store(nil)
+			if r.hasSplitRows.Load() {
+				h.postToReplica(r.shard, (*replica).releaseSplitRows)
+			}
 			continue
 		}
 		shards = append(shards, r.shard)

@@ -23,6 +23,8 @@ func (h *Host) HandleRecovery(request recovery.Request, done func(recovery.Respo
 		})
 	case request.Force != nil:
 		isPosted = h.postToReplica(request.Force.Shard, func(r *replica) { done(recovery.Response{IsForced: r.beginForce(*request.Force)}) })
+	case request.Revert != nil:
+		h.postToReplica(request.Revert.Shard, func(r *replica) { r.revertToSplitRows(*request.Revert) })
 	case request.Resume != nil:
 		h.postToReplica(request.Resume.Shard, func(r *replica) {
 			if r.isStoppedWith(request.Resume.Token) {
@@ -48,7 +50,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 	}
 	server := recovery.ServerReport{
 		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation,
-		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(),
+		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(), UnsplitRanges: h.listUnsplitRanges(),
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {
 		removed := h.tombstones[shard]
@@ -143,6 +145,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
 	attached := r.getEvidence()
 	report.History, report.IsDisputed, report.HasRejoined = attached.history, attached.isDisputed, r.rejoin.HasRejoined()
+	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

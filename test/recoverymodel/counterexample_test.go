@@ -30,6 +30,7 @@ var weakenedCases = []weakenedCase{
 	{"counts_forced_entry_of_child", countsForcedEntryOfChild, threeSplitWalks, propertyR5},
 	{"ignores_initial_commit", ignoresInitialCommit, splitDamage, damageSafety},
 	{"ignores_held_child", ignoresHeldChild, splitDamage, damageSafety},
+	{"drops_split_rows", dropsSplitRows, fourSplitWalks, propertyR5},
 
 	{"counts_absent_as_response", countsAbsentAsResponse, history, propertyR1},
 	{"skips_one_voter", skipsOneVoter, oldDisk, propertyR1},
@@ -72,6 +73,9 @@ var weakenedCases = []weakenedCase{
 	{"erases_without_waiting", erasesWithoutWaiting, decommissionAddition.useMetadataGroup(), propertyR1},
 	{"never_excuses", neverExcuses, command, propertyAutomatic},
 	{"excuses_before_rejoining", excusesBeforeRejoining, abandonedCommand, propertyR1},
+	{"trusts_restarted_voter", trustsRestartedVoter, lostSurvivor, propertyR1},
+	{"never_rewrites_entry", neverRewritesEntry, lostSurvivor, propertyAutomatic},
+	{"ignores_unsplit_ranges", ignoresUnsplitRanges, threeSplitWalks, propertyAutomatic},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},

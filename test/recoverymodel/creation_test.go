@@ -123,6 +123,8 @@ func (m *model) applySplit(i int) bool {
 	if c := &child.replicas[i]; hasChild && c.isIntact() && c.last == 0 && m.hasMember(child, root, i) {
 		m.createStore(child, i, root)
 		m.evaluateResponses(child, i)
+	} else if hasChild && c.disk.isDamaged && c.disk.registered == root {
+		c.disk.hasSplitRows = m.weakening != dropsSplitRows
 	}
 	r.disk.hasSplit = true
 	m.syncDisk(r)

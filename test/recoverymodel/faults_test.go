@@ -10,6 +10,7 @@ import (
 // restartServer loses the process and the unsynced writes.
 func (m *model) restartServer(i int) {
 	m.servers[i].restartCount++
+	m.servers[i].isUnsplit = false
 	for _, g := range m.getGroups() {
 		r := &g.replicas[i]
 		r.replicaProcess = replicaProcess{last: r.disk.last, commit: r.disk.commit, known: r.disk.registered}

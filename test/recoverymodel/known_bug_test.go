@@ -6,13 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The steps are expected to fail. Once they pass, propertyChildRows belongs to reachability.
-// See journal/bug-lost-child-ignores-its-parents-rows.md.
-func TestKnownBugLostChildIgnoresItsParentsRows(t *testing.T) {
-	c := weakenedCase{"known_lost_child", noWeakening, fourSplitWalks, propertyChildRows}
-	c.requireKnownViolation(t)
-}
-
 // The steps are expected to fail: the model has no gateway, and no server has any trace of the lost commit.
 // See journal/bug-declaration-beside-old-copy-loses-orders.md.
 func TestKnownBugDeclarationBesideOldCopyLosesACommit(t *testing.T) {

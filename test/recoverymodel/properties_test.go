@@ -1,6 +1,7 @@
 package recoverymodel
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -35,13 +36,12 @@ const (
 	propertyAutomatic
 	// propertyTarget: a group commits again if one server stays dead and another restarts later.
 	propertyTarget
-	// propertyChildRows: R5 also holds for a child whose replica is lost, while its parent's store on that server
-	// has every row. The rules do not provide that (TestKnownBugLostChildIgnoresItsParentsRows).
-	propertyChildRows
 	// propertyOneHistory: no two replicas have diverged, so S28 makes no group wait.
 	propertyOneHistory
 	// propertyPrefix: an accepted loss lets the groups commit again, with every commit that a member with a store still has.
 	propertyPrefix
+	// propertySkippedSplit: no server that has had the child passes for one that skipped the split.
+	propertySkippedSplit
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
@@ -53,7 +53,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "child rows", "one history", "prefix"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
@@ -116,10 +116,11 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 			g.faults[i].declaredID = max(g.faults[i].declaredID, id)
 		}
 	}
+	kept := cmp.Or(m.findRewrittenEntry(r, plan), log.last)
 	for _, member := range plan.Members {
 		i := getServer(member.Address)
-		isReportMissing := g.replicas[i].token == r.views[i].replica.token && !m.hasEntry(log.last, g.replicas[i].reportedCommit)
-		if !r.acceptsLoss && (isReportMissing || !m.hasEntry(log.last, r.views[i].replica.commit)) {
+		isReportMissing := g.replicas[i].token == r.views[i].replica.token && !m.hasEntry(kept, g.replicas[i].reportedCommit)
+		if !r.acceptsLoss && (isReportMissing || !m.hasEntry(kept, r.views[i].replica.commit)) {
 			m.violated |= propertyR4
 		}
 	}

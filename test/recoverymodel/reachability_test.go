@@ -19,7 +19,7 @@ type recoverFunc func(g *group, running serverSet) bool
 
 // findUnreachable returns the checked reachability properties that the state violates.
 func (m *model) findUnreachable() (violated property) {
-	if m.checked&(reachability|propertyPrefix|propertyChildRows) == 0 {
+	if m.checked&(reachability|propertyPrefix) == 0 {
 		return 0
 	}
 	start, entryCount, maxStopCount := m.state, len(m.entries), m.maxStopCount
@@ -38,11 +38,9 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyTarget, func() bool { return m.checkTarget(dead) })
 	}
 	for running := range m.getServers() + 1 {
-		for _, p := range []property{propertyR5, propertyChildRows} {
-			check(p, func() bool {
-				return running.count() < 2 || !m.hasCompleteMembers(running, p) || m.commitAll(running, m.recoverByCommand)
-			})
-		}
+		check(propertyR5, func() bool {
+			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
+		})
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount
@@ -59,16 +57,15 @@ func (m *model) findNewestKnown(g *group, running serverSet) (newest entryID) {
 	return newest
 }
 
-// hasCompleteMembers is the condition of propertyR5 or propertyChildRows, for every group.
-func (m *model) hasCompleteMembers(running serverSet, p property) bool {
+// hasCompleteMembers is the condition of propertyR5, for every group.
+func (m *model) hasCompleteMembers(running serverSet) bool {
 	return !slices.ContainsFunc(m.getGroups(), func(g *group) bool {
 		// A child that exists needs its first rows, even if only a forced log has committed the split.
 		known := m.findNewestKnown(g, running)
 		required := cmp.Or(g.acknowledged, m.findRoot(known))
 		for i := range running.all() {
 			holder := g
-			// A lost replica may have acknowledged entries, so the split gives it no store.
-			if g.replicas[i].last == 0 && (g.replicas[i].role != roleLost || p == propertyChildRows) {
+			if g.replicas[i].last == 0 {
 				holder = &m.groups[parentGroup]
 			}
 			isMember := m.hasMember(holder, required, i) && m.hasMember(holder, cmp.Or(known, required), i) && m.hasMember(holder, m.findNewestKnown(holder, running), i)
@@ -81,7 +78,7 @@ func (m *model) hasCompleteMembers(running serverSet, p property) bool {
 }
 
 // mayNeedOperator reports whether a group has two lost voters or an uncopyable log, or the survivor's
-// disk has lost the only copy of a forced membership that others have heard of.
+// disk has lost the only copy of a forced membership that others have heard of, and they cannot show that it had no second one.
 func (m *model) mayNeedOperator() bool {
 	return slices.ContainsFunc(m.getGroups(), func(g *group) bool {
 		known, hasKnown := m.findNewestKnown(g, m.getServers()), false
@@ -91,12 +88,14 @@ func (m *model) mayNeedOperator() bool {
 			for _, membership := range []entryID{known, g.replicas[j].last} {
 				for i := range m.get(membership).voters.all() {
 					if m.get(membership).epoch >= m.get(known).epoch && (!m.hasMember(g, membership, i) || g.replicas[i].role == roleLost || g.replicas[i].disk.isIncomplete) {
-						lost |= makeSet(i)
+						if g.id == parentGroup || !m.hasSkippedSplit(i) || m.get(membership).identities[i] != m.servers[i].disk.identity {
+							lost |= makeSet(i)
+						}
 					}
 				}
 			}
 		}
-		return lost.count() > 1 || !hasKnown || m.hasUncopyableLog(g, known)
+		return lost.count() > 1 || !hasKnown && !m.canRewriteEntry(g, known) || m.hasUncopyableLog(g, known)
 	})
 }
 
@@ -306,6 +305,12 @@ func (m *model) recoverByCommand(g *group, running serverSet) bool {
 	r := m.newRun(g, running, true, named)
 	r.acceptsLoss = true
 	plan, err := m.planRun(&r, true)
+	if errors.Is(err, recovery.ErrOnlySplitRows) {
+		for _, member := range plan.Reverted {
+			m.revertToSplitRows(g, getServer(member.Address))
+		}
+		plan, err = m.planRun(&r, true)
+	}
 	if errors.Is(err, recovery.ErrNoSurvivor) || slices.ContainsFunc(plan.NewerLogs, func(member recovery.Member) bool { return member.Report.Condition == recovery.ConditionIntact }) {
 		for i := range m.get(m.findNewestKnown(g, running)).voters.all() {
 			if !m.hasSyncedEntry(g, i, g.acknowledged) || !g.replicas[i].isIntact() {

@@ -31,6 +31,9 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 	}
 	// The digest leaves out what no later step reads, so that more states are equal.
 	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}, {Index: uint64(rejoin.Excused.Voter), Term: rejoin.Excused.Epoch}}
+	if rejoin.WasCurrent {
+		summary[2].Index |= 1 << 8
+	}
 	switch rejoin.Stage {
 	case recovery.StageWaiting:
 		summary[2].Term = max(rejoin.Term, uint64(r.disk.term))
@@ -57,7 +60,7 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 		delayed.isSuperseded = true
 	}
 	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) {
-		if rejoin.Restart(excused); m.weakening == excusesBeforeRejoining {
+		if rejoin.RestartAfterStop(excused); m.weakening == excusesBeforeRejoining {
 			rejoin.Excused = excused
 		}
 	})

@@ -170,6 +170,9 @@ var (
 	twoDamagedStores   = newScenario("two_damaged_stores", 3, 0, 3, 3, counts{entries: 2, damages: 2, runs: 1}, withUncountedDamage|withTruncatedLogs|withCommitIndexes|withAtomicRuns)
 	damagedPartner     = newScenario("damaged_partner", 2, 0, 3, 3, counts{entries: 3, restarts: 1, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns|withPhases)
 	repairedStore      = newScenario("repaired_store", 2, 0, 3, 4, counts{entries: 4, restarts: 1, restores: 1, damages: 2, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns)
+	lostSurvivor       = newScenario("lost_survivor", 3, 0, 3, 4, counts{entries: 4, restores: 1, erasures: 1, damages: 1, runs: 2}, withUncountedDamage|withTwoFaults|withAtomicRuns).restrictTargets(serverC, serverA)
+	erasedSurvivor     = newScenario("erased_survivor", 3, 0, 3, 4, counts{entries: 4, restarts: 1, erasures: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns).restrictTargets(0, serverA)
+	oldSurvivor        = newScenario("old_survivor", 3, 0, 3, 4, counts{entries: 4, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns).restrictTargets(serverB, serverA)
 	damagedWithLearner = newScenario("damaged_with_learner", 2, 1, 3, 3, counts{entries: 3, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, 0)
 
 	lostLogEnd     = newScenario("lost_log_end", 3, 0, 3, 2, counts{entries: 2, damages: 1, runs: 1}, withLostLogEnds|withCommitIndexes|withOperator|withAtomicRuns)

@@ -25,6 +25,8 @@ type replicaDisk struct {
 	isDamaged, isRetired bool
 	// isIncomplete marks a log that has lost its end.
 	isIncomplete bool
+	// hasSplitRows marks a child that was lost when its parent applied the split.
+	hasSplitRows bool
 }
 
 type role uint8
@@ -95,6 +97,10 @@ type server struct {
 	restartCount, identityCount uint8
 	// isReleased marks a process of release 71cff9e.
 	isReleased bool
+	// isUnsplit marks a process that is older than the split.
+	isUnsplit bool
+	// childRoot is ghost state: the first entry of the last child that any disk here has had.
+	childRoot entryID
 }
 
 type diskCopy struct {
@@ -174,6 +180,7 @@ func newModel(bounds scenario, w weakening, checked property) *model {
 		}
 	}
 	g.replicas[0].role, g.replicas[0].applied = roleLeader, root
+	m.recordUnsplitRanges()
 	return m
 }
 
@@ -202,23 +209,24 @@ func (m *model) hasVoter(g *group, membership entryID, i int) bool {
 
 // replicaView is a replica at the moment of a response or a survey.
 type replicaView struct {
-	term, missingTerm              uint32
-	last, commit, known, truncated entryID
-	id, token, missingIndex        uint8
-	condition, prefixCondition     recovery.Condition
-	hasRejoined                    bool
+	term, missingTerm                     uint32
+	last, commit, known, truncated        entryID
+	id, token, missingIndex               uint8
+	condition, prefixCondition            recovery.Condition
+	hasRejoined, wasCurrent, hasSplitRows bool
 }
 
 func (m *model) getView(g *group, i int) replicaView {
 	r := &g.replicas[i]
 	if r.role <= roleLost {
-		return replicaView{known: r.known, id: max(r.disk.id, r.disk.removedID), condition: recovery.ConditionLost}
+		return replicaView{known: r.known, id: max(r.disk.id, r.disk.removedID), condition: recovery.ConditionLost, hasSplitRows: r.disk.hasSplitRows}
 	}
 	view := replicaView{term: r.disk.term, last: r.last, commit: r.commit, known: r.known, truncated: r.disk.truncated, id: r.disk.id, token: r.token}
+	view.hasSplitRows = r.disk.hasSplitRows && r.role == roleDamaged
 	if view.condition = recovery.ConditionDamaged; r.role > roleDamaged {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)
-		view.hasRejoined = m.rejoins[g.id][i].HasRejoined()
+		view.hasRejoined, view.wasCurrent = m.rejoins[g.id][i].HasRejoined(), m.rejoins[g.id][i].WasCurrent
 		missing := m.rejoins[g.id][i].MissingCommit
 		view.condition, view.missingTerm, view.missingIndex = recovery.ConditionIntact, uint32(missing.Term), uint8(missing.Index)
 		if r.disk.isRetired {

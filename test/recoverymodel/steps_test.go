@@ -308,6 +308,7 @@ func (m *model) takeStep(next step) (isEnabled, isWithinLimit bool) {
 	if !m.executeStep(next) {
 		return false, false
 	}
+	m.recordUnsplitRanges()
 	faultCount := m.findFaultyServers().count()
 	return true, faultCount <= 1 || faultCount == 2 && m.includes(withTwoFaults) || m.includes(withAllFaults)
 }

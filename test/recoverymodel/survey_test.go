@@ -14,6 +14,7 @@ type serverView struct {
 	held         heldRanges
 	disk         serverDisk
 	restartCount uint8
+	isUnsplit    bool
 }
 
 type runPhase uint8
@@ -77,6 +78,9 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
 			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
 		}
+		if view.isUnsplit {
+			report.UnsplitRanges = []keyspace.Range{unsplitRange}
+		}
 		report.Replicas = m.appendReport(nil, i, view.replica)
 		// Only such a run looks at the child, and no other step comes between its own.
 		if r.acceptsLoss && r.group == parentGroup {
@@ -100,7 +104,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	}
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
-		HasRejoined:    view.hasRejoined,
+		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows,
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
@@ -134,7 +138,7 @@ func (m *model) surveyServer(r *run, i int) bool {
 		r.phase = phaseConfirming
 	}
 	r.surveyed |= makeSet(i)
-	r.views[i] = serverView{replica: m.getView(&m.groups[r.group], i), held: m.getHeldRanges(i), disk: m.servers[i].disk, restartCount: m.servers[i].restartCount}
+	r.views[i] = serverView{replica: m.getView(&m.groups[r.group], i), held: m.getHeldRanges(i), disk: m.servers[i].disk, restartCount: m.servers[i].restartCount, isUnsplit: m.servers[i].isUnsplit}
 	return true
 }
 
@@ -233,6 +237,11 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	forced := entryKey{configuration: decodeForcedMembership(plan.Force.Membership), parent: log.last, proposer: plan.Survivor.Process, group: r.group, id: plan.Force.Membership.Entry, isForced: true}
 	for _, split := range plan.Force.Splits {
 		forced.parent = m.intern(entryKey{configuration: decodeForcedMembership(split.Membership), parent: forced.parent, proposer: forced.proposer, id: split.Membership.Entry})
+	}
+	if rewritten := m.findRewrittenEntry(&next, plan); rewritten != 0 {
+		if forced.parent = rewritten; m.get(rewritten).parent != log.last || !m.get(rewritten).isForced {
+			m.violated |= propertyNoPanic
+		}
 	}
 	m.checkPlan(&next, plan, source)
 	r.force = forceRequest{m.intern(forced), log.last, uint8(survivor), uint8(source), log.id, uint8(plan.Force.Token), next.views[survivor].restartCount}

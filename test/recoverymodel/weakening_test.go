@@ -24,6 +24,7 @@ const (
 	countsForcedEntryOfChild
 	ignoresInitialCommit
 	ignoresHeldChild
+	dropsSplitRows
 
 	// S15.
 	countsAbsentAsResponse
@@ -69,6 +70,9 @@ const (
 	erasesWithoutWaiting
 	neverExcuses
 	excusesBeforeRejoining
+	trustsRestartedVoter
+	neverRewritesEntry
+	ignoresUnsplitRanges
 
 	// R6.
 	ignoresDamagedLog
@@ -160,6 +164,9 @@ func (w weakening) filterSurvey(survey *recovery.Survey) {
 		if w == ignoresMetadataEpoch {
 			server.MetadataEpoch = 0
 		}
+		if w == ignoresUnsplitRanges {
+			server.UnsplitRanges = nil
+		}
 		if w == ignoresHeldChild {
 			server.HeldRanges = slices.DeleteFunc(server.HeldRanges, func(held recovery.HeldRange) bool { return held.Range == splitRanges[childGroup] })
 		}
@@ -188,6 +195,8 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 	switch {
 	case w == ignoresDamagedLog && report.Condition == recovery.ConditionDamaged, w == neverComparesLearners && !report.Membership.HasVoter(report.ID):
 		report.Condition = recovery.ConditionLost
+	case w == trustsRestartedVoter, w == neverRewritesEntry:
+		report.WasCurrent = w == trustsRestartedVoter
 	case w == ignoresPendingChanges:
 		report.Pending = nil
 	case w == alwaysComparesLearners:

@@ -1,0 +1,42 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/keyspace"
+)
+
+func TestDeclarationOfHalfTheVotersNeedsTheMetadataLeader(t *testing.T) {
+	type replicas = []keyspace.Replica
+	for name, test := range map[string]struct {
+		shard                  keyspace.ShardID
+		intact, erased, silent replicas
+		expected               error
+	}{
+		"one of two":              {shard: dataShardID, intact: replicas{replicaA}, silent: replicas{replicaB}, expected: ErrNeedsDirectory},
+		"two of four":             {shard: dataShardID, intact: replicas{replicaA, replicaB}, silent: replicas{replicaC, replicaD}, expected: ErrNeedsDirectory},
+		"one of three":            {shard: dataShardID, intact: replicas{replicaA, replicaB}, silent: replicas{replicaC}},
+		"an address that answers": {shard: dataShardID, intact: replicas{replicaA}, erased: replicas{replicaB}},
+		"the metadata group":      {shard: keyspace.MetaShardID, intact: replicas{replicaA}, silent: replicas{replicaB}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			named := slices.Concat(test.erased, test.silent)
+			state, survey := newState(test.shard, slices.Concat(test.intact, named)...), &Survey{}
+			for _, member := range test.intact {
+				survey.Servers = append(survey.Servers, newServerReport(member, ConditionIntact, state))
+			}
+			for _, member := range append(test.erased, replicaE) {
+				survey.Servers = append(survey.Servers, newErasedReport(member))
+			}
+			_, err := NewPlan(test.shard, survey, newOperator(named...))
+			require.ErrorIs(t, err, test.expected)
+
+			survey.Directory = &Directory{}
+			_, err = NewPlan(test.shard, survey, newOperator(named...))
+			require.NoError(t, err)
+		})
+	}
+}
