@@ -33,7 +33,9 @@ func (m logModel) equals(other logModel) bool {
 	})
 }
 
-func readModel(t *testing.T, l *Log) logModel {
+func readModel(t *testing.T, l *Log) logModel { return readModelWith(t, l, readAllEntries) }
+
+func readModelWith(t *testing.T, l *Log, readEntries func(*testing.T, *Group) []entryValue) logModel {
 	model := logModel{}
 	for _, id := range l.ListGroups() {
 		g := l.OpenGroup(id)
@@ -42,7 +44,7 @@ func readModel(t *testing.T, l *Log) logModel {
 		require.NoError(t, err)
 		state := g.HardState()
 		model[id] = groupModel{
-			truncated: EntryID{first - 1, term}, entries: readAllEntries(t, g), metadata: string(g.Metadata()),
+			truncated: EntryID{first - 1, term}, entries: readEntries(t, g), metadata: string(g.Metadata()),
 			hardState: hardState{state.GetTerm(), state.GetVote(), state.GetCommit()},
 		}
 	}

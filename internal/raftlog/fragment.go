@@ -78,13 +78,19 @@ func (g *Group) revertTo(checkpoint EntryID) (isChanged bool) {
 	if g.corruption != nil && chosen.start == current.start && last == current.getEntryID(current.getLastIndex()) {
 		return false
 	}
-	g.replaceEntries(intact, chosen, chosen.start)
-	g.log.pending.appendEntryID(recordRevert, g.id, chosen.start)
-	g.log.pending.appendUvarints(last.Index, last.Term)
+	g.appendRevert(intact, chosen)
 	// The damaged frames may have replaced the entries after checkpoint before the commit index passed them.
 	g.hardState.commit = checkpoint.Index
 	g.log.pending.appendHardState(g.id, g.hardState)
 	return true
+}
+
+// appendRevert is replaceEntries with its record.
+func (g *Group) appendRevert(current, chosen fragment) {
+	last := chosen.getEntryID(chosen.getLastIndex())
+	g.replaceEntries(current, chosen, chosen.start)
+	g.log.pending.appendEntryID(recordRevert, g.id, chosen.start)
+	g.log.pending.appendUvarints(last.Index, last.Term)
 }
 
 // cutThrough returns f without the entries through index, which f must have.

@@ -39,13 +39,13 @@ func TestLostEndKeepsThePrefixUntilTheLossIsAccepted(t *testing.T) {
 		require.ErrorIs(t, g.CheckRecoverable(12), ErrCorrupt)
 		g.RevertTo(EntryID{Index: 3, Term: 1})
 		require.True(t, g.IsIncomplete())
-		require.Equal(t, expected, readAllEntries(t, g))
+		require.Equal(t, expected, readRemainingEntries(t, g))
 	})
 
 	n.appendAndWait(id, Write{AcceptsLoss: true})
 	n.requireThroughRestarts(func(g *Group) {
 		require.NoError(t, g.CheckIntegrity())
-		require.Equal(t, expected, readAllEntries(t, g))
+		require.Equal(t, expected, readRemainingEntries(t, g))
 	})
 }
 
@@ -69,7 +69,7 @@ func TestRevertKeepsTheEntriesBetweenTheCheckpointAndTheNextGap(t *testing.T) {
 		n.log.OpenGroup(newGroupID(1)).RevertTo(EntryID{Index: checkpointIndex, Term: 1})
 		check := func(g *Group) {
 			require.ErrorIs(t, g.CheckRecoverable(20), ErrCorrupt)
-			require.Equal(t, entries[expected.first:expected.last], readAllEntries(t, g), "checkpoint %d", checkpointIndex)
+			require.Equal(t, entries[expected.first:expected.last], readRemainingEntries(t, g), "checkpoint %d", checkpointIndex)
 			require.Equal(t, checkpointIndex, g.HardState().GetCommit())
 		}
 		n.requireThroughRestarts(check)
@@ -84,7 +84,7 @@ func TestRevertKeepsTheEntriesAfterTheGap(t *testing.T) {
 	n.requireThroughRestarts(func(g *Group) { g.RevertTo(EntryID{Index: 2, Term: 1}) })
 	n.requireThroughRestarts(func(g *Group) {
 		g.RevertTo(EntryID{Index: 5, Term: 1})
-		require.Equal(t, entries[5:], readAllEntries(t, g))
+		require.Equal(t, entries[5:], readRemainingEntries(t, g))
 	})
 }
 
@@ -116,7 +116,7 @@ func TestRevertGivesAnEarlierLog(t *testing.T) {
 					fragmentCount++
 				}
 			}
-			actual, verdicts := readModel(t, h.log), readVerdicts(h.log)
+			actual, verdicts := readModelWith(t, h.log, readRemainingEntries), readVerdicts(h.log)
 			for id, group := range actual {
 				require.True(t, len(group.entries) == 0 || slices.ContainsFunc(h.states, func(state logModel) bool {
 					return hasLeadingEntries(state[id].entries, group.entries)
@@ -126,7 +126,7 @@ func TestRevertGivesAnEarlierLog(t *testing.T) {
 				work()
 				h.simulator.RunFor(time.Second)
 				h.restartAfterPowerLoss()
-				require.True(t, actual.equals(readModel(t, h.log)))
+				require.True(t, actual.equals(readModelWith(t, h.log, readRemainingEntries)))
 				require.Equal(t, verdicts, readVerdicts(h.log))
 			}
 		})

@@ -81,7 +81,7 @@ func FuzzOpen(f *testing.F) {
 		start := int64(offset) % s.size
 		n.modifyRange(s.file.path, start, min(int64(len(replacement)), s.size-start), func(content []byte) { copy(content, replacement) })
 		require.NoError(t, n.open())
-		if actual := readModel(t, n.log)[id]; len(actual.entries) > 0 {
+		if actual := readModelWith(t, n.log, readRemainingEntries)[id]; len(actual.entries) > 0 {
 			if int(actual.truncated.Index)+len(actual.entries) < len(expected) {
 				require.ErrorIs(t, n.log.OpenGroup(id).CheckIntegrity(), ErrCorrupt)
 			}

@@ -21,6 +21,8 @@ type Write struct {
 	// Reset discards every entry and restarts the log after the given one. It also
 	// ends the errors of CheckIntegrity and CheckRecoverable.
 	Reset *EntryID
+	// IsIncomplete, which needs Reset, leaves the group as RevertTo does.
+	IsIncomplete bool
 	// AcceptsLoss ends the error of a group that RevertTo has left incomplete, and keeps its entries.
 	AcceptsLoss bool
 	// Entries are consecutive, and replace all entries from the first one's index
@@ -111,6 +113,9 @@ func (g *Group) applyWrite(write Write, checksums []uint32) (needsSync bool) {
 	if write.Reset != nil {
 		g.reset(*write.Reset)
 		pending.appendEntryID(recordReset, g.id, g.truncated)
+	}
+	if write.IsIncomplete {
+		g.appendRevert(fragment{}, fragment{start: g.truncated})
 	}
 	if write.AcceptsLoss {
 		g.corruption, g.fragments = nil, nil

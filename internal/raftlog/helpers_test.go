@@ -140,7 +140,15 @@ func copyEntries(entries []*raftpb.Entry) (values []entryValue) {
 	return values
 }
 
+// readAllEntries returns nil for an incomplete group, so that none passes for a whole one.
 func readAllEntries(t *testing.T, g *Group) []entryValue {
+	if g.IsIncomplete() {
+		return nil
+	}
+	return readRemainingEntries(t, g)
+}
+
+func readRemainingEntries(t *testing.T, g *Group) []entryValue {
 	first, _ := g.FirstIndex()
 	last, _ := g.LastIndex()
 	entries, err := g.Entries(first, last+1, math.MaxUint64)

@@ -139,6 +139,17 @@ func TestAcceptedLossPrefersALostLogEndToALaggingIntactLog(t *testing.T) {
 	c.acceptLoss()
 }
 
+// killAndRestoreSegments destroys the frames that were written after image. The END file and the stores stay.
+func (n *testNode) killAndRestoreSegments(image diskImage) {
+	n.Kill()
+	for _, path := range n.Disk().ListFiles("/data/log") {
+		if strings.HasSuffix(path, ".segment") {
+			n.Disk().Truncate(path, 0)
+			n.Disk().Overwrite(path, image.disk.ReadFile(path), 0)
+		}
+	}
+}
+
 // Checkpoints do not follow the log's fsyncs, so a store can have entries that no log has left.
 func TestAcceptedLossContinuesFromAStoreThatIsAheadOfItsLog(t *testing.T) {
 	c := newCluster(t, clusterOptions{tune: useOneSegment})
@@ -149,14 +160,7 @@ func TestAcceptedLossContinuesFromAStoreThatIsAheadOfItsLog(t *testing.T) {
 	c.writeMany(positionCount)
 	c.RunFor(2 * c.nodes[0].host.config.IdleCheckpointDelay)
 	for i, n := range c.nodes {
-		n.Kill()
-		for _, path := range n.Disk().ListFiles("/data/log") {
-			if strings.HasSuffix(path, ".segment") {
-				content := images[i].disk.ReadFile(path)
-				n.Disk().Truncate(path, 0)
-				n.Disk().Overwrite(path, content, 0)
-			}
-		}
+		n.killAndRestoreSegments(images[i])
 		n.start()
 	}
 	c.requireWaitForAcceptedLoss()
@@ -196,4 +200,49 @@ func TestAcceptedLossKeepsAnIncompleteChildItsRows(t *testing.T) {
 	c.requireWaitForAcceptedLoss()
 	c.acceptLoss()
 	c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3})
+}
+
+// The parent's stores have given up the child's rows, and no log has the split or the child's registration.
+func TestAcceptedLossContinuesFromAStoreWithoutARegistration(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	var images []diskImage
+	for _, n := range c.nodes {
+		images = append(images, n.copyDisk())
+	}
+	c.splitShard(4, 3)
+	c.writeMany(positionCount)
+	c.RunFor(2 * c.nodes[0].host.config.IdleCheckpointDelay)
+	for i, n := range c.nodes {
+		n.killAndRestoreSegments(images[i])
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	require.False(t, c.tryWrite(4, 15*time.Second))
+	c.requireWaitForAcceptedLoss()
+	c.acceptLoss()
+	c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3})
+}
+
+// Node 2 was rebuilt under a new ID. Its log has lost the old replica's tombstone, and the new one's registration.
+func TestStoreWithoutARegistrationReplacesItsPredecessor(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	n := c.nodes[2]
+	image := n.copyDisk()
+	c.changeMember(Remove, n)
+	c.addVoter(n)
+	c.waitForConvergence()
+	id := n.getStatus(firstShard).ReplicaID
+	n.killAndRestoreSegments(image)
+	for range 2 {
+		n.start()
+		c.RunFor(100 * time.Millisecond)
+		require.Equal(t, id, n.getStatus(firstShard).ReplicaID)
+		require.True(t, n.getStatus(firstShard).IsCorrupt)
+		n.LosePower()
+	}
+	n.start()
+	c.changeMember(Remove, n)
+	c.addVoter(n)
+	c.waitForConvergence()
 }

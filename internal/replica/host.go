@@ -82,6 +82,9 @@ func Open(config Config) (*Host, error) {
 		processRecords: map[keyspace.Address]*processRecord{},
 	}
 	h.healthView.Store(&health.View{})
+	if err := h.registerStores(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	stored, err := h.recoverRegistry()
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

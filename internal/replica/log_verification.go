@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/raftlog"
@@ -25,23 +23,20 @@ func (c *Config) verifyLog(log *raftlog.Log) error {
 	if cause == nil {
 		return nil
 	}
-	if log.HasLostEnd() && len(ids) > 0 && !hasPeers(log) {
+	if hasPeers(log) {
+		// Host.registerStores handles a store that has no registration.
+		return nil
+	}
+	if log.HasLostEnd() && len(ids) > 0 {
 		// Every replica would be incomplete, and a recovery needs a second server.
 		return fmt.Errorf("%w, and no other server has a replica: %w", raftlog.ErrLostEnd, cause)
 	}
-	directory := c.FS.PathJoin(c.Directory, "stores")
-	names, err := c.FS.List(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	unregistered, err := c.listUnregisteredStores(log)
+	if len(unregistered) > 0 {
+		name := fmt.Sprintf(storeNameFormat, unregistered[0].Shard, unregistered[0].Replica)
+		return fmt.Errorf("the store %s has no registration: %w", c.FS.PathJoin(c.Directory, "stores", name), cause)
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		var id raftlog.GroupID
-		if _, err := fmt.Sscanf(name+"\n", "%d-%d\n", &id.Shard, &id.Replica); err == nil && !slices.Contains(ids, id) {
-			return fmt.Errorf("the store %s has no registration: %w", c.FS.PathJoin(directory, name), cause)
-		}
-	}
-	return nil
+	return err
 }
 
 // verifyRegistration also detects another node's log of version 1, which stores no owner.
