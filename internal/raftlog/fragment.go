@@ -118,6 +118,24 @@ func (g *Group) DiscardFragments() {
 	g.fragments = nil
 }
 
+// OpenFragments returns each fragment as a group that must only be read. Its commit index is zero,
+// and its reads fail with ErrCorrupt some time after HasFragments has become false.
+func (g *Group) OpenFragments() (views []*Group) {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	for _, f := range g.fragments {
+		views = append(views, &Group{log: g.log, id: g.id, truncated: f.start, entryOffset: f.start.Index, entries: f.entries})
+	}
+	return views
+}
+
+// HasFragments reports whether OpenFragments would return any.
+func (g *Group) HasFragments() bool {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	return len(g.fragments) > 0
+}
+
 // findOldestPin is findOldestEntry with the fragments.
 func (l *Log) findOldestPin() (oldest position, isFound bool) {
 	oldest, isFound = l.findOldestEntry()

@@ -140,3 +140,15 @@ func hasLeadingEntries(written, kept []entryValue) bool {
 	commonCount := min(count, len(kept))
 	return count > 0 && slices.Equal(written[count-commonCount:count], kept[len(kept)-commonCount:])
 }
+
+func TestReadOfAReleasedFragmentFails(t *testing.T) {
+	n, entries := newNodeWithGaps(t, 5)
+	views := n.log.OpenGroup(newGroupID(1)).OpenFragments()
+	require.Len(t, views, 1)
+	require.Equal(t, entries[:4], readAllEntries(t, views[0]))
+
+	n.appendAndWait(newGroupID(1), Write{Reset: &EntryID{}})
+	n.recycleSegments()
+	_, err := views[0].Entries(1, 5, 0)
+	require.ErrorIs(t, err, ErrCorrupt)
+}

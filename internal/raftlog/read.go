@@ -166,7 +166,12 @@ func (g *Group) planReads(lo, hi, maxSize uint64) (plan readPlan, err error) {
 			plan.replayed = append(plan.replayed, storedEntry{indexEntry: entry, index: lo + uint64(i), data: data})
 			continue
 		}
-		s := l.segments[l.findSegment(entry.position)]
+		segmentIndex := l.findSegment(entry.position)
+		if segmentIndex < 0 {
+			// Positions ascend, so no file is retained yet.
+			return plan, fmt.Errorf("%w: the segment of entry %d of a fragment of group %v has been released", ErrCorrupt, lo+uint64(i), g.id)
+		}
+		s := l.segments[segmentIndex]
 		offset := s.getOffset(entry.position)
 		if len(plan.reads) == 0 || !plan.reads[len(plan.reads)-1].canInclude(s.file, offset) {
 			if len(plan.reads) == maxReadCount && maxSize != math.MaxUint64 {

@@ -246,3 +246,23 @@ func TestStoreWithoutARegistrationReplacesItsPredecessor(t *testing.T) {
 	c.addVoter(n)
 	c.waitForConvergence()
 }
+
+// Each entry is intact on two disks. The longest prefix reaches the entries after another log's damage.
+func TestAcceptedLossJoinsLogsThatAreDamagedAtDifferentEntries(t *testing.T) {
+	c := newCluster(t, clusterOptions{tune: useOneSegment})
+	c.lastValue = 0x1122334455667700
+	c.writeMany(3 * positionCount)
+	c.waitForConvergence()
+	lastIndex := c.nodes[0].getLog().getLastIndex()
+	for i, n := range slices.Backward(c.nodes) {
+		n.flipBitInEntry(lastIndex - 5*uint64(i+1))
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.requireWaitForAcceptedLoss()
+	c.acceptLoss()
+	c.waitUntil("the deletion of the damaged logs", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return len(n.host.retainedLogs) > 0 })
+	})
+}

@@ -71,7 +71,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 		pathStaleSession.Record()
 		h.contactPeer(e.address)
 	case e.kind == kindLogRequest:
-		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e, request) })
+		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
 		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history})
 	case r != nil && e.to < r.id:

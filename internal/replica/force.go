@@ -106,10 +106,11 @@ func (r *replica) verifyFiles(checkpointIndex uint64) error {
 	return verifyStore(store)
 }
 
-// receiveLogRequest serves the log of a damaged replica that a recovery has stopped.
+// receiveLogRequest serves the log of a damaged replica that a recovery has stopped, or a fragment of that log.
 func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
 	stop := r.stop
 	if stop == nil || stop.token != request.token {
+		r.host.serveRetainedLog(sender, route{r.shard, sender.ID, r.id}, request)
 		return
 	}
 	r.runInBackground(func() (err error) {

@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/jorvik-market/jorvik/internal/recovery"
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
 
 // alignLog makes the log continue the checkpoint at applied. If damage that the checkpoint does not cover has destroyed
 // entries, the replica keeps its store and the entries before the damage, and runs again only after an accepted loss (S14).
@@ -21,5 +26,38 @@ func (r *replica) alignLog(applied entryID) error {
 	r.log.RevertTo(applied)
 	r.registration.isCorrupt, r.commitIndex = true, 0
 	r.rejoin.Restart(recovery.Excuse{})
+	r.retainFragments(applied)
 	return nil
+}
+
+// retainFragments offers the entries after the damage to an accepted loss. Another replica's log may reach them.
+func (r *replica) retainFragments(applied entryID) {
+	id, own := raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.log.summarizeAfter(applied)
+	var fragments []retainedLog
+	for _, view := range r.log.OpenFragments() {
+		log := raftStorage{Group: view}
+		if log.getTruncatedEntry().Term == 0 || recovery.CompareEntries(log.getLastEntry(), own.GetLast()) <= 0 {
+			continue
+		}
+		// A plan has no way to make the survivor its own source.
+		report := describeRetainedLog(id, log, r.membership, r.host.drawToken())
+		if _, isReached := own.FindCommonIndex(report.Log); !isReached {
+			fragments = append(fragments, retainedLog{id, log, report, r.log.Group})
+		}
+	}
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
+	r.host.retainedLogs = append(slices.DeleteFunc(r.host.retainedLogs, func(retained retainedLog) bool { return retained.owner == r.log.Group }), fragments...)
+}
+
+func (h *Host) forgetReleasedFragments() {
+	isReleased := func(retained retainedLog) bool { return retained.owner != nil && !retained.owner.HasFragments() }
+	h.mutex.RLock()
+	hasReleased := slices.ContainsFunc(h.retainedLogs, isReleased)
+	h.mutex.RUnlock()
+	if hasReleased {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.retainedLogs = slices.DeleteFunc(h.retainedLogs, isReleased)
+	}
 }

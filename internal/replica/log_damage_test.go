@@ -15,9 +15,11 @@ import (
 )
 
 // flipBitInLastEntry kills the node after its log's next summary, and damages the frame of its last entry.
-func (n *testNode) flipBitInLastEntry() {
+func (n *testNode) flipBitInLastEntry() { n.flipBitInEntry(n.getLog().getLastIndex()) }
+
+func (n *testNode) flipBitInEntry(index uint64) {
 	t, log := n.cluster.t, n.getLog()
-	entries, err := log.Group.Entries(log.getLastIndex(), log.getLastIndex()+1, 0)
+	entries, err := log.Group.Entries(index, index+1, 0)
 	require.NoError(t, err)
 	n.host.log.Probe(0)
 	n.cluster.RunFor(50 * time.Millisecond)

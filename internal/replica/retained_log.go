@@ -17,6 +17,8 @@ type retainedLog struct {
 	log raftStorage
 	// report has the membership that removed the replica. It is ConditionLost if the log is unreadable.
 	report recovery.ReplicaReport
+	// owner is nil unless log is a fragment of an incomplete replica's log, which lasts as long as owner keeps it.
+	owner *raftlog.Group
 }
 
 // retainLog blocks on the disk. It records the log of a tombstone, if that still has entries.
@@ -26,8 +28,16 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 		return
 	}
 	pathLogRetained.Record()
+	report := describeRetainedLog(id, log, removal, uint64(h.incarnation))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.retainedLogs = append(h.retainedLogs, retainedLog{id: id, log: log, report: report})
+}
+
+// describeRetainedLog blocks on the disk.
+func describeRetainedLog(id raftlog.GroupID, log raftStorage, removal membership, token uint64) recovery.ReplicaReport {
 	report := recovery.ReplicaReport{
-		ID: id.Replica, Condition: recovery.ConditionDamaged, Token: uint64(h.incarnation),
+		ID: id.Replica, Condition: recovery.ConditionDamaged, Token: token,
 		// The removal may follow splits that this log lacks.
 		CommittedRange: keyspace.Range{Start: removal.Range.Start, End: math.MaxUint64},
 		State: recovery.State{
@@ -46,39 +56,40 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 	if err != nil || !log.isReadableWithoutStore() {
 		report.Condition = recovery.ConditionLost
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.retainedLogs = append(h.retainedLogs, retainedLog{id, log, report})
+	return report
 }
 
-// serveRetainedLog answers a survivor that copies the log of a removed replica.
-func (h *Host) serveRetainedLog(e envelope, request logChunk) {
+// serveRetainedLog answers a survivor that copies a retained log.
+func (h *Host) serveRetainedLog(sender keyspace.Replica, e route, request logChunk) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	id := raftlog.GroupID{Shard: e.shard, Replica: e.to}
-	if h.isClosed || request.token != uint64(h.incarnation) || !h.isLogRetainedLocked(id) {
+	index := slices.IndexFunc(h.retainedLogs, func(retained retainedLog) bool { return retained.id == id && retained.report.Token == request.token })
+	if h.isClosed || index < 0 {
 		return
 	}
-	log := raftStorage{Group: h.log.OpenGroup(id)}
+	log := h.retainedLogs[index].log
 	var err error
 	h.loop.Background(func() { request, err = log.readChunk(request) }, func() {
 		if err != nil {
-			h.config.Logger.Warn("cannot read the log of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
+			h.config.Logger.Warn("cannot read a retained log", "shard", id.Shard, "replica", id.Replica, "error", err)
 		} else if len(request.entries) > 0 {
-			h.send(e.getSender(), appendLogChunk(newMessage(kindLogChunk, e.reverse(), 0), request))
+			h.send(sender, appendLogChunk(newMessage(kindLogChunk, e.reverse(), 0), request))
 		}
 	})
 }
 
 func (h *Host) isLogRetainedLocked(id raftlog.GroupID) bool {
-	return slices.ContainsFunc(h.retainedLogs, func(retained retainedLog) bool { return retained.id == id })
+	return slices.ContainsFunc(h.retainedLogs, func(retained retainedLog) bool { return retained.id == id && retained.owner == nil })
 }
 
 func (h *Host) listRetainedShards() (shards []keyspace.ShardID) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for _, retained := range h.retainedLogs {
-		shards = append(shards, retained.id.Shard)
+		if retained.owner == nil {
+			shards = append(shards, retained.id.Shard)
+		}
 	}
 	return shards
 }
@@ -86,6 +97,7 @@ func (h *Host) listRetainedShards() (shards []keyspace.ShardID) {
 // superviseRetainedLogs runs on every tick. It asks the members, and then the directory's
 // servers, since every member that the tombstone lists may have left.
 func (h *Host) superviseRetainedLogs() {
+	h.forgetReleasedFragments()
 	shards := h.listRetainedShards()
 	if len(shards) == 0 || !h.startAttempt(&h.supervisor.retention) {
 		return
@@ -109,6 +121,9 @@ func (h *Host) deleteReplicatedLogs(survey *recovery.Survey) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.retainedLogs = slices.DeleteFunc(h.retainedLogs, func(retained retainedLog) bool {
+		if retained.owner != nil {
+			return false
+		}
 		// The replica that is being removed is not in h.tombstones yet.
 		if r := h.replicas[retained.id.Shard]; h.isClosed || r != nil && r.id == retained.id.Replica || !hasCommittedUnder(survey, retained.report.Membership) {
 			return false
