@@ -16,6 +16,9 @@ replica then closed its intact store, and took part in no recovery. A seal witho
   damage reverts to the fragment that continues the checkpoint, or to the checkpoint alone. The entries after the gap become a fragment.
 - Such an *incomplete* replica reports itself as lost, so every safety rule, and release 838b2c3, treats it as before. A second field
   describes its store and log. Only a plan that needs `--accept-loss` compares those, and it takes the newest of all logs.
+- The survivor can copy another replica's fragment, as it copies a retained log. Without that, damage at a different entry of each log lost 24 of 92
+  sampled orders on real processes, although each was intact on two disks. It copies from one source only.
+- A store whose registration was in the lost end, such as a split's child, is registered again as incomplete. The server used to refuse to start.
 - The survivor clears the mark in the write of the forced entry.
 - That seal is a lost end, so the only server refuses to start.
 
@@ -30,4 +33,4 @@ the log at twice its size budget. Beyond that they are dropped; the entries that
 
 **Tests.** `TestAcceptedLossContinuesAfterEveryLogHasLostItsEnd` on real processes, `internal/replica/damaged_log_end_test.go`,
 `internal/raftlog/fragment_test.go` and `TestEmptyNewestSegmentIsALostEnd`. The model's `all_log_ends` cases violate the property "prefix" if no plan
-compares the prefixes, and R1 if an incomplete replica counts as a repaired one.
+compares the prefixes, and R1 if an incomplete replica counts as a repaired one. The model has no fragments: to a plan, one is a truncated log.

@@ -24,4 +24,15 @@ helps: a gateway that survives, or a wait for the third voter at every commit, w
 That proof covers old copies of the whole log. It also covers a zeroed end if `END` is lost too, or if a power loss has set it back by its
 last 250 ms. Closing that interval would put a second fsync in every commit.
 
-**Tests.** `TestTruncatedNewestSegmentIsDamage`. `TestZeroedLogEndIsDamage`. `TestKnownBugOldCopyOfLogIsUndetected` shows the open case.
+**Leads.**
+
+- *A log that is cut within the 250 ms passes for complete.* Not after a process has crashed: `END` is in the page cache before the acknowledgement. After a power
+  loss it does, which `TestKnownBugZeroedLogEndJustBeforeAPowerLossIsUndetected` shows. A serial second fsync in every commit would help only a disk that destroys
+  a synced frame and keeps the `END` that it synced later, on two servers at once. It was not built.
+- *A copy of a running server's directory looks damaged.* It does if `END` is copied after the segments, and rightly: the copy lacks acknowledged entries. On real
+  processes one such server was rebuilt without an operator, and three continued after `--accept-loss`.
+- *A seal is taken for a lost end after a crash during a rotation.* Disproved. A seal is written only after two frames of its successor are synced, and
+  `TestCrashKeepsAcknowledgedPrefix` found no damage in 24,000 crashes at random disk operations.
+
+**Tests.** Of 14 faults that were put into the code of `END` and `ACCEPT_LOSS`, six passed every test; each now fails one, mostly in `internal/raftlog/end_file_test.go`.
+ `TestTruncatedNewestSegmentIsDamage`. `TestZeroedLogEndIsDamage`. `TestKnownBugOldCopyOfLogIsUndetected` shows the open case.

@@ -123,7 +123,9 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 	r.isNew = false
 	var loaded loadedStore
 	var replaceErr error
-	wasDamaged := r.registration.isCorrupt
+	// A second read directly after the survivor's could outlast verificationLifetime, and no recovery would ever finish.
+	// An incomplete log says nothing of the store.
+	needsVerification := r.registration.isCorrupt && !r.log.IsIncomplete() && (replace != nil || r.config.Runtime.Now() >= r.verificationExpiry)
 	r.runInBackground(func() (err error) {
 		r.closeStore()
 		directory := r.host.getStoreDirectory(r.shard, r.id)
@@ -134,7 +136,7 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 			r.store = nil
 			return err
 		}
-		if wasDamaged {
+		if needsVerification {
 			if err := verifyStore(r.store); err != nil {
 				return err
 			}
@@ -142,6 +144,9 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 		loaded, err = loadStore(r.store)
 		return err
 	}, func(err error) {
+		if err == nil && needsVerification {
+			r.verificationExpiry = r.config.Runtime.Now() + verificationLifetime
+		}
 		if err == nil {
 			err = r.finishLoad(loaded)
 		}
