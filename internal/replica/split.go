@@ -139,7 +139,6 @@ func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin r
 		r.requestMembership(leader)
 		return
 	}
-	r.host.postToReplica(child.ID, func(former *replica) { former.yieldToChild(child) })
 	r.host.mutex.Lock()
 	defer r.host.mutex.Unlock()
 	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, rejoin) {

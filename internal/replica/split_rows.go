@@ -7,6 +7,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/storage"
 )
 
 // A split gives no store to a lost replica of its child, which may have acknowledged entries. The parent's rows
@@ -79,12 +80,14 @@ func (r *replica) revertToSplitRows(request recovery.RevertRequest) {
 				finish()
 				return
 			}
-			r.replaceStore(r.installSplitRows, func(err error) {
+			r.replaceStore(func(directory string) error {
+				err := r.installSplitRows(directory)
 				if err != nil {
 					r.logger.Error("cannot revert to the split's rows", "error", err)
+					r.hasSplitRows.Store(!errors.Is(err, storage.ErrCorrupt))
 				}
-				finish()
-			})
+				return err
+			}, func(error) { finish() })
 		})
 	})
 }

@@ -21,7 +21,9 @@ const (
 
 // splitBeforeNode2 leaves node 2 with a store of the child, while its parent hears of no Raft message.
 func splitBeforeNode2(t *testing.T) (*cluster, *testNode) {
-	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c := newCluster(t, clusterOptions{nodeCount: 4, tune: func(config *Config) {
+		config.Engine = storage.NewEngine(storage.Config{FS: config.FS, Logger: config.Logger, IsSynchronous: true, GenerateSalt: config.Runtime.Uint64})
+	}})
 	n := c.nodes[2]
 	c.writeMany(positionCount)
 	c.waitForConvergence()
@@ -37,11 +39,14 @@ func splitBeforeNode2(t *testing.T) (*cluster, *testNode) {
 	return c, n
 }
 
+// corruptManifest spares the segments, which a split shares between stores.
+func (n *testNode) corruptManifest(directory string) {
+	n.Disk().Overwrite(directory+"/MANIFEST", []byte("bad block"), 0)
+}
+
 // corruptChild damages the files of the node's child, which then fails with cause.
 func (n *testNode) corruptChild(cause error) {
-	for _, file := range n.Disk().ListFiles(n.host.getStoreDirectory(lostChild, n.getStatus(lostChild).ReplicaID)) {
-		n.Disk().Overwrite(file, []byte("bad block"), 0)
-	}
+	n.corruptManifest(n.host.getStoreDirectory(lostChild, n.getStatus(lostChild).ReplicaID))
 	n.failMachine(lostChild, cause)
 	n.cluster.waitUntil("the loss of the child", func() bool { return n.getStatus(lostChild).IsCorrupt })
 }
@@ -93,6 +98,36 @@ func TestLostChildContinuesFromTheRowsOfItsSplit(t *testing.T) {
 			c.waitUntil("the deletion of the rows", func() bool { return !n.host.hasSplitRows(lostChild, 3) })
 		})
 	}
+}
+
+func TestDamagedSplitRowsRetireNoStore(t *testing.T) {
+	c, n := splitBeforeNode2(t)
+	n.corruptChild(storage.ErrCorrupt)
+	c.deliverSplit(n)
+	n.corruptManifest(n.host.getSplitRowsDirectory(lostChild, 3))
+	c.eraseFirstNodes()
+	progress, _ := c.tryDeclareLost(true)
+	require.ErrorIs(t, progress.Results[len(progress.Results)-1].Err, recovery.ErrNoSurvivor)
+	retired, err := n.host.config.Engine.ListRetired(n.host.getStoresDirectory())
+	require.NoError(t, err)
+	require.Empty(t, retired)
+}
+
+// Every store of the child is corrupt, and so are the parent's stores that have the split.
+func TestAcceptedLossOfASplitReplacesTheSparesLostChild(t *testing.T) {
+	c, n := splitBeforeNode2(t)
+	for _, member := range c.nodes[:3] {
+		member.corruptChild(storage.ErrCorrupt)
+	}
+	for _, other := range c.nodes[:2] {
+		other.failMachine(firstShard, raftlog.ErrCorrupt)
+	}
+	c.RunFor(time.Second)
+	c.Intercept(nil)
+	progress, err := c.tryDeclareLost(true)
+	require.NoError(t, err, "%+v", progress.Results)
+	c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3})
+	require.Contains(t, n.host.ListRetiredShards(), lostChild)
 }
 
 func TestSplitRowsAreDeletedWithTheLostReplica(t *testing.T) {
