@@ -11,4 +11,4 @@ first call with any timestamp.
 
 **Cost.** None on the order's path.
 
-**Test.** `TestOnlyOldTimestampsNeedTheRestoreMarker` in `internal/gateway`.
+**Test.** `TestOnlyOldTimestampsNeedTheRestoreMarker` and `TestGatewayReadsTheRestoreMarkerBeforeACallNeedsIt` in `internal/gateway`.

@@ -29,3 +29,15 @@ func TestOnlyOldTimestampsNeedTheRestoreMarker(t *testing.T) {
 		require.Equal(t, needsMarker, err != nil, timestamp)
 	}
 }
+
+func TestGatewayReadsTheRestoreMarkerBeforeACallNeedsIt(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(1, 1)
+	guard := &f.gateway.phase
+	// This is what a gateway has after its first query of a cluster that release 71cff9e has opened.
+	guard.openState.Store(&order.ClusterState{Phase: order.PhaseOpen, IsIncomplete: true})
+	waitUntil(t, func() bool {
+		guard.openTS.Store(0)
+		return f.gateway.sendProbe() == nil && guard.openTS.Load() != 0 && !guard.openState.Load().IsIncomplete
+	})
+}
