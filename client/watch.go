@@ -15,6 +15,10 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
+// maxFeedSilence exceeds the 20 s within which a running gateway continues or ends a feed. Behind a load
+// balancer, health checks may reach another gateway than the stream's.
+const maxFeedSilence = 25 * time.Second
+
 // WatchOrders yields the orders that change after request.AfterTs, until ctx ends. Every change up to a
 // response's ResolvedTs has been yielded, so store it with the response's effects and resume from it. An
 // order may come again, but never in an earlier state.
@@ -26,11 +30,12 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
 		resumed := proto.CloneOf(request)
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchOrdersResponse, error), error) {
+			ctx, cancel := context.WithCancel(ctx)
 			stream, err := jorvikv1.NewOrderServiceClient(g.connection).WatchOrders(ctx, resumed)
-			if err != nil {
-				return nil, err
-			}
-			return stream.Recv, nil
+			return func() (*jorvikv1.WatchOrdersResponse, error) {
+				defer time.AfterFunc(maxFeedSilence, cancel).Stop()
+				return stream.Recv()
+			}, err
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
 			resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, response.ResumeToken

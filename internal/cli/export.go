@@ -126,7 +126,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 			messageCount, err = t.writeMessages(io.MultiWriter(destination, bar), t.list(store, cmd.Context(), snapshotTS), flags.outputJSON)
 			return err
 		}
-		if outputPath == "" {
+		if outputPath == "" || outputPath == "-" {
 			err = write(cmd.OutOrStdout())
 		} else {
 			err = writeFileAtomically(outputPath, write)
@@ -137,7 +137,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 		fmt.Fprintf(cmd.ErrOrStderr(), "exported %d %s of snapshot %d\n", messageCount, t.name, snapshotTS)
 		return nil
 	})
-	cmd.Flags().StringVar(&outputPath, "output", "", "write `FILE`, atomically, instead of standard output")
+	cmd.Flags().StringVar(&outputPath, "output", "", "write `FILE`, atomically, instead of standard output, which is also -")
 	cmd.Flags().Uint64Var(&snapshotTS, "snapshot-ts", 0, "export the snapshot at `TIMESTAMP`, which an earlier export printed (default: now)")
 	if t.follow != nil {
 		cmd.Flags().BoolVar(&isFollowing, "follow", false, "keep writing changes until interrupted, and print the cursor to standard error")

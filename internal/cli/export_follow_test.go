@@ -45,6 +45,14 @@ func TestExportResumesFromItsCursor(t *testing.T) {
 	require.Regexp(t, `resolved_ts \d+\n$`, stderr.String())
 }
 
+func TestExportToADashWritesStandardOutput(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	t.Chdir(t.TempDir())
+	require.Contains(t, s.run(0, "export items --output -").stdout, s.expand("@lamp,"))
+	require.NoFileExists(t, "-")
+}
+
 func TestPlacedOrderShowsWhenItExpires(t *testing.T) {
 	s := newShell(t)
 	s.importCatalog()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -72,7 +73,8 @@ func TestConsumerCatchesUpAlthoughItsStreamsEndEarly(t *testing.T) {
 		cancel()
 		if token := request.ResumeToken; token != "" {
 			for _, invalid := range []*jorvikv1.WatchOrdersRequest{{AfterTs: 1, ResumeToken: token}, {PartitionCount: 2, ResumeToken: token}, {ResumeToken: token[:len(token)-4]}} {
-				require.Equal(t, codes.OutOfRange, receiveEnd(callOK(f, f.WatchOrders, invalid)))
+				_, err := callOK(f, f.WatchOrders, invalid).Recv()
+				require.Equal(t, codes.OutOfRange, status.Code(err))
 			}
 		}
 	}

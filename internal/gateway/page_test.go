@@ -98,3 +98,13 @@ func TestLatencyEstimateIsCloseToEqualLatencies(t *testing.T) {
 		require.InEpsilon(t, 1000*latency, counts.estimateQuantile(0.99), 0.5)
 	}
 }
+
+func TestInvalidItemOfARefusedOrderIsNoHotItem(t *testing.T) {
+	recorder := newTrafficRecorder()
+	batch := &orderBatch{orders: newOrders("o", 2)}
+	batch.orders[1].Lines[0].ItemId = ""
+	recorder.recordResults([]placementResult{{batch: batch, err: order.ErrOverloaded}, {batch: batch, index: 1, err: order.ErrOverloaded}})
+	recorder.closeSample(time.Now())
+	require.Len(t, recorder.report.HotItems, 1)
+	require.Equal(t, "lamp", recorder.report.HotItems[0].ItemID)
+}

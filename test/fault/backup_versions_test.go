@@ -88,6 +88,18 @@ func TestBackupMovesWholeToAndFromEachRelease(t *testing.T) {
 	})
 }
 
+func TestCommandsOfEachReleaseCopyACurrentCluster(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _ release, released string) {
+		source := startCluster(t, localcluster.Config{NodeCount: 1})
+		source.storeEveryRowKind(1)
+		path := filepath.Join(t.TempDir(), "released.backup")
+		source.requireExitStatus(0, released, "backup", path)
+		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, IsForRestore: true})
+		target.requireExitStatus(0, released, "restore", path)
+		require.Equal(t, source.describeContents(), target.describeContents())
+	})
+}
+
 func TestFirstReleaseRefusesABackupOfVersion2(t *testing.T) {
 	source := startCluster(t, localcluster.Config{NodeCount: 1})
 	source.storeEveryRowKind(latestVersion)
