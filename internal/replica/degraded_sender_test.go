@@ -24,6 +24,14 @@ func (c *cluster) degradeSnapshotSenders() (getVerdictCount func() int) {
 	var suspect, sender keyspace.Address
 	var firstChunkAt, suspectChunkAt time.Duration
 	verdictCount := 0
+	c.repeat(100*time.Millisecond, func() {
+		if suspect != "" && c.Now()-suspectChunkAt > 5*time.Second {
+			suspect = ""
+			for _, n := range c.nodes {
+				n.host.SetHealthView(health.View{})
+			}
+		}
+	})
 	c.Intercept(func(message simenv.Message) bool {
 		if getKind(message) != kindChunk {
 			return true
@@ -33,7 +41,7 @@ func (c *cluster) degradeSnapshotSenders() (getVerdictCount func() int) {
 		}
 		if sender == suspect {
 			suspectChunkAt = c.Now()
-		} else if c.Now()-firstChunkAt > 700*time.Millisecond && (suspect == "" || c.Now()-suspectChunkAt > 5*time.Second) {
+		} else if suspect == "" && c.Now()-firstChunkAt > 700*time.Millisecond {
 			suspect, suspectChunkAt = sender, c.Now()
 			verdictCount++
 			c.After(0, func() { setDegraded(suspect, c.nodes) })
@@ -49,17 +57,20 @@ func TestSnapshotThatDegradesEachSenderFinishes(t *testing.T) {
 			t.Run(fmt.Sprintf("voters=%d,load=%t", voterCount, hasLoad), func(t *testing.T) {
 				c := newCluster(t, clusterOptions{nodeCount: 4, tune: func(config *Config) {
 					useSmallLimits(config)
-					config.SnapshotBytesPerSecond, config.Log.SizeBudget = 600, 64<<20
+					config.SnapshotBytesPerSecond, config.Log.SizeBudget = 100, 64<<20
 				}})
 				c.writeMany(600)
 				if voterCount == 2 {
 					c.changeMember(Remove, c.nodes[2])
 				}
 				if hasLoad {
-					c.startLoad(100*time.Millisecond, 0)
+					c.startLoad(150*time.Millisecond, 0)
 				}
 				getVerdictCount := c.degradeSnapshotSenders()
 				c.changeMember(AddLearner, c.nodes[3])
+				c.RunFor(time.Minute)
+				require.Zero(t, c.nodes[3].getStatus(firstShard).AppliedIndex, "the snapshot must take over a minute")
+				c.RunFor(2 * time.Minute)
 				c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, c.nodes[3]).IsCaughtUp })
 				require.Equal(t, 2, getVerdictCount(), "the first sender must be replaced, and the second must outlast its verdict")
 			})
