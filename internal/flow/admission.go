@@ -30,6 +30,8 @@ type Transaction interface {
 	FindClosedWindow(Priority) *Window
 	// IsSheddable allows a refusal as soon as a needed Window is in an outage.
 	IsSheddable() bool
+	// HasFailed reports that only its rejection remains to be recorded, so that it needs fewer windows.
+	HasFailed() bool
 	Start()
 	// Refuse gets the state of the Window that caused the refusal.
 	Refuse(State)
@@ -135,7 +137,7 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 			continue
 		}
 		// A suspect window may stand for a missing route, which only a new search finds.
-		if state != StateOpen && !q.window.isSuspect {
+		if state != StateOpen && !q.window.isSuspect && !first.HasFailed() {
 			return
 		}
 		next := findQueue(now, first.Transaction, q.priority)

@@ -65,6 +65,8 @@ func (r *request) FindClosedWindow(priority Priority) *Window {
 
 func (*request) IsSheddable() bool { return false }
 
+func (*request) HasFailed() bool { return false }
+
 func (r *request) Start() {
 	r.window.Acquire()
 	r.startedCount++

@@ -11,11 +11,14 @@ const (
 	maxLockTimeout = flow.SweepAge
 
 	// The timeout is lifetimeFactor times the 99th percentile of the healthy lock
-	// lifetimes in the last one or two windows.
+	// lifetimes in the last one or two windows that had any.
 	lifetimeFactor     = 2
 	lifetimeWindow     = 500 * time.Millisecond
 	lifetimeResolution = 4 * time.Millisecond
 	lifetimeBuckets    = maxLockTimeout / lifetimeFactor / lifetimeResolution
+	// lifetimeMemory keeps the timeout through a time without samples, such as the wait for an
+	// orphaned lock. The minimum would roll back the live attempts that follow it.
+	lifetimeMemory = 2 * maxLockTimeout
 )
 
 // lockTimeout adapts the age at which a blocking lock is settled.
@@ -34,7 +37,9 @@ func getMinimumTimeout(retryCount uint8) time.Duration {
 }
 
 func (t *lockTimeout) add(lifetime, now time.Duration) {
-	t.advanceWindow(now)
+	if t.advanceWindow(now); t.total == 0 {
+		t.windowStart = now
+	}
 	t.counts[min(lifetime/lifetimeResolution, lifetimeBuckets-1)]++
 	t.total++
 }
@@ -46,10 +51,10 @@ func (t *lockTimeout) get(now time.Duration) time.Duration {
 
 func (t *lockTimeout) advanceWindow(now time.Duration) {
 	switch elapsed := now - t.windowStart; {
-	case elapsed >= 2*lifetimeWindow:
+	case elapsed >= lifetimeMemory:
 		*t = lockTimeout{windowStart: now}
-	case elapsed >= lifetimeWindow:
-		*t = lockTimeout{windowStart: now, previous: t.computeCurrent()}
+	case elapsed >= lifetimeWindow && t.total > 0:
+		*t = lockTimeout{windowStart: t.windowStart + lifetimeWindow, previous: t.computeCurrent()}
 	}
 }
 

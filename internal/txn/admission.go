@@ -120,8 +120,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 		}
 	}
 	t.keyWindow = nil
+	hasFailed := t.HasFailed()
 	for i, position := range t.positions {
-		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && !hasFailed {
 			t.keyWindow = window
 			examineWindow(window)
 		}
@@ -135,6 +136,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 
 // IsSheddable implements flow.Transaction.
 func (t *transaction) IsSheddable() bool { return t.Class == ClassBatched }
+
+// HasFailed implements flow.Transaction.
+func (t *transaction) HasFailed() bool { return t.findSharedFailure() != noKey }
 
 // Start implements flow.Transaction.
 func (t *transaction) Start() {

@@ -90,6 +90,8 @@ type attempt struct {
 	// firstKey, unless noKey, is prewritten alone, so that the attempt may wait for
 	// it without holding up an older transaction.
 	firstKey int
+	// No prewrite was sent before startedAt, and no unanswered check before checkedAt.
+	startedAt, checkedAt time.Duration
 	// missingLocks counts the keys whose prewrite has not been acknowledged.
 	missingLocks int
 	// missingChecks counts the unanswered checks.
@@ -108,7 +110,7 @@ func (t *transaction) start() {
 	if t.LocksPrimaryFirst {
 		a.firstKey = 0
 	}
-	if !a.checkExhaustedKey() {
+	if !a.applySharedFailure() && !a.checkExhaustedKey() {
 		a.takeStartTS()
 	}
 }
@@ -138,7 +140,7 @@ func (a *attempt) takeStartTS() {
 }
 
 func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
-	a.startTS = startTS
+	a.startTS, a.startedAt = startTS, a.worker.now
 	a.releaseReservations()
 	if a.priority == 0 {
 		a.priority = startTS
@@ -181,6 +183,9 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 		a.retry(index)
 	case kv.StatusConflict, kv.StatusRolledBack, kv.StatusCommitted:
 		a.retry(a.firstKey)
+	case kv.StatusOutOfBounds:
+		a.worker.failures.add(&a.Mutations[index], a.startedAt)
+		fallthrough
 	default:
 		a.handleFailedCondition(index, reply)
 	}

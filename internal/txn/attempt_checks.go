@@ -43,6 +43,9 @@ func (a *attempt) checkOtherKeys() bool {
 }
 
 func (a *attempt) sendCheck(index int) {
+	if a.missingChecks == 0 {
+		a.checkedAt = a.worker.now
+	}
 	a.missingChecks++
 	a.send(kv.OpCheck, index, a.getDeadline())
 }
@@ -62,6 +65,9 @@ func (a *attempt) handleCheck(index int, reply kv.Reply) {
 		}
 	case kv.StatusTimeout:
 		a.abort(Result{Err: a.describeTimeout("check", index)})
+	case kv.StatusOutOfBounds:
+		a.worker.failures.add(&a.Mutations[index], a.checkedAt)
+		fallthrough
 	default:
 		pathCheckFailed.Record()
 		a.handleFailedCondition(index, reply)

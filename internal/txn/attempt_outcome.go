@@ -107,7 +107,7 @@ func (a *attempt) retry(firstKey int) {
 		a.rollBack()
 		next := &attempt{}
 		next.initialize(a.transaction, a.getNextRetryCount(), firstKey)
-		if !next.checkOtherKeys() {
+		if !next.applySharedFailure() && !next.checkOtherKeys() {
 			next.takeStartTS()
 		}
 	}

@@ -38,6 +38,9 @@ func (a *attempt) reviewWait() (hasEnded bool) {
 	if a.state != stateLockingFirst || a.isFinished {
 		return true
 	}
+	if a.applySharedFailure() {
+		return true
+	}
 	a.checkOtherKeys()
 	return false
 }

@@ -29,6 +29,7 @@ type worker struct {
 	// openBatch is nil until a fast attempt joins it.
 	openBatch *batch
 	exhausted exhaustedKeys
+	failures  boundFailures
 
 	starts           flow.RateMeter
 	flushedAt        time.Duration
@@ -36,7 +37,7 @@ type worker struct {
 }
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
-	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}}
+	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}, failures: boundFailures{}}
 	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,

@@ -13,6 +13,7 @@ const (
 	failoverTrace   = "test/sim/TestFailoverRefusesNothingAndItsBacklogYields"
 	batchingTrace   = "test/sim/TestCommandsShareMessagesAndEntriesUnderLoad"
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
+	lateReplyTest   = "internal/txn/TestLateReplyRejectsNoTransactionThatFollowsARestock"
 	inboxTest       = "internal/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
 	scanTest        = "internal/flow/TestScanLimitFollowsTheLatencyOfTransactions"
 )
@@ -50,6 +51,10 @@ var flowRules = []struct {
 	{"restocks do not starve waiters", "internal/txn/TestOverlappingRestocksDoNotStarveContenders", edit{"mvcc/prewrite.go", "r.DefersIncrements &&", "false &&"}},
 	{"restocks pass a stale lock", "internal/shard/TestIncrementWaitsOneSecondBehindAStaleLock", edit{"shard/settlement.go", "l.limitDeferral(queue)", ""}},
 	{"a key's window outlasts a deferral", "test/sim/TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered", edit{"router/windows.go", ", Horizon: flow.KeyHorizon, AnswerWeight: flow.KeyAnswerWeight", ""}},
+	{"the lock timeout outlasts an orphan", "internal/shard/TestLockTimeoutOutlastsTheWaitForAnOrphanedLock", edit{"shard/lock_timeout.go", "2 * maxLockTimeout", "2 * lifetimeWindow"}},
+	{"a failure is shared", "test/sim/TestCartsAreAnsweredWhileReturnedUnitsSellSlowly", edit{"txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
+	{"a prewrite's failure is dated by its send", lateReplyTest, edit{"txn/attempt.go", "&a.Mutations[index], a.startedAt", "&a.Mutations[index], a.worker.now"}},
+	{"a check's failure is dated by its send", lateReplyTest, edit{"txn/attempt_checks.go", "&a.Mutations[index], a.checkedAt", "&a.Mutations[index], a.worker.now"}},
 	{"a wait ends early", contentionTrace, edit{"flow/admission.go", "return timeout / 4", "return timeout"}},
 	{"scans yield", "test/sim/TestBulkReadsYieldToOrders", edit{"flow/scans.go", "s.extraCount /= 2", "s.extraCount++"}},
 	{"scans speed up", scanTest, edit{"flow/scans.go", "s.extraCount+1", "s.extraCount"}},

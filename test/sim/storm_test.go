@@ -65,8 +65,9 @@ func (o *overload) runUnpaidSale(test unpaidSale) (int, time.Duration) {
 
 func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 	for name, test := range map[string]unpaidSale{
-		"carts":    {20, 10, 1000, 100, 2 * time.Millisecond},
-		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
+		"carts":                  {20, 10, 1000, 100, 2 * time.Millisecond},
+		"one item":               {1, 1, 3000, 300, 12 * time.Millisecond},
+		"one item, slow network": {1, 1, 8000, 600, 16 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
@@ -78,12 +79,11 @@ func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 	}
 }
 
-// This test passes while the bug exists: an order is refused if returned units stay contended for seconds.
-func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
+func TestCartsAreAnsweredWhileReturnedUnitsSellSlowly(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
 		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond})
 		require.Less(t, longestDelay, 2*time.Second, "longest delay of an expiry")
-		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
+		require.Zero(t, refusedCount, "refused orders")
 	})
 }
 
