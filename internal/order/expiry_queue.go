@@ -23,9 +23,11 @@ const (
 	// a limit, holds that fall due together would take the capacity that new orders need (journal/expiry.md).
 	tableExpiryRate    = 300_000
 	minShardExpiryRate = 25_000
-	// Each expiryBatchInterval starts a batch, unless maxOpenExpiryBatches are open, as on a saturated cluster.
+	// Each expiryBatchInterval starts a batch, unless the unfinished keys would fill maxOpenExpiryBatches, as on a saturated cluster.
 	expiryBatchInterval  = 10 * time.Millisecond
 	maxOpenExpiryBatches = 8
+	// One unfinished key retains the memory of its batch. maxRetainedExpiryBatches outlasts a deferred increment at the full rate.
+	maxRetainedExpiryBatches = 128
 	// expiryRetryDelay lets other holds pass one whose shard or key is unavailable.
 	expiryRetryDelay = 500 << keyspace.LogicalBits
 )
@@ -44,53 +46,75 @@ type expiryQueue struct {
 	// slots is sorted by dueAt.
 	slots       []*expirySlot
 	queuedBytes int
-	// openKeyCount counts the keys of the open batches.
-	openKeyCount int
-	nextBatchAt  time.Duration
-	isTimerSet   bool
+	// The holds of an unavailable shard accumulate in retries, so those have their own limits.
+	firstTries, retries expiryUsage
+	nextBatchAt         time.Duration
+	isTimerSet          bool
+}
+
+// expiryUsage counts the keys of open batches.
+type expiryUsage struct {
+	// openKeyCount excludes those whose transaction has finished.
+	openKeyCount     atomic.Int64
+	retainedKeyCount int
+}
+
+func (u *expiryUsage) hasRoom(batchSize int) bool {
+	return int(u.openKeyCount.Load()) < maxOpenExpiryBatches*batchSize && u.retainedKeyCount < maxRetainedExpiryBatches*batchSize
 }
 
 // expirySlot stays queued until all its keys are finished, and so holds back the cursor.
 type expirySlot struct {
 	dueAt, minExpiry keyspace.Timestamp
+	usage            *expiryUsage
 	// keys have length prefixes.
 	keys           []byte
 	openBatchCount int
 }
 
 // enqueue adds an order whose expiry is at least minExpiry, to be tried at dueAt or just after.
-func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp) {
+func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, usage *expiryUsage) {
 	dueAt += expirySlotSpan - dueAt%expirySlotSpan
-	index, isFound := slices.BinarySearchFunc(q.slots, dueAt, func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) })
-	if !isFound {
-		q.slots = slices.Insert(q.slots, index, &expirySlot{dueAt: dueAt, minExpiry: minExpiry})
+	index, _ := slices.BinarySearchFunc(q.slots, dueAt, func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) })
+	if index < len(q.slots) && q.slots[index].dueAt == dueAt && q.slots[index].usage != usage {
+		index++
+	}
+	if index == len(q.slots) || q.slots[index].dueAt != dueAt {
+		q.slots = slices.Insert(q.slots, index, &expirySlot{dueAt: dueAt, minExpiry: minExpiry, usage: usage})
 	}
 	slot := q.slots[index]
 	slot.keys, slot.minExpiry = wire.AppendBytes(slot.keys, key), min(slot.minExpiry, minExpiry)
 	q.queuedBytes += len(key)
 }
 
-// expireDueOrders starts the batches that the rate allows, and repeats itself while a key is due.
+// expireDueOrders starts the batches that the rate allows, and repeats itself while a key is due before the next tick.
 func (e *shardExpiry) expireDueOrders() {
+	if e.isStopped {
+		return
+	}
+	// Timers fire late, so one interval may be made up for.
+	e.nextBatchAt = max(e.nextBatchAt, e.Runtime.Now()-expiryBatchInterval)
+	e.startDueBatches(&e.firstTries)
+	e.startDueBatches(&e.retries)
+	index := slices.IndexFunc(e.slots, func(slot *expirySlot) bool { return len(slot.keys) > 0 })
+	if !e.isTimerSet && index >= 0 && e.slots[index].dueAt <= e.estimateTimestamp(maxEstimatedTime) {
+		e.isTimerSet = true
+		e.loop.After(expiryBatchInterval, func() {
+			e.isTimerSet = false
+			e.expireDueOrders()
+		})
+	}
+}
+
+func (e *shardExpiry) startDueBatches(usage *expiryUsage) {
 	share := float64(e.keys.End-e.keys.Start) / float64(TableOrder.Range().End-TableOrder.Range().Start)
 	rate, now := max(share*tableExpiryRate, minShardExpiryRate), e.Runtime.Now()
-	batchSize := e.limitScanRows(int(rate * expiryBatchInterval.Seconds()))
-	// Timers fire late, so one interval may be made up for.
-	e.nextBatchAt = max(e.nextBatchAt, now-expiryBatchInterval)
-	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= e.now && !e.isStopped; {
-		switch slot := e.slots[index]; {
-		case len(slot.keys) == 0:
+	batchSize, dueBy := e.limitScanRows(int(rate*expiryBatchInterval.Seconds())), e.estimateTimestamp(now-e.tickedAt)
+	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= dueBy && e.nextBatchAt <= now && usage.hasRoom(batchSize); {
+		if slot := e.slots[index]; len(slot.keys) == 0 || slot.usage != usage {
 			index++
-		case e.nextBatchAt <= now && e.openKeyCount < maxOpenExpiryBatches*batchSize:
+		} else {
 			e.nextBatchAt += time.Duration(float64(e.startBatch(slot, batchSize)) / rate * float64(time.Second))
-		case !e.isTimerSet:
-			e.isTimerSet = true
-			e.loop.After(expiryBatchInterval, func() {
-				e.isTimerSet = false
-				e.expireDueOrders()
-			})
-		default:
-			return
 		}
 	}
 }
@@ -107,9 +131,9 @@ type expiryBatch struct {
 
 // orderExpiry is the txn.Handler of one order.
 type orderExpiry struct {
-	batch      *expiryBatch
-	expiry     keyspace.Timestamp
-	needsRetry bool
+	batch  *expiryBatch
+	key    []byte
+	expiry keyspace.Timestamp
 }
 
 // startBatch returns the number of keys that it has taken from slot.
@@ -121,20 +145,22 @@ func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
 	}
 	slot.keys = reader.Rest()
 	slot.openBatchCount++
-	e.openKeyCount += len(b.keys)
+	slot.usage.openKeyCount.Add(int64(len(b.keys)))
+	slot.usage.retainedKeyCount += len(b.keys)
 	b.expiries = make([]orderExpiry, len(b.keys))
-	e.Coordinator.Read(e.now, b.keys, postResult(e, b.submitExpiries))
+	e.Coordinator.Read(0, b.keys, postResult(e, b.submitExpiries))
 	return len(b.keys)
 }
 
-// submitExpiries takes a read at or after each order's expiry. The commit_ts of a classic transaction is later still,
-// and its condition fails if a capture or a cancellation has replaced the record.
+// submitExpiries expires the orders that are due at the read's snapshot. The commit_ts of a classic transaction is later
+// still, and its condition fails if a capture or a cancellation has replaced the record.
 func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 	transactions := make([]txn.Transaction, 0, len(b.keys))
 	var keys arena
-	for index := range b.expiries {
+	for index, key := range b.keys {
 		handler := &b.expiries[index]
-		if handler.batch, handler.needsRetry = b, read.Err != nil; read.Err != nil {
+		if handler.batch, handler.key = b, key; read.Err != nil {
+			handler.enqueueRetry()
 			continue
 		}
 		row := read.Rows[index]
@@ -143,12 +169,15 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 			continue
 		}
 		order, err := decodeOrderRow(row)
-		if handler.expiry, handler.needsRetry = expiry, true; err != nil {
+		if handler.expiry = expiry; err != nil {
 			b.logger.Error("cannot expire a hold", "error", err)
 		} else if expiry <= read.SnapshotTS {
-			transactions = append(transactions, txn.Transaction{Mutations: buildTransition(&keys, order, row, stateExpired), Class: txn.ClassBulk, Handler: handler})
+			transactions = append(transactions, txn.Transaction{Mutations: buildTransition(&keys, order, row, stateExpired), Class: txn.ClassBackground, Handler: handler})
+			continue
 		}
+		handler.enqueueRetry()
 	}
+	b.slot.usage.openKeyCount.Add(int64(len(transactions) - len(b.keys)))
 	if b.openCount.Store(int64(len(transactions))); len(transactions) == 0 {
 		b.finish()
 	}
@@ -157,25 +186,28 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 
 func (*orderExpiry) BuildFence(int, kv.Status) []byte { return nil }
 
-// Finish leaves any result but a commit to another read.
+// Finish leaves any result but a commit to another read. The retry is queued before the batch releases the cursor.
 func (o *orderExpiry) Finish(result txn.Result) {
+	b := o.batch
 	if result.Status == kv.StatusCommitted {
-		o.needsRetry = false
 		expiryDelay.Observe(result.CommitTS.Time().Sub(o.expiry.Time()).Seconds())
+	} else {
+		b.loop.Post(o.enqueueRetry)
 	}
-	if b := o.batch; b.openCount.Add(-1) == 0 {
+	b.slot.usage.openKeyCount.Add(-1)
+	if b.openCount.Add(-1) == 0 {
 		b.loop.Post(b.finish)
 	}
 }
 
+func (o *orderExpiry) enqueueRetry() {
+	pathExpiryRetried.Record()
+	b := o.batch
+	b.enqueue(o.key, b.slot.minExpiry, b.now+expiryRetryDelay, &b.retries)
+}
+
 func (b *expiryBatch) finish() {
-	for index, key := range b.keys {
-		if b.expiries[index].needsRetry {
-			pathExpiryRetried.Record()
-			b.enqueue(key, b.slot.minExpiry, b.now+expiryRetryDelay)
-		}
-	}
-	b.openKeyCount -= len(b.keys)
+	b.slot.usage.retainedKeyCount -= len(b.keys)
 	if b.slot.openBatchCount--; b.slot.openBatchCount == 0 && len(b.slot.keys) == 0 {
 		b.slots = slices.DeleteFunc(b.slots, func(slot *expirySlot) bool { return slot == b.slot })
 	}

@@ -16,6 +16,8 @@ import (
 
 const (
 	expiryTickInterval = 200 * time.Millisecond
+	// maxEstimatedTime covers the time until the next tick has its snapshot.
+	maxEstimatedTime = 2 * expiryTickInterval
 	// expiryCursorInterval bounds the expiries that a new leader reads again.
 	expiryCursorInterval = 5 * time.Second
 	// A load begins its lead before the horizon, and moves the horizon on by as much. It reads
@@ -38,8 +40,9 @@ type shardExpiry struct {
 	*expirer
 	keys      keyspace.Range
 	isStopped bool
-	// now is the latest fresh snapshot.
-	now keyspace.Timestamp
+	// now is the latest fresh snapshot, which arrived at tickedAt.
+	now      keyspace.Timestamp
+	tickedAt time.Duration
 
 	// Every held order that was placed by followedTS and falls due by loadedHorizon is queued.
 	followedTS, loadedHorizon keyspace.Timestamp
@@ -96,7 +99,7 @@ func (e *shardExpiry) tick() {
 		if fresh.Err != nil {
 			return
 		}
-		if e.now = fresh.SnapshotTS; e.follow.start == nil {
+		if e.now, e.tickedAt = fresh.SnapshotTS, e.Runtime.Now(); e.follow.start == nil {
 			e.moveHorizon()
 			e.startFollowing()
 		}
@@ -105,6 +108,11 @@ func (e *shardExpiry) tick() {
 		e.expireDueOrders()
 		e.sendCursor()
 	}))
+}
+
+// estimateTimestamp returns what the oracle issues at elapsed after the last tick. It only decides when an order is read.
+func (e *shardExpiry) estimateTimestamp(elapsed time.Duration) keyspace.Timestamp {
+	return e.now + keyspace.Timestamp(min(elapsed, maxEstimatedTime).Milliseconds())<<keyspace.LogicalBits
 }
 
 // moveHorizon runs between two passes of follow, each of which must use one horizon.
@@ -153,7 +161,7 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		for _, row := range page.Rows {
 			expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
 			if expiry <= e.horizon { // It may have been lowered since the request.
-				e.enqueue(row.Key, expiry, max(expiry, e.now))
+				e.enqueue(row.Key, expiry, max(expiry, e.now), &e.firstTries)
 			}
 		}
 		e.lowerHorizon()
@@ -184,7 +192,7 @@ func (e *shardExpiry) lowerHorizon() {
 			e.queuedBytes -= len(keys.Bytes())
 		}
 		e.slots = slices.Delete(e.slots, len(e.slots)-1, len(e.slots))
-		e.horizon, e.nextExpiry = last.minExpiry-1, min(e.nextExpiry, last.minExpiry)
+		e.horizon, e.nextExpiry = min(e.horizon, last.minExpiry-1), min(e.nextExpiry, last.minExpiry)
 		for _, bound := range []*keyspace.Timestamp{&e.loadedHorizon, &e.load.filter.ExpiresBy, &e.follow.filter.ExpiresBy} {
 			*bound = min(*bound, e.horizon)
 		}

@@ -61,7 +61,7 @@ func (w *worker) runInboxTurn() {
 func (w *worker) submit(transactions []transaction) {
 	for i := range transactions {
 		t, priority := &transactions[i], flow.PriorityHigh
-		if t.Class == ClassBulk {
+		if t.Class.isBulk() {
 			priority = flow.PriorityLow
 		}
 		t.worker, t.submittedAt = w, w.now
@@ -135,7 +135,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 }
 
 // IsSheddable implements flow.Transaction.
-func (t *transaction) IsSheddable() bool { return t.Class == ClassBatched }
+func (t *transaction) IsSheddable() bool {
+	return t.Class == ClassBatched || t.Class == ClassBackground
+}
 
 // HasFailed implements flow.Transaction.
 func (t *transaction) HasFailed() bool { return t.findSharedFailure() != noKey }
@@ -190,7 +192,7 @@ func (t *transaction) getWaitDeadline() time.Duration {
 func (w *worker) recordFinish(t *transaction, isAnswered bool) {
 	w.activeCount--
 	t.releaseReservations()
-	if t.Class != ClassBulk {
+	if !t.Class.isBulk() {
 		w.scans.RecordTransaction(w.now, w.now-t.submittedAt)
 	}
 	if t.keyWindow != nil {

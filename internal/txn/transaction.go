@@ -47,7 +47,11 @@ const (
 	ClassBulk
 	// ClassBatched is ClassInteractive, but does not queue for a shard that has been down for longer than a failover.
 	ClassBatched
+	// ClassBackground is ClassBulk, but is refused like ClassBatched.
+	ClassBackground
 )
+
+func (c Class) isBulk() bool { return c == ClassBulk || c == ClassBackground }
 
 // Handler receives a transaction's callbacks on a coordinator loop. They must
 // not block.

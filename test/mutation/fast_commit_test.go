@@ -34,7 +34,7 @@ const (
 var fastCommitRules = []weakenedRule{
 	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"order/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
 	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"order/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == stateCaptured,\n"}}},
-	{"S16 an expiry is fast", onlyPlacementsTest, []edit{{"order/expiry_queue.go", "Class: txn.ClassBulk", "MayCommitFast: true"}}},
+	{"S16 an expiry is fast", onlyPlacementsTest, []edit{{"order/expiry_queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
 
 	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
 	{"S17 an order joins a batch that was sent", arrivalTest, []edit{

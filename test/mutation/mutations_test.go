@@ -131,7 +131,7 @@ var mutations = []mutation{
 		{"order/expiry_queue.go", "expiry <= read.SnapshotTS", "true"},
 	}},
 	{"expiry without a condition", []edit{
-		{"order/expiry_queue.go", "Class: txn.ClassBulk, Handler: handler})", "Class: txn.ClassBulk, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
+		{"order/expiry_queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
 	}},
 	{"expiry cursor passes queued orders", []edit{
 		{"order/expiry_scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
