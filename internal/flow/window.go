@@ -23,9 +23,11 @@ const (
 	// KeyFloor counts the waiters of one key, and the transactions that follow them.
 	KeyFloor = 64
 	// KeyHorizon outlasts the pause between the bursts in which a sold-out key answers its waiters.
-	KeyHorizon = time.Second
-	// KeyAnswerWeight lets the window of a key reach its demand within a few such bursts.
-	KeyAnswerWeight = 2
+	// That is two deferrals of its increments if the first ends before the key has sold out.
+	KeyHorizon = 2 * time.Second
+	// KeyRejectionBonus lets the window of a key reach its demand within a few such bursts.
+	// A key that only grants, one waiter at a time, keeps a short queue.
+	KeyRejectionBonus = 3
 
 	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
 	// call weighs as much as it has keys. More would hold memory that calls of other shards need.
@@ -66,8 +68,6 @@ const (
 // many loops share it. While answers are faster, the limit doubles per round trip.
 type Window struct {
 	Floor int
-	// AnswerWeight, unless zero, is the number of units that each answer adds to the limit.
-	AnswerWeight int
 	// Horizon, unless zero, replaces the constant.
 	Horizon      time.Duration
 	isSuspect    bool
@@ -90,10 +90,16 @@ func (w *Window) Acquire() { w.openCount++ }
 func (w *Window) Release(now time.Duration, isAnswered bool) {
 	limit := w.getLimit(now)
 	if isAnswered {
-		w.answeredCount += cmp.Or(w.AnswerWeight, 1)
+		w.answeredCount++
 	}
 	w.openCount--
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
+}
+
+// RaiseLimit has the effect of count further answers.
+func (w *Window) RaiseLimit(now time.Duration, count int) {
+	w.getLimit(now) // The decay so far must not apply to count.
+	w.answeredCount += count
 }
 
 // RecordLatency takes the latency of an answer that waited for no lock. The floors

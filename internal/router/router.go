@@ -149,6 +149,9 @@ func (r *Router) finish(finished *request, reply kv.Reply) {
 	if finished.isSampled {
 		prewriteDuration.Observe((r.now - finished.sentAt).Seconds())
 	}
+	if finished.isWaiting && reply.Status == kv.StatusOutOfBounds {
+		finished.window.RaiseLimit(r.now, flow.KeyRejectionBonus)
+	}
 	r.remove(finished, reply.Status != kv.StatusTimeout)
 	handler.HandleReply(tag, reply)
 }

@@ -59,7 +59,7 @@ func (r *Router) handleWaitNotice(waiter *request) {
 	waiter.handler.FillCommand(int(waiter.tag), command)
 	key := r.contendedKeys[string(command.Key)]
 	if key == nil {
-		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon, AnswerWeight: flow.KeyAnswerWeight}}
+		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
 		r.contendedKeys[string(command.Key)] = key
 	}
 	key.noticedAt = r.now

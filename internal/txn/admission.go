@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/coverage"
 	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 var (
@@ -111,7 +112,8 @@ func (w *worker) admitQueued() {
 }
 
 // FindClosedWindow implements flow.Transaction. It prefers an overloaded window, or the
-// transaction would queue at another one only to be refused afterwards.
+// transaction would queue at another one only to be refused afterwards. Increments and changes
+// of a gate end the waits of a key's orders, so they do not queue behind those.
 func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Window) {
 	w := t.worker
 	examineWindow := func(window *flow.Window) {
@@ -122,7 +124,7 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 	t.keyWindow = nil
 	hasFailed := t.HasFailed()
 	for i, position := range t.positions {
-		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && !hasFailed {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && t.Mutations[i].Kind != kv.SetGate && !hasFailed {
 			t.keyWindow = window
 			examineWindow(window)
 		}

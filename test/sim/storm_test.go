@@ -116,3 +116,13 @@ func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseDoesNotQueueBehindTheOrdersOfItsItem(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		o.holdLastUnit()
+		o.startStream(lastUnit, 10_000, 2*time.Second)
+		o.RunFor(3 * time.Second / 2)
+		o.After(time.Second/4, func() { o.Intercept(nil) })
+		callService(o, (*order.Service).SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"last unit"}, Paused: true})
+	})
+}
