@@ -38,6 +38,7 @@ var (
 type harness struct {
 	*simenv.Simulator
 	t            *testing.T
+	host         *simenv.Host
 	loop         loop.Loop
 	service      *shard.Service
 	keys         keyspace.Range
@@ -76,7 +77,8 @@ func newHarness(t *testing.T, stock int64) *harness {
 	const maxDelay = 10 * time.Microsecond
 	config := simenv.Config{MaxTaskDelay: maxDelay, MaxBackgroundDelay: maxDelay, Network: simenv.NetworkConditions{MaxDelay: maxDelay}}
 	h := &harness{Simulator: simenv.New(1, config), t: t, keys: table.Range(), replies: map[kv.RequestID]kv.Reply{}}
-	process := h.AddHost("server").Start()
+	h.host = h.AddHost("server")
+	process := h.host.Start()
 	h.loop = process.NewLoop("shard")
 	h.Intercept(h.recordReplies)
 	store, err := storage.NewMemoryEngine(process.FS()).Open("/store", storage.Owner{})

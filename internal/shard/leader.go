@@ -57,7 +57,7 @@ func newLeader(m *machine) *leader {
 	_, l.term = m.group.Leader()
 	l.inherited = findInheritedEntry(m.group, l.term)
 	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
-	l.unpushedCounts = map[keyspace.Timestamp]int{}
+	l.unpushedCounts, l.runningRows = map[keyspace.Timestamp]int{}, map[rowID]runningRow{}
 	l.appliedLockSequence = l.evaluator.LockSequence()
 	l.scheduleTimers()
 	l.requestStartFloor()

@@ -21,6 +21,24 @@ const (
 type readQueue struct {
 	queuedReads     []read
 	runningKeyCount int
+	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
+	runningRows map[rowID]runningRow
+}
+
+type rowID struct {
+	key        string
+	snapshotTS keyspace.Timestamp
+}
+
+// runningRow is one row of a background task, whose receivers may still grow.
+type runningRow struct {
+	receivers *[]rowReceiver
+	index     int
+}
+
+type rowReceiver struct {
+	read     *read
+	rowIndex int
 }
 
 // executeReads takes over reads. The router repeats those that find the queue full.
@@ -56,53 +74,59 @@ func (l *leader) startQueuedReads() {
 }
 
 func (l *leader) executeKeyReads(reads []read) {
-	// A counter at an old snapshot costs all its later commits, so equal reads share one row.
-	type rowID struct {
-		key        string
-		snapshotTS keyspace.Timestamp
-	}
 	keys, snapshots := make([][]byte, 0, len(reads)), make([]keyspace.Timestamp, 0, len(reads))
-	rowIndexes, indexByID := make([]int, len(reads)), make(map[rowID]int, len(reads))
+	receivers := make([]rowReceiver, 0, len(reads))
 	for i := range reads {
 		id := rowID{string(reads[i].Key), reads[i].StartTS}
-		index, isShared := indexByID[id]
-		if !isShared {
-			index, indexByID[id] = len(keys), len(keys)
+		row, isRunning := l.runningRows[id]
+		if !isRunning || len(*row.receivers) >= maxPartKeyCount {
+			row = runningRow{&receivers, len(keys)}
+			l.runningRows[id] = row
 			keys, snapshots = append(keys, reads[i].Key), append(snapshots, id.snapshotTS)
 		}
-		rowIndexes[i] = index
+		*row.receivers = append(*row.receivers, rowReceiver{&reads[i], row.index})
+	}
+	if l.runningKeyCount += len(reads); len(keys) == 0 {
+		return
 	}
 	reader := l.machine.NewReader(keys)
 	var rows []kv.Row
-	l.runRead(len(reads), func() (err error) {
+	l.runRead(func() (err error) {
 		rows, err = reader.Read(snapshots)
 		return err
-	}, func(replies *outbox) {
-		var encoded []byte
-		for i := range reads {
-			encoded = rows[rowIndexes[i]].Append(encoded[:0])
-			l.addReadReply(replies, &reads[i], kv.Reply{Value: encoded})
+	}, func(replies *outbox) (keyCount int) {
+		for i, key := range keys {
+			delete(l.runningRows, rowID{string(key), snapshots[i]})
 		}
+		var encoded []byte
+		for _, receiver := range receivers {
+			encoded = rows[receiver.rowIndex].Append(encoded[:0])
+			l.addReadReply(replies, receiver.read, kv.Reply{Value: encoded})
+		}
+		return len(receivers)
 	})
 }
 
 func (l *leader) executeScan(r *read) {
 	scanner := l.machine.NewScanner()
 	var reply kv.Reply
-	l.runRead(scanKeyCount, func() error {
+	l.runningKeyCount += scanKeyCount
+	l.runRead(func() error {
 		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
 		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
 		return err
-	}, func(replies *outbox) { l.addReadReply(replies, r, reply) })
+	}, func(replies *outbox) (keyCount int) {
+		l.addReadReply(replies, r, reply)
+		return scanKeyCount
+	})
 }
 
-func (l *leader) runRead(keyCount int, work func() error, addReplies func(*outbox)) {
-	l.runningKeyCount += keyCount
+// runRead subtracts the result of addReplies from runningKeyCount.
+func (l *leader) runRead(work func() error, addReplies func(*outbox) (keyCount int)) {
 	l.readInBackground(work, func() {
 		var replies outbox
-		addReplies(&replies)
+		l.runningKeyCount -= addReplies(&replies)
 		replies.send(l)
-		l.runningKeyCount -= keyCount
 		l.startQueuedReads()
 	})
 }

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,29 @@ func TestEqualCommandsReadTheirRowOnce(t *testing.T) {
 		}
 		require.Equal(t, 1, h.visitedCellCount, "operation %d", command.Op)
 	}
+}
+
+func TestReadSharesTheRowOfAnEqualReadThatIsRunning(t *testing.T) {
+	h := newHarness(t, 100)
+	h.send(newDecrement(10, 1), newCommit(stockKey, 10, 11))
+	h.RunFor(deferralTime)
+	h.writeCheckpoint()
+	h.host.StallDisk(time.Second)
+	var earlierIDs []kv.RequestID
+	for range 100 {
+		earlierIDs = append(earlierIDs, h.send(newStockRead(5)))
+	}
+	laterID := h.send(newStockRead(12))
+	h.RunFor(time.Second)
+	for _, id := range earlierIDs {
+		h.requireStock(100, id)
+	}
+	h.requireStock(99, laterID)
+	sharedCellCount := h.visitedCellCount
+	h.visitedCellCount = 0
+	h.requireStock(100, h.send(newStockRead(5)))
+	h.requireStock(99, h.send(newStockRead(12)))
+	require.Equal(t, h.visitedCellCount, sharedCellCount, "cells that were read for the two snapshots")
 }
 
 func TestReadThatIsNoLongerRepeatedIsDropped(t *testing.T) {

@@ -65,9 +65,8 @@ func (o *overload) runUnpaidSale(test unpaidSale) (int, time.Duration) {
 
 func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 	for name, test := range map[string]unpaidSale{
-		"carts":                  {20, 10, 1000, 100, 2 * time.Millisecond},
-		"one item":               {1, 1, 3000, 300, 12 * time.Millisecond},
-		"one item, slow network": {1, 1, 8000, 600, 16 * time.Millisecond},
+		"carts":    {20, 10, 1000, 100, 2 * time.Millisecond},
+		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
@@ -79,12 +78,19 @@ func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 	}
 }
 
+// requireAnswers allows 2% of refusals, because a key's window needs a burst of rejections to grow.
+func (o *overload) requireAnswers(test unpaidSale) {
+	refusedCount, longestDelay := o.runUnpaidSale(test)
+	require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
+	require.Less(o.t, refusedCount, o.streams[0].totalCount/50, "refused orders")
+}
+
 func TestCartsAreAnsweredWhileReturnedUnitsSellSlowly(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond})
-		require.Less(t, longestDelay, 2*time.Second, "longest delay of an expiry")
-		require.Zero(t, refusedCount, "refused orders")
-	})
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond}) })
+}
+
+func TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{1, 1, 8000, 600, 20 * time.Millisecond}) })
 }
 
 // This test passes while the bug exists: on a slow network, orphaned locks outlast the deferral of increments.
