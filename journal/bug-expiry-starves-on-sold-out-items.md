@@ -23,10 +23,13 @@ The first two rows were measured with a limit of 500 ms.
 **Rejected.** Granting each increment at its own time limit, on paper: one would always be locked. Granting them in fixed periods
 [failed the opposite bug](bug-orphaned-locks-refuse-sold-out-item.md).
 
-**What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused.
-At 5,000 carts/s and a round trip of 6 ms that was 9% to 26% of the orders. With 10,000 carts/s and 2 ms it was none. With real processes on a machine
-loaded to three times its cores, holds were at most 1.8 s late, but 39% of 10,000 carts/s took over 5 s. A larger key window, more frequent checks
-and a longer lock timeout made no clear difference. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it.
+At 5,000 carts/s and a round trip of 6 ms, 9% to 26% of the orders were still refused. A larger key window, more frequent checks and a longer lock timeout made no
+clear difference. [Sharing each sold-out reply](bug-orphaned-locks-refuse-sold-out-item.md) ended that, because a cart is now rejected when any of its items runs out
+(`TestCartsAreAnsweredWhileReturnedUnitsSellSlowly`).
+
+**What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused: 1% to 10% of
+3,000 simulated carts/s at a round trip of about 18 ms. With real processes on a machine at four times its cores, holds were at most 1.6 s late, but 23% of 10,000 carts/s
+took over 5 s. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it.
 
 **Cost.** A retried decrement on a contended counter examines up to 1,024 locks.
 

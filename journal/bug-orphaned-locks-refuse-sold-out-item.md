@@ -17,14 +17,39 @@ Longer waits made more waiters retry under S9, each with a new limit of 3 s, whi
 **Failed.** Granting the deferred increments at fixed times of the wall clock. With 500 ms, before the other two changes, 65% were refused on a busy machine. With 750 ms
 and those changes it was 10% to 41%, probably because a boundary can fall just after the row has granted them by itself.
 
-**What remains.** The locks must drain within the deferral's second, which takes about two lock timeouts. With real processes, three runs on a machine loaded to
-twice its cores refused nothing. At over three times its cores, 10 of 12 runs refused 43% to 76% of the orders, while five runs without abandoned attempts refused none.
-Halving the lock timeout did not help there. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows this limit with carts.
+**Second round.** An independent check with real processes still had 38% to 65% refused at a round trip of 12 ms, and 43% to 76% on a machine at three
+times its cores. A trace of the row's locks and waiters showed three more causes.
 
-An independent check with the data on tmpfs had no refusal at round trips of 3 and 6 ms, and 38% to 65% at 12 ms (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`).
-A longer deferral is no remedy: at 20 ms, holds already expired 2.1 to 2.4 s late in four of eight simulated sales. Ignoring later increments is [wrong](storms.md).
+| Cause | Fix |
+|---|---|
+| While one orphan held the row, no lock committed. After 1 s without a sample the lock timeout fell to 20 ms, and rolled back every live attempt three times. | The timeout keeps its value for 6 s without samples. |
+| The item is sold out only for a moment in each cycle, and only the orders at its row were rejected then. Those in the gateway's queue, or at another item's row, missed it. | A coordinator shares the reply with every order that it received before it sent the command. That is the reply of a check which those orders could have sent, so the protocol model needs no new step. |
+| A deferral that ends without rejections doubles the pause between two bursts, which the key's window did not outlast. | The window counts 2 s, and a waiter's rejection counts more than a grant. Counting all answers so failed `TestContendedKeySlowsOnlyItsOwnOrders`. |
+
+Refusals in 40,000 simulated orders, for seeds 1 to 4. A round trip is about 1.5 times the longest one-way delay.
+
+| Longest one-way delay | Before | After |
+|---|---|---|
+| One item, 20 ms | 15,028; 21,762; 5,743; 9,765 | 0; 0; 0; 0 (358 in one of four more seeds) |
+| One item, 30 ms | 26,964; 26,155; 14,999; 20,822 | 28,538; 28,555; 9,912 |
+| Carts, 6 ms | 9,979 (seed 1) | 0; 0; 0; 0 |
+
+| Tried without gain | Result |
+|---|---|
+| Extending a deferral to three lock timeouts once all locks of the row are overdue | At 30 ms up to 37% were still refused, and at 20 ms holds expired up to 2.5 s late. |
+| Halving the lock timeout of a row with deferred increments | At 20 ms, two of three seeds refused 37% and 58%. |
+| Making increments overdue at the same times on every row | Carts at 12 ms were refused more often. |
+| An age limit of 1.3 s, because a `start_ts` may be 200 ms old | Fewer refusals in some seeds and more in others, and holds expired 0.3 s later. |
+| No repeated checks of a waiter's other keys | No clear difference with real processes, on a machine at five times its cores. |
+
+**What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
+increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: about 32 round trips.
+If that exceeds the deferral's second, the orders are refused so that holds still expire. At a round trip of 45 ms it takes 1.75 s, and no deferral can keep
+both promises (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`). A saturated machine lengthens the attempts in the same way.
 
 **Cost.** Behind a lock that cannot settle, a restock waits 1 s instead of one lock timeout. More orders wait at the shard instead of being refused.
+For 6 s after slow commits, an orphan on an otherwise idle shard waits for their longer timeout.
 
 **Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.
 `TestIncrementWaitsOneSecondBehindAStaleLock` replaces a test that required the faulty rule.
+`TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork`, `TestLockTimeoutOutlastsTheWaitForAnOrphanedLock` and `internal/txn/shared_failure_test.go` cover the second round.

@@ -99,7 +99,10 @@ func TestOnlyPlacementsMayCommitFast(t *testing.T) {
 			request := newRequest("a", 1)
 			request.HoldTimeoutMs = 1
 			row := kv.Row{Key: appendKey(nil, TableOrder, "a"), Value: appendHeldRecord(nil, request), CommitTS: 1}
-			batch := &expiryBatch{shardExpiry: &shardExpiry{expirer: &expirer{Service: s}}, expiries: make([]orderExpiry, 1)}
+			batch := &expiryBatch{
+				shardExpiry: &shardExpiry{expirer: &expirer{Service: s}}, slot: &expirySlot{usage: new(expiryUsage)},
+				keys: [][]byte{row.Key}, expiries: make([]orderExpiry, 1),
+			}
 			batch.submitExpiries(txn.ReadResult{SnapshotTS: 1 << keyspace.LogicalBits, Rows: []kv.Row{row}})
 		},
 		"restock": func() {

@@ -93,6 +93,14 @@ func TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{1, 1, 8000, 600, 20 * time.Millisecond}) })
 }
 
+// This test passes while the bug exists: on a slow network, carts keep returned units contended for seconds.
+func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		refusedCount, _ := o.runUnpaidSale(unpaidSale{20, 10, 3000, 300, 20 * time.Millisecond})
+		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
+	})
+}
+
 // This test passes while the bug exists: on a slow network, orphaned locks outlast the deferral of increments.
 func TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {

@@ -1,0 +1,16 @@
+# An expiry that waited delayed the holds of other items
+
+**Found by** a review of the expiry queue, and reproduced in the simulation.
+
+**Symptom.** With one stock shard down, holds that avoided it expired 3.3 s late, although only 1% of the holds needed it. With 90% it was 3.4 s after a sale of 7 s.
+
+**Causes.** A batch counted all its keys as open until its slowest transaction ended. An expiry queued 2 s for a shard that was known to be down,
+and its retries used the same limit as new holds. A due hold also waited up to 200 ms for the next tick's timestamp.
+
+**Fix.** Each transaction releases its own key. An expiry is refused after 200 ms once its shard is in an outage. Retries have their own limit, and yield to first tries.
+The time since the last tick decides when a hold is read, and the read's fresh snapshot still decides whether it is due. The two traces now have delays of 49 and 55 ms.
+
+**Cost.** One unfinished transaction retains its batch, so a shard may retain 128 batches instead of 8: 1.28 s of its expiries, at about 1 KB each (calculated).
+Increments reach a sold-out item steadily instead of every 200 ms.
+
+**Tests.** `TestUnavailableShardDelaysNoExpiryThatAvoidsIt` and `TestHoldDoesNotWaitForTheNextScan` in `test/sim`.
