@@ -84,3 +84,8 @@ peaks were 948 MiB in the gateway (`amplified-replies`) and 950 in a server (`pa
   health checks then miss a timeout of 1 s. Connections that merely stay open do not have that effect.
 - A server sizes its caches from the budget but reserves nothing, so a budget of a few hundred MiB is exceeded under
   heavy load.
+
+## A suspected regression of `cart-lookups`
+
+On a busy machine its orders' p99 seemed to have risen from 1 s at 838b2c3 to 2 to 4 s. Four alternating runs of 15 s on an idle 32-core VM
+gave 210, 88, 78 and 83 ms for 838b2c3, and 80, 82, 82 and 78 ms for 542c948.
