@@ -6,7 +6,7 @@
 
 **Cause.** `amount` and `value` made any name that of a rule.
 
-**Fix.** Such words do so only in a name without `redeemed`, `used`, `spent` or `consumed`. A zero with a currency is no mark.
+**Fix.** Such words do so only in a name without `redeemed`, `used`, `spent` or `consumed`. An amount with a zero or a dash and no other digit is no mark. A first list of the spellings of zero missed `CHF 0.00`, as an independent check showed.
 
 **Cost.** None.
 

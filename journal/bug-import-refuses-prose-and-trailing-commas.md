@@ -10,7 +10,7 @@ A coupon with the `redemption_status` `complete` was imported as spendable.
 **Fix.** Three rules replace those guesses.
 
 - A quoted line is split as the file's rows are. If those have no space after a delimiter, one with a space is prose. A line with exactly the header's cells is still refused, as in 838b2c3.
-- A shift starts only in a cell of text, so the cells up to the first one stay in their columns.
+- A shift starts only in a text or a number, so the cells up to the first one stay in their columns. A first version took the `0` of `0,15` for a flag.
 - Under a name that can only be about redemptions, text that is not known as a mark or as its absence refuses the file. A word that is missing from the lists now causes an error, not a wrong value.
 
 **Rejected.** Refusing every cell of several lines, every surplus cell, or all unknown text beside a word of redemption. Each is simpler, and refuses files that 838b2c3 documents as valid.

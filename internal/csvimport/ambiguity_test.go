@@ -53,6 +53,8 @@ func TestStageRefusesShiftedCells(t *testing.T) {
 		{Items, "item_id,stock\nlamp,5,\n", ""},
 		{Coupons, "coupon_code,redeemed,description\nA,no,10% off,\nB,,5% off,\nC,yes,gift,\n", ""},
 		{Coupons, "coupon_code,redeemed,redeemed_at,description\nA,no,,10% off,\n", ""},
+		{Coupons, "coupon_code,discount,status,note\nA,0,15,redeemed,\nB,0,20,active,\n", "line 2: the row has 5 cells"},
+		{Coupons, "coupon_code,times_used,redeemed_at,description\nA,0,,10% off,\nB,0,,5% off,\n", ""},
 		{Items, "item_id,stock,paused,note\nlamp,5,,wool,\nrug,7,false,silk,\n", ""},
 		{Coupons, "coupon_code,owner,newsletter,redeemed,note\nA,Smith, John,no,yes,\nB,Doe, Jane,no,no,\n", "line 2: the row has 6 cells"},
 		{Items, "item_id,stock,note\nrug,20,wool,\nlamp,5,,\n", ""},
@@ -172,6 +174,10 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	for name, cell := range map[string]string{"last_used": "—", "last_used_at": "#N/A", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
+	for _, zero := range []string{"0.0000", "CHF 0.00", "\"0,00\u00a0€\"", "$ -", "0 kr"} {
+		assert.False(t, hasRedeemedRows("redeemed_amount", zero), zero)
+	}
+	assert.True(t, hasRedeemedRows("redeemed_amount", "CHF 0.05") && hasRedeemedRows("redeemed_amount", "-5") && hasRedeemedRows("redeemed_amount", "full"))
 	assert.False(t, hasRedeemedRows("usage", "single") || hasRedeemedRows("redemption_channel", "online"))
 	for _, name := range []string{"usage_limit", "max_redemptions", "maxUses", "redeem_by", "can_be_used_from", "refused_by", "redemption_url", "user_id"} {
 		assert.False(t, hasRedeemedRows(name, "1"), name)

@@ -20,8 +20,6 @@ const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consume
 // usageRuleCellPattern matches a cell such as "1 per customer".
 var usageRuleCellPattern = regexp.MustCompile(`(?i)^\d+ ?(x|uses?|times?)? per \D*$`)
 
-var zeroAmountPattern = regexp.MustCompile(`^(\p{Sc} ?0([.,]00?)?|0([.,]00?)? ?(\p{Sc}|[A-Z]{3}))$`)
-
 // The patterns match the result of joinWords.
 var (
 	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b`)
@@ -35,6 +33,7 @@ var (
 	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
 	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|(to|can) be (redeemed|used))\b`)
 	negationPattern        = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
+	amountNamePattern      = regexp.MustCompile(`\b(amount|value|total)\b|^spent$`)
 	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
 	// Under these names, a cell that is no mark must match spendableCellPattern.
 	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$`)
@@ -62,6 +61,8 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			continue
 		case negationPattern.MatchString(words):
 			column.isRedeemed = isFalse
+		case redeemedCellPattern.MatchString(words) && amountNamePattern.MatchString(words):
+			column.isRedeemed = isNonzeroAmount
 		case redeemedCellPattern.MatchString(words):
 			column.isRedeemed = isRedemptionDetail
 		default:
@@ -78,8 +79,13 @@ func isRedeemedStatus(cell string) bool {
 	return redeemedCellPattern.MatchString(negatedStatusPattern.ReplaceAllString(joinWords(cell), ""))
 }
 
+// isNonzeroAmount ignores any currency. Accounting formats write zero as a dash.
+func isNonzeroAmount(cell string) bool {
+	return strings.ContainsAny(cell, "123456789") || isRedemptionDetail(cell) && !strings.ContainsAny(cell, "0-–—")
+}
+
 func isRedemptionDetail(cell string) bool {
-	return isSet(cell) && !zeroAmountPattern.MatchString(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
+	return isSet(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
 }
 
 // checkRedemptionsAreClear refuses a cell that is known neither as a mark nor as the absence of one, unless the row has a mark.

@@ -42,10 +42,10 @@ func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error
 }
 
 // hasShiftedMark reports whether a cell that follows a restriction or a redemption column would be a mark in it.
-// Only a delimiter in a cell of text shifts the later cells, so those up to the first such cell stay.
+// Only a delimiter in a text or a number shifts the later cells, so those up to the first such cell stay.
 func (h *Header) hasShiftedMark(cells []string, surplusCount int) bool {
 	textIndex := 0
-	for textIndex < h.columnCount-1 && (!isSet(cells[textIndex]) || slices.Contains([]int{h.idIndex, h.targetIndex, h.valueIndex}, textIndex)) {
+	for textIndex < h.columnCount-1 && (!mayBeSplit(cells[textIndex], cells[textIndex+1]) || slices.Contains([]int{h.idIndex, h.targetIndex, h.valueIndex}, textIndex)) {
 		textIndex++
 	}
 	for shift := 1; shift <= surplusCount; shift++ {
@@ -55,6 +55,11 @@ func (h *Header) hasShiftedMark(cells []string, surplusCount int) bool {
 		}
 	}
 	return false
+}
+
+// mayBeSplit reports whether cell and next can be the parts of one text or decimal number.
+func mayBeSplit(cell, next string) bool {
+	return isSet(cell) || hasDigit(cell) && numberRemainder.MatchString(next)
 }
 
 // takeProblem is called at the end of the file, and returns a problem at most once.

@@ -1,15 +1,17 @@
 package csvimport
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
 
 var (
-	nullCells  = []string{"", "-", "--", "---", "–", "—", "#n/a", "n/a", "nan", "none", "null", `\n`}
-	falseCells = []string{"0", "0.0", "0.00", "0,0", "0,00", "f", "false", "n", "no", "off", "✗", "✘", "❌", "☐"}
-	trueCells  = []string{"1", "t", "true", "x", "y", "yes"}
+	nullCells   = []string{"", "-", "--", "---", "–", "—", "#n/a", "n/a", "nan", "none", "null", `\n`}
+	falseCells  = []string{"f", "false", "n", "no", "off", "✗", "✘", "❌", "☐"}
+	zeroPattern = regexp.MustCompile(`^0([.,]0+)?$`)
+	trueCells   = []string{"1", "t", "true", "x", "y", "yes"}
 )
 
 // isPresent knows "NA" and "NaT" only as data frames write them, because "Nat" is a name.
@@ -17,8 +19,11 @@ func isPresent(cell string) bool {
 	return cell != "NA" && cell != "NaT" && !slices.Contains(nullCells, strings.ToLower(cell))
 }
 
-func isFalse(cell string) bool { return slices.Contains(falseCells, strings.ToLower(cell)) }
-func isTrue(cell string) bool  { return slices.Contains(trueCells, strings.ToLower(cell)) }
+func isFalse(cell string) bool {
+	return zeroPattern.MatchString(cell) || slices.Contains(falseCells, strings.ToLower(cell))
+}
+
+func isTrue(cell string) bool { return slices.Contains(trueCells, strings.ToLower(cell)) }
 
 // isSet reports whether cell has a true flag, a count above zero, a date or any other value.
 func isSet(cell string) bool { return isPresent(cell) && !isFalse(cell) }

@@ -59,6 +59,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 			memory.retainedCost = scanCost
 		}
 		response.ResolvedTs = g.phase.roundEmptyCursor(response.ResolvedTs, cursor)
+		watch.LowerCursor(response.ResolvedTs)
 		cursor = response.ResolvedTs // The response is garbage once send has encoded it.
 		if err := send(response); err != nil {
 			return err

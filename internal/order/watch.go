@@ -76,6 +76,12 @@ func (s *Service) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch
 // HasUnsentRows reports whether the watch keeps pages of a scan for its next responses.
 func (w *OrderWatch) HasUnsentRows() bool { return len(w.unsentRows) > 0 }
 
+// LowerCursor makes the next pass and its resume tokens start from cursor, if the caller has reported that instead
+// of a response's higher resolved_ts. Only the response that ends a pass may be lowered.
+func (w *OrderWatch) LowerCursor(cursor uint64) {
+	w.resolvedTS = min(w.resolvedTS, keyspace.Timestamp(cursor))
+}
+
 // GetDelay returns how long the caller should wait before ReadNext.
 func (w *OrderWatch) GetDelay() time.Duration {
 	if len(w.unsentRows) > 0 {
@@ -203,7 +209,10 @@ func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, erro
 	if w.unsentRows == nil {
 		w.resumeToken = w.encodeResumeToken()
 	}
-	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS), ResumeToken: w.resumeToken}
+	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS)}
+	if w.service.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 { // An earlier gateway refuses the query parameter.
+		response.ResumeToken = w.resumeToken
+	}
 	var err error
 	w.service.runDecoder(rowCount, func() { response.Orders, err = decodeValues(rows, decodeOrderRow) }, func() { done(response, err) })
 }
