@@ -27,6 +27,8 @@ type diskFault struct {
 	replicas []storeID
 	// isRepaired holds the shards for which the disk no longer counts.
 	isRepaired map[*shardHistory]bool
+	// isOldCopy marks an earlier state of the disk, as opposed to an empty, damaged or declared one.
+	isOldCopy bool
 }
 
 // deferredFault waits until R1 allows a fault on its server.
@@ -37,13 +39,13 @@ type deferredFault struct {
 
 // markFaulty makes the disk count for every shard.
 func (s *server) markFaulty() {
-	s.fault = &diskFault{unawareProcess: s.Process(), replicas: listStores(s.Disk()), isRepaired: make(map[*shardHistory]bool)}
+	s.fault = &diskFault{unawareProcess: s.Process(), replicas: listStores(s.Disk()), isRepaired: make(map[*shardHistory]bool), isOldCopy: s.hasOldCopy()}
 }
 
 // markStoresFaulty makes the disk count for the shards whose stores are damaged.
 func (c *cluster) markStoresFaulty(s *server) {
 	// A new value keeps a confirmation that is under way from ending this fault.
-	fault := &diskFault{replicas: listStores(s.Disk()), isRepaired: make(map[*shardHistory]bool)}
+	fault := &diskFault{replicas: listStores(s.Disk()), isRepaired: make(map[*shardHistory]bool), isOldCopy: s.hasOldCopy()}
 	if s.fault != nil {
 		fault.unawareProcess = s.fault.unawareProcess
 	}
@@ -56,6 +58,8 @@ func (c *cluster) markStoresFaulty(s *server) {
 func (s *server) isFaultyFor(shard *shardHistory) bool {
 	return s.fault != nil && shard.addresses[s.Address()] && !s.fault.isRepaired[shard]
 }
+
+func (s *server) hasOldCopy() bool { return s.fault != nil && s.fault.isOldCopy }
 
 func (s *server) hasUnnoticedFault() bool {
 	return s.isBeingDeclared || s.fault != nil && s.fault.unawareProcess != nil && s.fault.unawareProcess.IsAlive()

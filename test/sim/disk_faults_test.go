@@ -44,6 +44,7 @@ func (s *server) replaceDisk(disk *simenv.Disk) {
 	s.replacedDisks = append(s.replacedDisks, s.Disk())
 	s.ReplaceDisk(disk)
 	s.markFaulty()
+	s.fault.isOldCopy = len(disk.ListFiles(dataDirectory)) > 0
 }
 
 // restartOnDisk sometimes cuts the power of all other servers too.

@@ -12,7 +12,7 @@ import (
 
 var pathOldCopyErased = coverage.NewPath("sim_old_copy_erased")
 
-// eraseOldCopy ends the wait of a replica that reports no witness, if another server's disk is faulty for that shard.
+// eraseOldCopy ends the wait of a replica that reports no witness, if another server's disk is an old copy for that shard.
 // A shorter wait than declarationDelay must end by itself.
 func (o *operator) eraseOldCopy() {
 	lacksWitness := func(status replica.Status) bool { return errors.Is(status.Obstacle, recovery.ErrNoWitness) }
@@ -30,7 +30,7 @@ func (o *operator) eraseOldCopy() {
 			o.updateDiskFaults()
 			shard := o.replicaMonitor.shards[status.Descriptor.ID]
 			index := slices.IndexFunc(o.servers, func(s *server) bool {
-				return shard != nil && s != waiting && s.Process() != nil && s.isFaultyFor(shard) && o.isFaultAllowed(s, false)
+				return shard != nil && s != waiting && s.Process() != nil && s.isFaultyFor(shard) && s.hasOldCopy() && o.isFaultAllowed(s, false)
 			})
 			if index >= 0 {
 				pathOldCopyErased.Record()
