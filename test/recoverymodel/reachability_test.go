@@ -95,8 +95,15 @@ func (m *model) mayNeedOperator() bool {
 				}
 			}
 		}
-		return lost.count() > 1 || !hasKnown && !m.canRewriteEntry(g, known) || m.hasUncopyableLog(g, known)
+		return lost.count() > 1 || !hasKnown && !m.canRewriteEntry(g, known) || m.hasUncopyableLog(g, known) && m.reportsMissingCommits(g)
 	})
+}
+
+// reportsMissingCommits reports whether an automatic recovery of g ends with recovery.ErrCommitsMissing.
+func (m *model) reportsMissingCommits(g *group) bool {
+	r := m.newRun(g, m.getServers(), false, 0)
+	_, err := m.planRun(&r, true)
+	return errors.Is(err, recovery.ErrCommitsMissing)
 }
 
 // hasUncopyableLog reports a damaged voter whose log is newer than that of each intact voter, and has either truncated
