@@ -1,0 +1,38 @@
+# Review of the tests that changed after 838b2c3
+
+An independent review read every modified test file, 102 at commit 850a0c2, for removed assertions, wider limits, retries, other
+workloads and simulated operators that act more often. Changes that only add assertions or follow a signature are not listed.
+
+| Change | Verdict |
+|---|---|
+| The model allows a wait for an uncopyable log (e465644) | Was looser: any failed recovery passed in such a state. It must now end with `ErrCommitsMissing`. |
+| The simulated operator erases an old copy (955598e, c4bcdf2) | Was looser: it erased any faulty disk. It now erases only an old copy. None of 1,000 new seeds needed it. The operator of `TestRandomFaults` already required one. |
+| The simulated operator counts a rejoining voter as a second failure (seed 27016893) | Looser, and kept. The servers waited like this in 838b2c3, whose manual did not list the case. A script requires the command and every commit. |
+| The simulated operator declares a dead learner (d851c10) | As strict. It needs a documented wait, and a command that names the learner. |
+| Operators accept a loss for a voter that skipped a split, and four kinds of automatic recovery now need a command | As strict. The tests require the wait, its message, and every commit afterwards. |
+| The model's loosenings ace911d and 9ad6da0 | Undone. |
+| Three counterexamples moved to other scenarios, and `acts_as_operator` also accepts a loss | As strict. Each violates the same property, and no scenario left the searches. |
+| Retries of `ErrOverloaded` (ecc2cd3) | Stricter than 838b2c3. A spurious refusal still passes the gateway's tests and the race run. |
+| The gateway fixture's `placeOrders` repeats unknown outcomes | Unchanged since it was written. Its 21 tests passed once without that retry. It stays, because a slow machine can reach the 12 s timeout. |
+| Backup tests join pages | As strict. They use every row, and a page may be short. |
+| Row numbers, resume tokens and the learner wait at cluster version 1 (b8ef669, f11df30, 06a49fc) | As strict. |
+| `FuzzOpen` lets a corrupt group keep entries (b935b59) | As strict. It could be corrupt before, and a shortened log now must be. |
+| An increment waits 1 s behind a stale lock, instead of 10 ms after the lock's timeout | A cost of the fix for starved rejections. The test bounds the wait on both sides. |
+| A prewrite asks the oracle 2 s before `closes_at` | A cost of the fix for late commits. The answers are required as before. |
+| A learner behind a link of 800 ms is promoted | A changed rule. The test requires the refusal at 6 s. |
+| `TestLocksSettleAcrossABrokenLink` delivers prewrites that share a message with a commit | As strict. The old fault was wrong, and the assertions now hold for 30 seeds. |
+
+## New waits
+
+Most follow from a requirement of the fixes: no recovery beside a silent member, without a majority or from a damaged log end, no mixture of
+histories, no guessed cluster, no vote from a resumed image, and no demotion beside a full disk. These do not:
+
+| Wait | Narrows | Basis |
+|---|---|---|
+| For a witness, until an old copy is erased | An old copy needs no operator. | Only the general rule that safety outranks an automatic recovery. |
+| One of two voters on an old copy waits for a silent learner | The same. | The same. |
+| A voter fails just after another has restarted | The others take over from a failed leader. | The same. The wait is not new, only its documentation. |
+| A declaration of half of the voters needs the metadata leader | `declare-lost` needs no metadata quorum. | None. It prevents a split by mutual declarations. |
+| A claimed cluster stops until `claim.json` is deleted | A running cluster keeps serving. | None. The requirement covers only creating and adopting a cluster. |
+| A replica that a diverged leader has removed waits for a restart | The intact majority serves once the stray server is gone. | None. |
+| 2.5 s at the first `init`, and 2 s after the restart of an only server | No promise. | None. |
