@@ -1,7 +1,8 @@
 # Review of the tests that changed after 838b2c3
 
-An independent review read every modified test file, 102 at commit 850a0c2, for removed assertions, wider limits, retries, other
-workloads and simulated operators that act more often. Changes that only add assertions or follow a signature are not listed.
+An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
+for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
+Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
 |---|---|
@@ -21,6 +22,12 @@ workloads and simulated operators that act more often. Changes that only add ass
 | A prewrite asks the oracle 2 s before `closes_at` | A cost of the fix for late commits. The answers are required as before. |
 | A learner behind a link of 800 ms is promoted | A changed rule. The test requires the refusal at 6 s. |
 | `TestLocksSettleAcrossABrokenLink` delivers prewrites that share a message with a commit | As strict. The old fault was wrong, and the assertions now hold for 30 seeds. |
+| `readAllEntries` hides an incomplete group's entries, a damaged log's replica is observed through its status, and the model counts it as lost | As strict. One such replica still needs no operator. |
+| `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. |
+| `TestOneRunningSeedIsEnough` no longer pairs one seed with a mistyped one | Looser, and kept: a process must not guess its cluster. A `TestKnownBug` test requires the wait and its message. |
+| Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
+| A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |
+| Two sales of returned units allow 2% of refusals | New tests, which are weaker than the promise of none. The remainder is a known issue. |
 
 ## New waits
 
