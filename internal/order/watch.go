@@ -50,8 +50,8 @@ type OrderWatch struct {
 	// scans cover the keys that the pass has yet to read.
 	scans      []txn.ScanRequest
 	unsentRows []kv.Row
-	// resumeToken has the scans as they were when unsentRows was last empty.
-	resumeToken string
+	// lastPages divides the rows of the last step, of which unsentRows is a suffix.
+	lastPages []scannedPage
 	// longestPageRows is the most rows in a recent page. It halves with each step.
 	longestPageRows int
 }
@@ -172,7 +172,7 @@ func (w *OrderWatch) scanRanges(done func(error)) {
 
 func (w *OrderWatch) consumePages(results []txn.ReadResult) (err error) {
 	remaining := w.scans[len(results):]
-	w.longestPageRows /= 2
+	w.longestPageRows, w.lastPages = w.longestPageRows/2, nil
 	for index, result := range results {
 		scan := w.scans[index]
 		switch {
@@ -183,7 +183,7 @@ func (w *OrderWatch) consumePages(results []txn.ReadResult) (err error) {
 		case result.Err != nil:
 			err = cmp.Or(err, result.Err)
 		default:
-			w.unsentRows = append(w.unsentRows, result.Rows...)
+			w.unsentRows, w.lastPages = append(w.unsentRows, result.Rows...), append(w.lastPages, scannedPage{len(result.Rows), scan.End})
 			scan.Start, w.longestPageRows = bytes.Clone(result.Resume), max(w.longestPageRows, len(result.Rows))
 		}
 		if scan.Start != nil {
@@ -206,12 +206,9 @@ func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, erro
 	if w.passTS != 0 && len(w.scans) == 0 && w.unsentRows == nil {
 		w.resolvedTS, w.passTS, w.snapshotTS, w.readyAt = w.passTS, 0, 0, w.passStartedAt+watchInterval
 	}
-	if w.unsentRows == nil {
-		w.resumeToken = w.encodeResumeToken()
-	}
 	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS)}
 	if w.service.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 { // An earlier gateway refuses the query parameter.
-		response.ResumeToken = w.resumeToken
+		response.ResumeToken = w.encodeResumeToken()
 	}
 	var err error
 	w.service.runDecoder(rowCount, func() { response.Orders, err = decodeValues(rows, decodeOrderRow) }, func() { done(response, err) })

@@ -1,7 +1,9 @@
 package order
 
 import (
+	"bytes"
 	"encoding/base64"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
@@ -12,6 +14,26 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
+// scannedPage is the number of rows in a page, and the End of its scan.
+type scannedPage struct {
+	rowCount int
+	scanEnd  []byte
+}
+
+// listUnsentScans returns the scans of the pass, each from its first row that no response has had.
+func (w *OrderWatch) listUnsentScans() []txn.ScanRequest {
+	scans, rows := slices.Clone(w.scans), w.unsentRows
+	for _, page := range slices.Backward(w.lastPages) {
+		firstIndex := max(len(rows)-page.rowCount, 0)
+		if firstIndex < len(rows) {
+			scans = slices.DeleteFunc(scans, func(scan txn.ScanRequest) bool { return bytes.Equal(scan.End, page.scanEnd) })
+			scans = append(scans, txn.ScanRequest{Start: rows[firstIndex].Key, End: page.scanEnd})
+		}
+		rows = rows[:firstIndex]
+	}
+	return scans
+}
+
 // encodeResumeToken returns the rest of the pass, or nothing between passes. The checksum binds it to the
 // cluster, the cursor and the partition. A scan resumes at the first key of its position, which may repeat an order.
 func (w *OrderWatch) encodeResumeToken() string {
@@ -19,7 +41,7 @@ func (w *OrderWatch) encodeResumeToken() string {
 		return ""
 	}
 	token := wire.AppendUint64(nil, w.passTS)
-	for _, scan := range w.scans {
+	for _, scan := range w.listUnsentScans() {
 		start := keyspace.GetPosition(scan.Start)
 		token = wire.AppendUvarint(wire.AppendUvarint(token, start-w.partition.Start), keyspace.GetPosition(scan.End)-start)
 	}
@@ -33,7 +55,7 @@ func (w *OrderWatch) resumePass(token string) error {
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	reader := wire.NewReader(data)
 	reader.Uint64() // The checksum, which encoding again verifies.
-	w.passTS, w.passStartedAt, w.resumeToken = keyspace.Timestamp(reader.Uint64()), w.service.Runtime.Now(), token
+	w.passTS, w.passStartedAt = keyspace.Timestamp(reader.Uint64()), w.service.Runtime.Now()
 	for reader.Len() > 0 {
 		start := w.partition.Start + keyspace.Position(reader.Uvarint())
 		end := start + keyspace.Position(reader.Uvarint())
