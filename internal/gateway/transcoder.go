@@ -113,7 +113,7 @@ func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFie
 			return fmt.Errorf("query parameter %q repeats a part of the path", name)
 		case name != field.TextName() && values.Has(field.TextName()):
 			return fmt.Errorf("query parameter %q repeats %q", name, field.TextName())
-		case values.Get(name) == "" && field.TextName() != "page_token": // An empty token selects the first page.
+		case values.Get(name) == "" && field.TextName() != "page_token" && field.TextName() != "resume_token": // An empty token selects the start.
 			return fmt.Errorf("query parameter %q is empty; give it a value or omit it", name)
 		}
 	}

@@ -94,7 +94,7 @@ func TestHTTPWatchStreamsLinesUntilTheDrain(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, f.sendHTTP("GET", "/v1/orders:watch?after=1", "").statusCode)
 	require.Contains(t, f.sendHTTP("GET", fmt.Sprint("/v1/orders:watch?after_ts=", uint64(math.MaxUint64)), "").body, `"code":11`)
 
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, fmt.Sprint(f.baseURL, "/v1/orders:watch?after_ts=", f.getFreshTS()), nil)
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, fmt.Sprint(f.baseURL, "/v1/orders:watch?resume_token=&after_ts=", f.getFreshTS()), nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
