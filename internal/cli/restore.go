@@ -87,7 +87,7 @@ func getRestoreTarget(ctx context.Context, store *client.Client) (restoreTarget,
 	return restoreTarget{status.GetClusterId(), max(keyspace.ClusterVersion(status.GetGatewayVersion()), keyspace.ClusterVersion1)}, err
 }
 
-// readDataRows is backup.Read without the row numbers, which a file from another program may have.
+// readDataRows is backup.Read without the row numbers, which the backup command of an earlier release keeps.
 func readDataRows(source io.Reader, visit func(snapshotTS uint64, row []byte) error) (backup.Summary, error) {
 	return backup.Read(source, func(snapshotTS uint64, row []byte) error {
 		if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row); hasData {

@@ -144,9 +144,6 @@ func (s adminServer) GetStatus(ctx context.Context, request *jorvikv1.GetStatusR
 }
 
 func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest) (*jorvikv1.BackupResponse, error) {
-	if isFromReleasedClient(ctx, request) {
-		return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.BackupWithoutNumbers, request)
-	}
 	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.Backup, request)
 }
 

@@ -18,15 +18,6 @@ import (
 // Backup implements AdminService.Backup. Fences have no versions, so a backup
 // may hold some that were written after its snapshot; they are final all the same.
 func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.BackupResponse, error)) {
-	s.readBackupPage(request, true, done)
-}
-
-// BackupWithoutNumbers is Backup, except that it does not start to number the rows.
-func (s *Service) BackupWithoutNumbers(request *jorvikv1.BackupRequest, done func(*jorvikv1.BackupResponse, error)) {
-	s.readBackupPage(request, false, done)
-}
-
-func (s *Service) readBackupPage(request *jorvikv1.BackupRequest, canStartNumbers bool, done func(*jorvikv1.BackupResponse, error)) {
 	var a arena
 	rows := listing[[]byte]{
 		keyRange:      newTableRange("backup", Tables[0].ID, Tables[len(Tables)-1].ID),
@@ -42,7 +33,7 @@ func (s *Service) readBackupPage(request *jorvikv1.BackupRequest, canStartNumber
 	request.PageToken = token
 	respondWithPage(s, request, rows, done, func(p page[[]byte]) *jorvikv1.BackupResponse {
 		response := &jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}
-		if isNumbered || canStartNumbers && token == "" && s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 {
+		if isNumbered || token == "" && s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 {
 			numberRows(request, response, rowNumber)
 		}
 		return response

@@ -88,14 +88,16 @@ func TestBackupMovesWholeToAndFromEachRelease(t *testing.T) {
 	})
 }
 
-func TestCommandsOfEachReleaseCopyACurrentCluster(t *testing.T) {
+func TestBackupCommandOfEachReleaseCopiesACurrentCluster(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, _ release, released string) {
 		source := startCluster(t, localcluster.Config{NodeCount: 1})
 		source.storeEveryRowKind(1)
 		path := filepath.Join(t.TempDir(), "released.backup")
 		source.requireExitStatus(0, released, "backup", path)
-		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, IsForRestore: true})
-		target.requireExitStatus(0, released, "restore", path)
+		// The rows are numbered, so that release refuses them. This release's command removes the numbers.
+		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
+		target.requireExitStatus(1, released, "restore", path)
+		target.restoreBackup(path)
 		require.Equal(t, source.describeContents(), target.describeContents())
 	})
 }
