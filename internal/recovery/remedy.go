@@ -24,7 +24,7 @@ func GetRemedy(err error) string {
 	case errors.Is(err, ErrOnlySplitRows):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, or give up the shard's commits since its split with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrNoSurvivor):
-		return "no file has been deleted: repair the files of a damaged replica and restart its server, or restore a backup into a new cluster"
+		return "no file has been deleted: repair the files of a damaged replica and restart its server, bring back a disk that has the shard, or restore a backup into a new cluster"
 	case errors.Is(err, ErrNoSpareServer):
 		return "start another server, which may have an empty disk"
 	default:
