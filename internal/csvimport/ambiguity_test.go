@@ -79,6 +79,7 @@ func TestStageRefusesRowsThatStrayQuotesMerge(t *testing.T) {
 		{Accounts, "shopper_id,balance,address\n\"alice\",\"100\",\"Mario Rossi\nVia Roma, 12, Milano, IT\"\n", ""},
 		{Accounts, "shopper_id,address,balance\nalice,\"Via Roma, 12\nMilano, IT\",100\n", ""},
 		{Accounts, "shopper_id,balance,name\nerin, 100, \"Smith, Erin\nfrank, 200, Jones, Frank\"\n", problem},
+		{Items, "item_id,name,stock\nA1,\"TV,5\nA2, TV 40\",7\n", problem},
 		{Accounts, "shopper_id, balance, note\ncarol, 100, \"vip\nerin, 300\"\n", problem},
 		{Accounts, "shopper_id,balance,name\nerin,100,\"Smith\nfrank,200,Jones, Frank\nguy\"\n", problem},
 		{Coupons, "coupon_code,note\nA-1,\"two\nlines\n\"\n", ""},
@@ -96,6 +97,7 @@ func TestStageRefusesUnknownWordsForARedemption(t *testing.T) {
 	checkFiles(t, []fileCase{
 		{Coupons, "coupon_code,redemption_status\nA,open\nB,complete\n", `line 3: column "redemption_status" is "complete"`},
 		{Coupons, "coupon_code,Redemption\nA,✓\n", `column "Redemption"`},
+		{Coupons, "coupon_code,voucher_redemption_status\nA,complete\n", `column "voucher_redemption_status"`},
 		{Coupons, "coupon_code,uses\nA,once\n", `column "uses"`},
 		{Coupons, "coupon_code,redemption_status,redeemed_at\nA,complete,2030-01-01\nB,Active - not used yet,\nC,unused,\n", ""},
 	})
@@ -174,6 +176,11 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	for name, cell := range map[string]string{"last_used": "—", "last_used_at": "#N/A", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
+	for _, name := range []string{"redeem_status", "redeemed_before", "used_in_period"} {
+		assert.True(t, hasRedeemedRows(name, "yes") && hasRedeemedRows(name, "1"), name)
+		assert.False(t, hasRedeemedRows(name, "no"), name)
+	}
+	assert.False(t, hasRedeemedRows("redeemed_before", "2030-01-01"), "a deadline")
 	for _, zero := range []string{"0.0000", "CHF 0.00", "\"0,00\u00a0€\"", "$ -", "0 kr"} {
 		assert.False(t, hasRedeemedRows("redeemed_amount", zero), zero)
 	}

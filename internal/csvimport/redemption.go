@@ -22,12 +22,14 @@ var usageRuleCellPattern = regexp.MustCompile(`(?i)^\d+ ?(x|uses?|times?)? per \
 
 // The patterns match the result of joinWords.
 var (
-	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b`)
+	redemptionNamePattern = regexp.MustCompile(`redeemed|redemption|\b(un|is|was|times|date|last|first|num)?used|\b(uses|usage|spent|consumed)\b|\b(use|usage|redeem) ?(count|date)\b|\bredeem ?(status|state|flag)\b`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
 	redemptionRulePattern = regexp.MustCompile(`\b(limit|max|maximum|min|minimum|allowed|per|be|deadline|until|before|expir\w*|starts?|ends?|period|window|` +
 		`instructions?|terms|rules?|policy|restrictions?|valid)\b|^redemption (code|points|cost)$`)
 	// These describe a rule, as in redemption_value, unless the name is about the past, as in redeemed_value.
 	attributePattern = regexp.MustCompile(`\b(notes?|url|link|type|method|value|amount)\b`)
+	// These have the word of a rule, but under them "yes" can only be about the past.
+	pastPeriodPattern = regexp.MustCompile(`^((is|was|times) )?(redeemed|used) (before|(in|this|during)( this| the)? (period|window))$`)
 	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
 	plainRedemptionPattern = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
 	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
@@ -36,7 +38,7 @@ var (
 	amountNamePattern      = regexp.MustCompile(`\b(amount|value|total)\b|^spent$`)
 	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
 	// Under these names, a cell that is no mark must match spendableCellPattern.
-	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$`)
+	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$|\b(redemption|redeem|redeemed) ?(status|state)$`)
 	spendableCellPattern = regexp.MustCompile(`^(active|available|valid|open|new|issued|sent|unclaimed|redeemable|unlimited|(single|multi|multiple|one time|one)( use)?)$|\bper\b`)
 	redeemedCellPattern  = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
 )
@@ -56,6 +58,10 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			column.isRedeemed = func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }
 		case plainRedemptionPattern.MatchString(words) && !strings.Contains(words, " be "):
 			column.isRedeemed = isRedemptionDetail
+		case pastPeriodPattern.MatchString(words):
+			column.isRedeemed = func(cell string) bool {
+				return isRedemptionDetail(cell) && (isTrue(cell) || !strings.HasSuffix(words, "before"))
+			}
 		case !redemptionNamePattern.MatchString(words) || redemptionRulePattern.MatchString(words),
 			attributePattern.MatchString(words) && !redeemedCellPattern.MatchString(words):
 			continue

@@ -94,8 +94,13 @@ func (r *rowReader) checkNoRowIsQuoted(cells []string) error {
 			return lineCells
 		}
 		startsInRow := r.resemblesRow(removeSurplus(slices.Concat(cells[:index], splitLine(lines[0], delimiter))))
+		splitLastLine := splitLine
+		if index < r.header.valueIndex {
+			// The first line is a row only if the cell contains a number like a row's, which prose does not explain.
+			splitLastLine = strings.Split
+		}
 		for offset, line := range lines[1:] {
-			endsInRow := offset == len(lines)-2 && isWholeRow(removeSurplus(slices.Concat(splitLine(line, delimiter), cells[index+1:])))
+			endsInRow := offset == len(lines)-2 && isWholeRow(removeSurplus(slices.Concat(splitLastLine(line, delimiter), cells[index+1:])))
 			isShortRow := r.header.valueIndex >= 0 && r.resemblesRow(splitLine(line, delimiter))
 			if isWholeRow(strings.Split(line, delimiter)) || isShortRow || startsInRow && endsInRow {
 				return fmt.Errorf("a quoted cell spans several lines, and contains %.40q, which looks like a row; remove the quotes or the line break", strings.TrimSpace(line))
