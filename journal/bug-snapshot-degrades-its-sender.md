@@ -8,12 +8,13 @@ The shards stayed at two voters. 838b2c3 has the same loop.
 **Cause.** The snapshot filled the sender's queue, so its probes were late and it became degraded. It handed over, which cancels the snapshot.
 The next leader did the same.
 
-**Fix.** A degraded leader keeps a shard while it sends a snapshot, if another voter has been degraded in its term, as the former sender still is when the term begins. The first sender is still
+**Fix.** A degraded leader keeps a shard while it sends a snapshot, if its predecessor runs and has been degraded since the change of leader, as a former sender still is. The first sender is still
 replaced, since the fault may be its own. Followers do not evict such a leader. They recognize it by the `retainedIndex` of its heartbeats, which
 stands still during a snapshot and which both releases send.
 
 **Rejected.**
 
+- Counting a verdict on any other voter. A dead server is degraded too, so the same check found that the first sender then stayed, also if only its own uplink was slow.
 - Remembering the other voter's verdict for 30 s, which was the first fix. An independent check showed that a longer snapshot then started again every 35.6 s.
 - A window that aims at less than 10 ms of queue. One chunk takes 21 ms at 100 Mbit/s, and acknowledgements include the receiver's disk, so a busy
   server would hardly send at all.
@@ -24,4 +25,4 @@ stands still during a snapshot and which both releases send.
 in that situation also stays until its snapshot ends, or has made no progress for 10 s.
 
 **Test.** `TestSnapshotThatDegradesEachSenderFinishes` in `internal/replica`. Its four cases fail without the leader's rule, and those with three
-voters without the followers'. `TestSecondDegradedLeaderWithoutASnapshotIsReplaced` is the control.
+voters without the followers'. `TestSecondDegradedLeaderWithoutASnapshotIsReplaced` and `TestFirstDegradedSenderIsReplacedAfterAnotherVotersOutage` are the controls.

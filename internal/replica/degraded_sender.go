@@ -11,26 +11,35 @@ import (
 // a change of leader. Replacing every degraded leader would therefore never let it finish. The first one is
 // replaced, since the fault may be its own. Its verdict lasts into the next term, whose leader finishes its snapshots.
 
-// degradationRecord is what a replica remembers of the verdicts on its group's voters.
+// degradationRecord is what a replica remembers of the verdicts on the present leader and its predecessor.
 type degradationRecord struct {
-	// followerTerm is the last term in which a voter other than the leader was degraded.
-	followerTerm uint64
+	leaderID, predecessorID keyspace.ReplicaID
+	wasPredecessorDegraded  bool
 	// retainedIndex is replica.retainedIndex at the start of leaderVerdict.
 	leaderVerdict health.Verdict
 	retainedIndex uint64
 }
 
-func (r *replica) recordDegradedFollower() {
-	view := r.host.healthView.Load()
-	isDegradedFollower := func(voter keyspace.Replica) bool { return voter.ID != r.leaderID && view.IsDegraded(voter.Address) }
-	if r.leaderID != 0 && slices.ContainsFunc(r.appliedMembership.ListVoters(), isDegradedFollower) {
-		r.election.degradation.followerTerm = r.term
+// withLeader returns the record to keep once the replica knows that leaderID leads.
+func (d degradationRecord) withLeader(leaderID keyspace.ReplicaID) degradationRecord {
+	if leaderID == d.leaderID {
+		return d
+	}
+	return degradationRecord{leaderID: leaderID, predecessorID: d.leaderID}
+}
+
+// recordDegradedPredecessor ignores a server that is not live, since a dead one is degraded too.
+func (r *replica) recordDegradedPredecessor() {
+	record := &r.election.degradation
+	predecessor, isMember := r.appliedMembership.FindMember(record.predecessorID)
+	if isMember && r.host.healthView.Load().IsDegraded(predecessor.Address) && (predecessor.ID == r.id || r.host.getPeerStatus(predecessor).isLive) {
+		record.wasPredecessorDegraded = true
 	}
 }
 
 // mustFinishSnapshot keeps a degraded leader from handing over.
 func (r *replica) mustFinishSnapshot() bool {
-	return r.host.isDegraded() && r.election.degradation.followerTerm == r.term &&
+	return r.host.isDegraded() && r.election.degradation.wasPredecessorDegraded &&
 		slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return f.snapshot != nil })
 }
 
@@ -41,5 +50,5 @@ func (r *replica) mayLeaderFinishSnapshot(verdict health.Verdict) bool {
 	if record.leaderVerdict != verdict {
 		record.leaderVerdict, record.retainedIndex = verdict, retainedIndex
 	}
-	return record.retainedIndex == retainedIndex && record.followerTerm == r.term
+	return record.retainedIndex == retainedIndex && record.wasPredecessorDegraded
 }

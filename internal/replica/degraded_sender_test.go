@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,5 +97,28 @@ func TestSecondDegradedLeaderWithoutASnapshotIsReplaced(t *testing.T) {
 			c.RunFor(time.Second)
 			require.NotEqual(t, leader.Address(), c.waitForLeader(0).node.Address(), "hearsVerdict=%t", hearsVerdict)
 		}
+	}
+}
+
+// A dead server is degraded too, but says nothing of what a snapshot does to its sender.
+func TestFirstDegradedSenderIsReplacedAfterAnotherVotersOutage(t *testing.T) {
+	for failedIndex := range 2 {
+		c := newCluster(t, clusterOptions{nodeCount: 4, tune: func(config *Config) {
+			useSmallLimits(config)
+			config.SnapshotBytesPerSecond = 100
+		}})
+		c.writeMany(600)
+		failed := c.nodes[failedIndex]
+		failed.Kill()
+		running := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n == failed })
+		c.RunFor(700 * time.Millisecond)
+		setDegraded(failed.Address(), running)
+		c.RunFor(5 * time.Second)
+		c.changeMember(AddLearner, c.nodes[3])
+		c.RunFor(3 * time.Second)
+		sender := c.waitForLeader(0).node
+		setDegraded(sender.Address(), running)
+		c.RunFor(time.Second)
+		require.NotEqual(t, sender.Address(), c.waitForLeader(0).node.Address(), "after the outage of node %d", failedIndex)
 	}
 }

@@ -82,7 +82,7 @@ func (r *replica) defersCandidate(id keyspace.ReplicaID) bool {
 
 // checkLeaderHealth makes a leader look for a successor, and a follower evict a degraded leader.
 func (r *replica) checkLeaderHealth() {
-	r.recordDegradedFollower()
+	r.recordDegradedPredecessor()
 	if r.leadership != nil {
 		r.scheduleFlush()
 		return

@@ -294,7 +294,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	switch {
 	case r.leaderID != 0:
 		r.stopElectionTimer()
-		r.election, r.needsUniqueTerm, r.witness.isWarm = election{}, false, true
+		r.election, r.needsUniqueTerm, r.witness.isWarm = election{degradation: r.election.degradation.withLeader(r.leaderID)}, false, true
 	case isNewTerm && (formerLeader != r.id || status.GetVote() != raft.None):
 		r.awaitElectionResult()
 	case formerLeader != 0:
