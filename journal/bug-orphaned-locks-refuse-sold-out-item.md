@@ -42,6 +42,17 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4. A round trip is about 1.5
 | An age limit of 1.3 s, because a `start_ts` may be 200 ms old | Fewer refusals in some seeds and more in others, and holds expired 0.3 s later. |
 | No repeated checks of a waiter's other keys | No clear difference with real processes, on a machine at five times its cores. |
 
+With real processes on an otherwise idle 32-core VM (20,000 orders and 500 cancellations a second, six runs each), none was refused at round trips of 3 and 12 ms,
+before or after. At 20 ms these fixes did not help: 0% to 84% were refused before, and 39% to 76% after. On a shared, busy machine 12 ms still failed in some runs.
+Three further changes were tried at 20 ms, and none is included, because each costs another promise and none passed every run.
+
+| Change | Refused |
+|---|---|
+| An age limit of 1.35 s | 18% to 71% |
+| No repeated checks, which cost 20 commands a second for each waiter | 0% to 63% |
+| Both | 0% to 59%, and under 4% in three runs |
+| Both, with a deferral of 1.3 s and an age limit of 1.65 s | 33% and 36% in two runs, and under 0.2% in four |
+
 **What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
 increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: about 32 round trips.
 If that exceeds the deferral's second, the orders are refused so that holds still expire. At a round trip of 45 ms it takes 1.75 s, and no deferral can keep

@@ -90,3 +90,22 @@ func TestHoldDoesNotWaitForTheNextScan(t *testing.T) {
 		require.Less(o.t, o.measureExpiryDelays()["item-0"], 100*time.Millisecond)
 	})
 }
+
+// This test passes while the bug exists: the limit of open expiries allows the promised rate only if each takes under 100 ms.
+func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		const orderCount, promisedRate, saleDuration = 100_000, 250_000, 4 * time.Second
+		o.enableExpiry(0)
+		nextDeadline := o.Now() + saleDuration + time.Second
+		o.startStream(func(o *overload) []*jorvikv1.OrderLine {
+			nextDeadline += time.Second / promisedRate
+			o.holdTimeout = nextDeadline - o.Now()
+			return newItemShape("item-0")(o)
+		}, orderCount, saleDuration).waitForAnswers()
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 50 * time.Millisecond})
+		o.RunFor(10 * time.Second)
+		longestDelay := o.measureExpiryDelays()["item-0"]
+		o.t.Logf("expiry delay %v", longestDelay)
+		require.Greater(o.t, longestDelay, 2*time.Second, "the bug is gone; update README.md")
+	})
+}
