@@ -10,6 +10,12 @@ and its retries used the same limit as new holds. A due hold also waited up to 2
 **Fix.** Each transaction releases its own key. An expiry is refused after 200 ms once its shard is in an outage. Retries have their own limit, and yield to first tries.
 The time since the last tick decides when a hold is read, and the read's fresh snapshot still decides whether it is due. The two traces now have delays of 49 and 55 ms.
 
+At 250,000 expiries a second beside as many orders, three alternating runs on a 32-core VM had a p99 delay of 3.9, 2.0 and 2.1 s before, and 0.57, 0.87 and 3.4 s after.
+In the last of those the host withheld 77 s of CPU, against 1 s in the other two and up to 16 s before.
+
+**What remains.** A shard has at most 80 ms of its rate open, and expiries fill only half of a shard's window. Slower transactions therefore lower the rate
+(`TestKnownBugSlowExpiriesFallBehindThePromisedRate`).
+
 **Cost.** One unfinished transaction retains its batch, so a shard may retain 128 batches instead of 8: 1.28 s of its expiries, at about 1 KB each (calculated).
 Increments reach a sold-out item steadily instead of every 200 ms.
 

@@ -91,7 +91,7 @@ func TestHoldDoesNotWaitForTheNextScan(t *testing.T) {
 	})
 }
 
-// This test passes while the bug exists: the limit of open expiries allows the promised rate only if each takes under 100 ms.
+// This test passes while the bug exists: the limits on open expiries allow the promised rate only while each is fast.
 func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
 		const orderCount, promisedRate, saleDuration = 100_000, 250_000, 4 * time.Second
@@ -102,8 +102,10 @@ func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
 			o.holdTimeout = nextDeadline - o.Now()
 			return newItemShape("item-0")(o)
 		}, orderCount, saleDuration).waitForAnswers()
-		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 50 * time.Millisecond})
-		o.RunFor(10 * time.Second)
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 25 * time.Millisecond})
+		o.RunFor(5 * time.Second)
+		o.SetNetworkConditions(simenv.NetworkConditions{})
+		o.RunFor(5 * time.Second)
 		longestDelay := o.measureExpiryDelays()["item-0"]
 		o.t.Logf("expiry delay %v", longestDelay)
 		require.Greater(o.t, longestDelay, 2*time.Second, "the bug is gone; update README.md")
