@@ -50,7 +50,7 @@ var flowRules = []struct {
 	{"restocks pass the waiters", contentionTrace, edit{"txn/admission.go", " && !t.Mutations[i].IsIncrement()", ""}},
 	{"restocks do not starve waiters", "internal/txn/TestOverlappingRestocksDoNotStarveContenders", edit{"mvcc/prewrite.go", "r.DefersIncrements &&", "false &&"}},
 	{"restocks pass a stale lock", "internal/shard/TestIncrementWaitsOneSecondBehindAStaleLock", edit{"shard/settlement.go", "l.limitDeferral(queue)", ""}},
-	{"a key's window outlasts a deferral", "test/sim/TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered", edit{"router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
+	{"a key's window outlasts a deferral", "test/sim/TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork", edit{"router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
 	{"the lock timeout outlasts an orphan", "internal/shard/TestLockTimeoutOutlastsTheWaitForAnOrphanedLock", edit{"shard/lock_timeout.go", "2 * maxLockTimeout", "2 * lifetimeWindow"}},
 	{"a failure is shared", "test/sim/TestCartsAreAnsweredWhileReturnedUnitsSellSlowly", edit{"txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
 	{"a prewrite's failure is dated by its send", lateReplyTest, edit{"txn/attempt.go", "&a.Mutations[index], a.startedAt", "&a.Mutations[index], a.worker.now"}},
