@@ -43,7 +43,8 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4. A round trip is about 1.5
 | No repeated checks of a waiter's other keys | No clear difference with real processes, on a machine at five times its cores. |
 
 With real processes on an otherwise idle 32-core VM (20,000 orders and 500 cancellations a second, six runs each), none was refused at round trips of 3 and 12 ms,
-before or after. At 20 ms these fixes did not help: 0% to 84% were refused before, and 39% to 76% after. On a shared, busy machine 12 ms still failed in some runs.
+before or after. At 20 ms these fixes did not help: 0% to 84% were refused before, and 39% to 76% after. On a machine at over three times its cores, with busy disks,
+three simultaneous pairs of runs at 3 ms refused 68% to 78% before, and 48% to 87% after.
 Three further changes were tried at 20 ms, and none is included, because each costs another promise and none passed every run.
 
 | Change | Refused |
