@@ -66,6 +66,19 @@ func (h History) Excludes(entry EntryID) bool {
 	return !h.Contains(entry)
 }
 
+// MayBeCopyOf reports whether the first term of h after its last common entry with other is a cold start.
+// Otherwise h is the cluster's history, or one that a recovery has replaced, or the two have no known common entry.
+func (h History) MayBeCopyOf(other History) bool {
+	index, isFound := h.FindCommonIndex(other.Log)
+	commonTerm := h.getEntry(index).Term
+	position := slices.IndexFunc(h.TermEnds, func(end EntryID) bool { return end.Term > commonTerm })
+	if !isFound || position < 0 {
+		return false
+	}
+	skip := h.TermEnds[position].Term - commonTerm
+	return skip >= ColdStartTermSkip && skip < UnseenTermCount
+}
+
 // HasLostTerm reports whether h passes over a term in which a leader has committed, other than by an accepted loss.
 func (h History) HasLostTerm(term uint64) bool {
 	previous := h.Start.Term

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,8 +18,10 @@ type divergence struct {
 	lastReportTick int64
 	// isBlocking keeps this replica from leading, because the peer's epoch is no lower than its own (R4).
 	isBlocking bool
-	// isPermanent outlasts the peer: its history has a leader, and has removed this replica.
+	// isPermanent outlasts the peer: its history has a leader, has removed this replica, and may be the cluster's.
 	isPermanent bool
+	// mayBeCopy reports that the peer's history has left this replica's by a cold start.
+	mayBeCopy bool
 }
 
 // compareHistory returns how the history that has committed m relates to this replica's.
@@ -95,15 +98,21 @@ func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e eviden
 		r.shareHistory()
 	}
 	d.lastReportTick, d.isBlocking = r.host.tickCount.Load(), m.Epoch >= r.membership.Epoch
-	d.isPermanent = d.isBlocking && (d.isPermanent || e.isConfirmed && m.HasRemoved(r.id))
+	if e.isConfirmed && m.HasRemoved(r.id) {
+		own := r.getHistory()
+		d.mayBeCopy = e.history.MayBeCopyOf(own)
+		d.isPermanent = d.isPermanent || !d.mayBeCopy || own.MayBeCopyOf(e.history)
+	}
+	d.isPermanent = d.isPermanent && d.isBlocking
 	r.scheduleFlush()
 }
 
 // superviseDivergence asks the peer again, and forgets one that no longer reports another history.
 func (r *replica) superviseDivergence(d *divergence) {
 	switch {
-	case r.phase >= phaseRemoved || d.isPermanent:
-	case r.host.hasTimedOut(d.lastReportTick):
+	case r.phase >= phaseRemoved || d.isPermanent && !d.mayBeCopy:
+	case r.host.hasTimedOut(d.lastReportTick) && (!d.isPermanent || r.host.getPeerStatus(d.peer).isReplaced):
+		// If either history may be the copy, only a new directory at the peer's address shows that an operator has chosen.
 		r.forgetDivergence(d)
 	case slices.Contains(r.divergences, d):
 		// A running replica forgets a lower epoch, whose tombstone would otherwise shut out a later replica on that server.
@@ -142,7 +151,7 @@ func (r *replica) checkDivergences() error {
 		}
 	}
 	if len(addresses) == 0 {
-		return r.checkWitness()
+		return cmp.Or(r.checkWitness(), r.checkDeferredReport())
 	}
 	return fmt.Errorf("%w: the commits at %v do not continue those at %s", recovery.ErrDiverged, addresses, r.config.Network.LocalAddress())
 }

@@ -251,7 +251,9 @@ func TestMisplacedStoreIsLost(t *testing.T) {
 }
 
 // forkIdleCluster returns node 0's disk from a copy that has run exercise, while the nodes themselves have noticed nothing.
-func (c *cluster) forkIdleCluster(exercise func()) diskImage {
+func (c *cluster) forkIdleCluster(exercise func()) diskImage { return c.forkIdleDisks(exercise)[0] }
+
+func (c *cluster) forkIdleDisks(exercise func()) []diskImage {
 	disks, nodes := c.copyDisks(), make([]testNode, len(c.nodes))
 	var images []simenv.Image
 	for _, n := range c.nodes {
@@ -267,7 +269,7 @@ func (c *cluster) forkIdleCluster(exercise func()) diskImage {
 		*n = nodes[i]
 		n.ResumeImage(images[i], true)
 	}
-	return copies[0]
+	return copies
 }
 
 func (c *cluster) requireNoNewValue(duration time.Duration) {

@@ -80,6 +80,10 @@ var weakenedCases = []weakenedCase{
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},
 	{"never_retires", neverRetires, damagedPartner, propertyR1},
+
+	{"rejoins_without_witness", rejoinsWithoutWitness, runCopy, propertyNoCopiedEntry},
+	{"recovers_without_witness", recoversWithoutWitness, runCopy, propertyNoCopiedEntry},
+	{"takes_unwitnessed_membership", takesUnwitnessedMembership, runCopy, propertyNoCopiedEntry},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

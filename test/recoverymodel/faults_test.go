@@ -119,7 +119,7 @@ func (m *model) restoreDisk(i int) bool {
 	for _, g := range m.getGroups() {
 		g.replicas[i].disk = copied.replicas[g.id]
 	}
-	m.servers[i].disk = copied.disk
+	m.servers[i].disk, m.servers[i].isRestored = copied.disk, m.includes(withColdStarts)
 	if m.used.restores++; m.used.restores == m.limits.restores || m.includes(withTwoFaults) {
 		*copied = diskCopy{}
 	}
@@ -139,6 +139,11 @@ func (m *model) eraseDisk(i int) bool {
 	} else if !m.isDecommissioned(i) {
 		return false
 	}
+	m.replaceDisk(i)
+	return true
+}
+
+func (m *model) replaceDisk(i int) {
 	for _, g := range m.getGroups() {
 		g.replicas[i].disk = replicaDisk{}
 	}
@@ -146,10 +151,9 @@ func (m *model) eraseDisk(i int) bool {
 	if m.weakening != createsLostReplica {
 		m.servers[i].identityCount++
 	}
-	m.servers[i].disk = serverDisk{identity: m.servers[i].identityCount}
+	m.servers[i].disk, m.servers[i].isRestored = serverDisk{identity: m.servers[i].identityCount}, false
 	m.used.erasures++
 	m.restartServer(i)
-	return true
 }
 
 // isDecommissioned reports whether `node decommission` would let the operator erase server i.

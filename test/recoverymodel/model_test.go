@@ -16,6 +16,8 @@ const (
 	longStateCount = 5_000_000
 	// reachabilityInterval is prime, so that it does not follow the order of a state's steps.
 	reachabilityInterval = 23
+	// coldStartDivisor shortens the default search of the cases with cold starts.
+	coldStartDivisor = 5
 )
 
 // designCases must have no violation.
@@ -106,6 +108,17 @@ var designCases = []struct {
 	{splitOldDisk, safety | reachability | propertySkippedSplit},
 	{splitEmptyDisk, safety | reachability | propertySkippedSplit},
 	{splitDamage, damageSafety | propertySkippedSplit},
+
+	{runCopy, propertyNoCopiedEntry},
+	{twoVoters.addColdStarts(), safety | reachability},
+	{commandOldDisk.addColdStarts(), safety | reachability},
+	{threeServers.addColdStarts(), safety | reachability},
+	{fourServers.addColdStarts(), safety | reachability},
+	{fiveVoterWalks.addColdStarts(), safety | reachability},
+	{fourServers.useMetadataGroup().addColdStarts(), safety | reachability},
+	{logEndWalks.addColdStarts(), safety | reachability},
+	{threeSplitWalks.addColdStarts(), safety | reachability | propertySkippedSplit},
+	{fourSplitWalks.addColdStarts(), safety | reachability | propertySkippedSplit},
 }
 
 func (m *model) search(maxStateCount int) outcome {
@@ -131,7 +144,11 @@ func TestRulesHold(t *testing.T) {
 	for _, c := range designCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			result := newModel(c.scenario, noWeakening, c.checked).search(maxStateCount)
+			stateCount := maxStateCount
+			if c.includes(withColdStarts) && !*isLong {
+				stateCount /= coldStartDivisor
+			}
+			result := newModel(c.scenario, noWeakening, c.checked).search(stateCount)
 			require.Zero(t, result.violated, "these steps violate %v:\n%s", result.violated, formatTrace(result.trace))
 			require.Positive(t, result.stepCounts[stepCommit], "no state follows a commit")
 			switch {

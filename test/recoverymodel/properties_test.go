@@ -42,6 +42,8 @@ const (
 	propertyPrefix
 	// propertySkippedSplit: no server that has had the child passes for one that skipped the split.
 	propertySkippedSplit
+	// propertyNoCopiedEntry: no other server takes an entry or a membership of a copy that has run.
+	propertyNoCopiedEntry
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
@@ -53,7 +55,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
@@ -159,6 +161,9 @@ func (m *model) findViolations() property {
 		if m.checked&propertyOneHistory != 0 && m.hasDivergedReplicas(g) {
 			violated |= propertyOneHistory
 		}
+	}
+	if m.copyEntry != 0 && m.hasTakenCopyEntry() {
+		violated |= propertyNoCopiedEntry
 	}
 	return violated & m.checked
 }

@@ -30,7 +30,9 @@ func (m *model) findUnreachable() (violated property) {
 		}
 		m.state = start
 	}
-	check(propertyAutomatic, func() bool { return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() })
+	check(propertyAutomatic, func() bool {
+		return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() || m.commitWithoutOldCopy()
+	})
 	check(propertyPrefix, m.continuesFromBestPrefix)
 	for dead := range m.serverCount {
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAll(m.getServers()&^makeSet(dead), nil) })
@@ -244,7 +246,7 @@ func (m *model) exchangeMessages(running serverSet) {
 				m.resumeReplica(g, i)
 				m.applySplit(i)
 				for j := range (running &^ makeSet(i)).all() {
-					m.learnMembership(g, i, g.replicas[j].known)
+					m.receiveMembership(g, i, j)
 					m.createAbsentReplica(g, i, g.replicas[j].known)
 					m.announceChild(i, j)
 					m.askPeer(g, i, j, false)
@@ -305,8 +307,8 @@ func (m *model) recoverAutomatically(g *group, running serverSet) bool {
 	return err == nil && m.weakening != neverRecoversAutomatically && m.executeRun(&r) == nil
 }
 
-// recoverByCommand is an operator who names the silent servers. The operator also names the voters
-// if the command shows a newer log on another member, and accepts a loss if it asks for that.
+// recoverByCommand is an operator who names the silent servers. The operator also names the voters if the
+// command shows a newer log on another member, or a replica reports that it has no witness, and accepts a loss if it asks for that.
 func (m *model) recoverByCommand(g *group, running serverSet) bool {
 	named := m.getServers() &^ running
 	r := m.newRun(g, running, true, named)
@@ -318,7 +320,8 @@ func (m *model) recoverByCommand(g *group, running serverSet) bool {
 		}
 		plan, err = m.planRun(&r, true)
 	}
-	if errors.Is(err, recovery.ErrNoSurvivor) || slices.ContainsFunc(plan.NewerLogs, func(member recovery.Member) bool { return member.Report.Condition == recovery.ConditionIntact }) {
+	if errors.Is(err, recovery.ErrNoSurvivor) || err != nil && m.includes(withColdStarts) && m.reportsNoWitness(g, running) ||
+		slices.ContainsFunc(plan.NewerLogs, func(member recovery.Member) bool { return member.Report.Condition == recovery.ConditionIntact }) {
 		for i := range m.get(m.findNewestKnown(g, running)).voters.all() {
 			if !m.hasSyncedEntry(g, i, g.acknowledged) || !g.replicas[i].isIntact() {
 				named |= makeSet(i)

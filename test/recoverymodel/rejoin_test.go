@@ -15,7 +15,8 @@ type rejoinMessage struct {
 	group    groupID
 	from, to uint8
 	// isSuperseded stands for the sequence when states are compared: a later response or a stop has come first.
-	isSuperseded bool
+	isSuperseded  bool
+	isUnwitnessed bool
 }
 
 // updateRejoin replaces a replica's recovery.Rejoin with a modified copy, and starts Raft if that allows it.
@@ -25,6 +26,7 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 	m.weakening.filterRejoin(m.rejoins[g.id][i], &rejoin, m.get(r.last).log)
 	m.rejoins[g.id][i] = &rejoin
 	if r.role == roleWaiting && rejoin.Stage != recovery.StageWaiting {
+		r.hasWitness = m.includes(withColdStarts)
 		if r.role = roleFollower; uint32(rejoin.Term) > r.disk.term {
 			r.disk.term, r.disk.hasVoted = uint32(rejoin.Term), m.weakening != votesInAdoptedTerm
 		}
@@ -52,7 +54,7 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 	if next == roleWaiting && r.disk.isRetired {
 		next = roleRepaired
 	}
-	r.replicaProcess = replicaProcess{role: next, last: r.last, commit: m.roundCommit(r.commit), known: r.known, reportedCommit: r.reportedCommit, stopCount: r.stopCount}
+	r.replicaProcess = replicaProcess{role: next, last: r.last, commit: m.roundCommit(r.commit), known: r.known, reportedCommit: r.reportedCommit, stopCount: r.stopCount, hasWitness: r.hasWitness}
 	if m.weakening != votesInAdoptedTerm {
 		r.disk.hasVoted = true
 	}
@@ -68,7 +70,7 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 
 // evaluateResponses is what a replica does after any news.
 func (m *model) evaluateResponses(g *group, i int) {
-	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined {
+	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined && (m.getUnwitnessedTerm(g, i) == 0 || m.weakening == rejoinsWithoutWitness) {
 		own := m.weakening.filterOwnState(m.buildState(m.getView(g, i)), r.disk.id)
 		own.IsVersion1 = slices.ContainsFunc(m.servers[:], func(s server) bool { return s.isReleased })
 		m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.Evaluate(keyspace.ReplicaID(r.disk.id), own) })
@@ -134,7 +136,7 @@ func (m *model) createResponse(g *group, i, j int) (message rejoinMessage, isEna
 	if !m.needsResponses(g, i) || i == j || peer.role < roleWaiting && (peer.role != roleStopped || m.weakening != respondsWhileStopped) {
 		return message, false
 	}
-	message = rejoinMessage{view: m.getView(g, j), group: g.id, from: uint8(j), to: uint8(i)}
+	message = rejoinMessage{view: m.getView(g, j), group: g.id, from: uint8(j), to: uint8(i), isUnwitnessed: m.getUnwitnessedTerm(g, j) != 0}
 	if message.view.commit = m.roundCommit(peer.commit); peer.role == roleLeader && m.hasMember(g, peer.applied, i) {
 		message.match = peer.matches[i]
 	}
@@ -149,9 +151,13 @@ func (m *model) drawSequence(g *group, i int) (sequence uint64) {
 func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 	g, i, j := &m.groups[message.group], int(message.to), int(message.from)
 	r := &g.replicas[i]
+	if message.isUnwitnessed && m.deferToWitness(g, i, message.view.commit, message.view.known) {
+		return
+	}
 	if m.learnMembership(g, i, message.view.known); r.role < roleWaiting {
 		return
 	}
+	m.observeWitness(g, i, j, message.view)
 	own, peer := m.buildState(m.getView(g, i)), m.buildState(message.view)
 	response := recovery.RejoinResponse{
 		Sequence: sequence, Term: peer.Term, LastEntry: peer.Log.GetLast(), Commit: peer.Commit,

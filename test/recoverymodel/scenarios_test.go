@@ -53,6 +53,10 @@ const (
 	// withPhases reaches long histories. A copy comes first, then the first leader's changes,
 	// then erasures, damage and a restore. Elections and recoveries follow the last two.
 	withPhases
+	// withColdStarts lets any election skip the terms of a cold start, and adds the witness rule (S28).
+	withColdStarts
+	// withRunCopy restarts every server once, and one voter on a copy that has run.
+	withRunCopy
 
 	withChanges    = withDemotion | withPromotion | withAddition | withRemoval
 	withEverything = withUnsyncedWrites | withApplyLag | withCommitIndexes | withDelayedAppends | withDelayedResponses | withChanges |
@@ -103,6 +107,11 @@ func (s scenario) omitFeatures(omitted feature) scenario {
 
 func (s scenario) useMetadataGroup() scenario {
 	s.name, s.features = s.name+"_metadata", s.features|withMetadataGroup
+	return s
+}
+
+func (s scenario) addColdStarts() scenario {
+	s.name, s.features = s.name+"_cold_starts", s.features|withColdStarts|withCommitIndexes
 	return s
 }
 
@@ -184,6 +193,8 @@ var (
 	splitOldDisk   = newScenario("split_old_disk", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1}, withSplit|withPhases).restrictTargets(serverB, 0)
 	splitEmptyDisk = newScenario("split_empty_disk", 3, 0, 3, 1, counts{entries: 3, changes: 1, erasures: 1, runs: 2}, withSplit|withAtomicRuns)
 	splitDamage    = newScenario("split_damaged_and_old", 2, 0, 2, 3, counts{entries: 5, changes: 1, restores: 1, damages: 1, runs: 3}, withSplit|withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, serverB)
+
+	runCopy = newScenario("run_copy", 3, 0, 3, 3, counts{entries: 2, restarts: 1, runs: 1}, withRunCopy|withAtomicRuns).addColdStarts()
 
 	walkLimits   = counts{entries: 22, changes: 12, restarts: 4, restores: 3, erasures: 3, damages: 1, runs: 8, delays: 4}
 	damageLimits = counts{entries: 22, changes: 12, restarts: 4, restores: 3, erasures: 3, damages: 4, runs: 8, delays: 4}

@@ -10,7 +10,7 @@ type outcome struct {
 	violated   property
 	trace      []step
 	stateCount int
-	stepCounts [stepKindCount]int
+	stepCounts [stepRunCopy + 1]int
 	// isExhaustive reports that a breadth-first search has visited every state within the bounds.
 	isExhaustive bool
 	depth        int

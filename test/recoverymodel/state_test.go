@@ -59,6 +59,8 @@ type replicaProcess struct {
 	votes          serverSet
 	// token is nonzero while run number stoppingRun has the replica stopped.
 	token, stoppingRun, stopCount uint8
+	// hasWitness also holds once Raft has run in this process. Only withColdStarts sets it.
+	hasWitness bool
 }
 
 type replica struct {
@@ -101,6 +103,8 @@ type server struct {
 	isUnsplit bool
 	// childRoot is ghost state: the first entry of the last child that any disk here has had.
 	childRoot entryID
+	// isRestored is ghost state: the disk has been replaced by a copy. Only withColdStarts sets it.
+	isRestored bool
 }
 
 type diskCopy struct {
@@ -127,6 +131,8 @@ type comparableState struct {
 	// created and violated are ghost state: the appended entries, and what the steps have violated.
 	created  [maxEntryCount]entryID
 	violated property
+	// copyEntry is the first entry that only a copy that has run has committed, or zero.
+	copyEntry entryID
 }
 
 // state may be copied, because a recovery.Rejoin is replaced and never modified.

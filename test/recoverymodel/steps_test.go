@@ -3,10 +3,12 @@ package recoverymodel
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
-// termCycle hides the terms that a recovery skips from scenario.maxTerm.
-const termCycle = 1 << 28
+// termCycle hides the terms that a cold start or a recovery skips from scenario.maxTerm.
+const termCycle = recovery.ColdStartTermSkip
 
 type stepKind uint8
 
@@ -45,6 +47,8 @@ const (
 	stepConfirm
 	stepForce
 	stepKindCount
+	// stepRunCopy occurs in no walk. It is not counted, so that each walk keeps its random numbers.
+	stepRunCopy = stepKindCount
 )
 
 // step is one transition. For the steps of a run, peer is the run's slot.
@@ -105,6 +109,7 @@ func (s step) String() string {
 		stepResume:          actor + " resumes",
 		stepConfirm:         run + " confirms its plan",
 		stepForce:           run + " forces its membership",
+		stepRunCopy:         "all restart, " + actor + " on a copy that has " + [...]string{"run", "removed " + peer, "replaced " + peer}[s.argument%3],
 	}[s.kind]
 	switch {
 	case s.kind == stepChange && changeKinds[s.argument] == withSplit:
@@ -163,6 +168,9 @@ func (l *stepList) addServerSteps() {
 	l.addIf(l.used.erasures < l.limits.erasures, stepErase, i, 0)
 	l.addIf(l.hasUnappliedSplit(&l.groups[parentGroup].replicas[i]), stepApplySplit, i, 0)
 	for j := range l.serverCount {
+		for exercise := range exerciseCount {
+			l.addIf(l.includes(withRunCopy) && l.copyEntry == 0 && (j == i) == (exercise == exerciseWrites), stepRunCopy, j, uint32(exercise))
+		}
 		l.addIf(!l.servers[i].disk.hasJoined && (j == i) != l.includes(withMetadataGroup), stepJoin, j, 0)
 	}
 }
@@ -173,6 +181,9 @@ func (l *stepList) addReplicaSteps(g *group) {
 	highestTerm := findHighestTerm(g)
 	for term := max(r.disk.term+1, highestTerm/termCycle*termCycle+2); r.isInRaft() && term <= highestTerm+1; term++ {
 		l.addIf(term%termCycle <= l.maxTerm, stepCampaign, i, term)
+		// Two elections that each skip fewer terms than a cold start may add up to one.
+		maySkip := l.includes(withColdStarts) && uint64(term)-l.get(r.last).id.Term < recovery.ColdStartTermSkip
+		l.addIf(maySkip && term%termCycle <= l.maxTerm, stepCampaign, i, term+recovery.ColdStartTermSkip)
 	}
 	l.addIf(r.disk.last != r.last || r.disk.commit != l.roundCommit(r.commit), stepSync, i, 0)
 	l.addIf(l.delayedAppend.term != 0 && l.delayedAppend.group == g.id && int(l.delayedAppend.to) == i, stepDeliverAppend, i, 0)
@@ -245,7 +256,7 @@ func (l *stepList) addRunSteps(g *group, slot int) {
 
 // addRunStarts lets an operator name one server, or none of this group. Two are two faulty disks.
 func (l *stepList) addRunStarts(g *group, slot int) {
-	known, mayNeedRun := l.findNewestKnown(g, l.getServers()), l.used.erasures+l.used.damages+l.used.restores > 0
+	known, mayNeedRun := l.findNewestKnown(g, l.getServers()), l.used.erasures+l.used.damages+l.used.restores > 0 || l.copyEntry != 0
 	for i := range l.get(known).getMembers().all() {
 		mayNeedRun = mayNeedRun || !l.hasMember(g, known, i)
 	}
@@ -349,7 +360,7 @@ func (m *model) executeStep(next step) bool {
 	case stepDeliverResponse:
 		return m.deliverResponse()
 	case stepLearn:
-		return m.learnMembership(g, i, g.replicas[j].known)
+		return m.receiveMembership(g, i, j)
 	case stepCreate:
 		return m.createAbsentReplica(g, i, g.replicas[j].known)
 	case stepAnnounce:
@@ -362,6 +373,8 @@ func (m *model) executeStep(next step) bool {
 		return m.copyDisk(i)
 	case stepRestore:
 		return m.restoreDisk(i)
+	case stepRunCopy:
+		return m.restartOnRunCopy(i, j, copyExercise(next.argument))
 	case stepErase:
 		return m.eraseDisk(i)
 	case stepDamage:

@@ -79,6 +79,11 @@ const (
 	neverCopiesDamagedLog
 	neverRetires
 
+	// S28.
+	rejoinsWithoutWitness
+	recoversWithoutWitness
+	takesUnwitnessedMembership
+
 	weakeningCount
 )
 
@@ -197,6 +202,8 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 		report.Condition = recovery.ConditionLost
 	case w == trustsRestartedVoter, w == neverRewritesEntry:
 		report.WasCurrent = w == trustsRestartedVoter
+	case w == recoversWithoutWitness:
+		report.History = recovery.History{}
 	case w == ignoresPendingChanges:
 		report.Pending = nil
 	case w == alwaysComparesLearners:

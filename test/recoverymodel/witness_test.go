@@ -1,0 +1,156 @@
+package recoverymodel
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// getUnwitnessedTerm returns the term that a witness of server i's replica must have reached, or zero if none is needed.
+func (m *model) getUnwitnessedTerm(g *group, i int) uint64 {
+	r := &g.replicas[i]
+	if !m.includes(withColdStarts) || r.role != roleWaiting || r.hasWitness || r.last == 0 {
+		return 0
+	}
+	var splitEntry recovery.EntryID
+	if registered := m.get(r.disk.registered); registered.origin != 0 {
+		splitEntry = registered.id
+	}
+	return recovery.History{Log: m.get(r.commit).log}.FindRejoinWitnessTerm(m.getMembership(r.known), splitEntry)
+}
+
+// observeWitness takes in server j's response of S15. A replica is sure to ask only the members that it knows.
+func (m *model) observeWitness(g *group, i, j int, view replicaView) {
+	r := &g.replicas[i]
+	if term := m.getUnwitnessedTerm(g, i); term != 0 && m.get(r.known).replicaIDs[j] == view.id && m.get(view.last).id.Term >= term {
+		r.hasWitness = true
+	}
+}
+
+// receiveMembership is learnMembership for a message from server j's replica or tombstone.
+func (m *model) receiveMembership(g *group, i, j int) bool {
+	sender := &g.replicas[j]
+	if sender.role == roleAbsent && m.deferToWitness(g, i, sender.known, sender.known) ||
+		m.getUnwitnessedTerm(g, j) != 0 && m.deferToWitness(g, i, sender.commit, sender.known) {
+		return true
+	}
+	return m.learnMembership(g, i, sender.known)
+}
+
+// deferToWitness reports whether server i takes only the commit of a sender without a witness, and not its membership.
+// It never drops that commit, as package replica does once every other voter has denied the cold start.
+func (m *model) deferToWitness(g *group, i int, commit, membership entryID) bool {
+	r := &g.replicas[i]
+	if !m.includes(withColdStarts) || r.role < roleWaiting || m.get(membership).epoch <= m.get(r.known).epoch || !m.hasEntry(commit, membership) ||
+		m.weakening == takesUnwitnessedMembership {
+		return false
+	}
+	if (recovery.History{Log: m.get(commit).log}).FindMissedColdStart(m.getMembership(membership), m.get(r.last).log) == 0 {
+		return false
+	}
+	if r.role != roleLeader {
+		m.recordReportedCommit(r, commit)
+		m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.ObserveCommit(m.get(commit).id, m.get(r.last).log) })
+	}
+	return true
+}
+
+// reportsNoWitness reports whether a running replica of g, or its automatic recovery, returns recovery.ErrNoWitness.
+func (m *model) reportsNoWitness(g *group, running serverSet) bool {
+	for i := range running.all() {
+		isReported := m.getUnwitnessedTerm(g, i) != 0
+		for j := range (m.get(g.replicas[i].known).voters &^ makeSet(i)).all() {
+			isReported = isReported && running.has(j) && g.replicas[j].role >= roleWaiting && m.hasMember(g, g.replicas[i].known, j)
+		}
+		if isReported {
+			return true
+		}
+	}
+	r := m.newRun(g, running, false, 0)
+	_, err := m.planRun(&r, true)
+	return errors.Is(err, recovery.ErrNoWitness)
+}
+
+// commitWithoutOldCopy is the documented remedy for a reported wait for a witness. It reports whether
+// a server's disk is an old copy, and the groups keep every commit once that server has a new directory.
+func (m *model) commitWithoutOldCopy() bool {
+	running := m.getServers()
+	for i := range m.findFaultyServers().all() {
+		if m.servers[i].isRestored && slices.ContainsFunc(m.getGroups(), func(g *group) bool { return m.reportsNoWitness(g, running) }) {
+			m.replaceDisk(i)
+			return m.commitAll(running, m.recoverAutomatically)
+		}
+	}
+	return false
+}
+
+// copyExercise is what a copy that has run has committed after its cold start.
+type copyExercise uint8
+
+const (
+	exerciseWrites copyExercise = iota
+	exerciseRemoval
+	// exerciseReplacement gives a server's voter a new replica ID.
+	exerciseReplacement
+	exerciseCount
+)
+
+// restartOnRunCopy stops the cluster, and starts it with voter i on a copy whose exercise has changed the voter target.
+func (m *model) restartOnRunCopy(i, target int, exercise copyExercise) bool {
+	g := &m.groups[parentGroup]
+	log := g.acknowledged
+	if !m.hasVoter(g, log, i) || !m.hasVoter(g, log, target) {
+		return false
+	}
+	// No replica campaigns in the first term of a cycle, so the cluster shares no term with the copy.
+	term, next := (findHighestTerm(g)/termCycle+2)*termCycle+1, m.get(log).configuration
+	appendEntry := func() {
+		log = m.intern(entryKey{configuration: next, parent: log, id: recovery.EntryID{Index: m.get(log).id.Index + 1, Term: uint64(term)}})
+	}
+	appendEntry()
+	m.copyEntry = log
+	switch next.epoch++; exercise {
+	case exerciseRemoval:
+		next.voters, next.replicaIDs[target] = next.voters&^makeSet(target), 0
+		appendEntry()
+	case exerciseReplacement:
+		next.replicaIDs[target], next.nextReplicaID = next.nextReplicaID, next.nextReplicaID+1
+		appendEntry()
+	}
+	disk := &g.replicas[i].disk
+	disk.term, disk.last, disk.commit, m.servers[i].isRestored = term, log, log, true
+	for j := range m.serverCount {
+		m.restartServer(j)
+	}
+	return true
+}
+
+func (m *model) hasTakenCopyEntry() bool {
+	for i := range m.serverCount {
+		if r := &m.groups[parentGroup].replicas[i]; !m.servers[i].isRestored && (m.hasEntry(r.last, m.copyEntry) || m.hasEntry(r.known, m.copyEntry)) {
+			return true
+		}
+	}
+	return false
+}
+
+// A alone has the commit of a cold start, and restarts beside an old copy of B.
+func TestWaitForAWitnessEndsWithANewDirectory(t *testing.T) {
+	c := weakenedCase{"no_witness_beside_old_copy", noWeakening, commandOldDisk.addColdStarts(), safety | reachability}
+	c.scenario.limits.restarts = 1
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	require.False(t, m.commitAll(m.getServers(), m.recoverAutomatically))
+	require.True(t, m.commitWithoutOldCopy())
+}
