@@ -15,7 +15,7 @@ other side, a command named the erased one. Both exited with 0, and the two side
 Each command sees one dead voter of two, and forces a membership with a spare from its side of a partition.
 
 **Fixed for every shard but the metadata group.** On nine real servers, a command beside two of them forced 12 shards that the majority's command forced too.
-A declaration of half of a shard's voters, whose addresses do not answer, now needs the metadata group's leader. A partition leaves that on one side.
+A declaration of half of a shard's voters now needs the metadata group's leader. A partition leaves that on one side.
 The cost is one more round of the command if it must recover the metadata group first. The test is `TestDeclarationOfHalfTheVotersNeedsTheMetadataLeader`.
 
 **No fix is possible if the metadata group itself is split in half,** or if both commands reach its leader but only one of the two voters each.

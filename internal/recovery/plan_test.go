@@ -44,8 +44,8 @@ func newErasedReport(member keyspace.Replica) ServerReport {
 
 // The survivor may be an old copy from before the lost voter's replacement, whoever starts the run.
 func TestOperatorNeedsTheDirectoryForALostVoterThatIsNotNamed(t *testing.T) {
-	state := newState(dataShardID, replicaA, replicaB)
-	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB)}}
+	state := newState(dataShardID, replicaA, replicaB, replicaC)
+	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), newServerReport(replicaC, ConditionIntact, state)}}
 	_, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{9}})
 	require.ErrorIs(t, err, ErrNeedsDirectory)
 	_, err = NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{replicaB.NodeID}})
