@@ -12,7 +12,6 @@ discards the damaged end and deletes that file. A truncation is no gap if a whol
 
 **Rejected.** Continuing silently can change a confirmed outcome. `declare-lost` would need a new kind of survivor, and a forced membership with one voter.
 
-**Open.** If every server of a larger shard has such damage, each discards its entries, and the shard needs a backup.
+The same damage on every server of a larger shard has [its own fix](bug-lost-log-ends-on-every-server-are-permanent.md).
 
 **Tests.** `TestOnlyServerContinuesOnceItsLostLogEndIsAccepted` and `TestTruncationAfterTheEndOfTheLogIsNoDamage`.
-`TestKnownBugDamagedLogEndsOfAllVotersNeedABackup` shows the open case.

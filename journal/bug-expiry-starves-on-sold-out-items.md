@@ -29,7 +29,7 @@ clear difference. [Sharing each sold-out reply](bug-orphaned-locks-refuse-sold-o
 
 **What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused: 1% to 10% of
 3,000 simulated carts/s at a round trip of about 18 ms. With real processes on a machine at four times its cores, holds were at most 1.6 s late, but 23% of 10,000 carts/s
-took over 5 s. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it.
+took over 5 s. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it. In that trace the latest hold expires after 2.05 s.
 
 **Cost.** A retried decrement on a contended counter examines up to 1,024 locks.
 

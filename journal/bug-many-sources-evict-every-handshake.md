@@ -14,4 +14,4 @@ the square root of its connection count. A new connection starts at zero. An evi
 **Cost.** In a flood from many sources, a lone connection has about capacity / (its cost × the flood's connection rate) to authenticate: half a second on a server at 2,000
 connections a second. With n concurrent handshakes from one address, divide by the square root of n. An old idle connection without a token can now lose to a flood from four or more addresses.
 
-**Test.** `TestFloodFromManySourcesSparesHandshakesInProgress`.
+**Test.** `TestFloodFromManySourcesSparesHandshakesInProgress`. `TestKnownBugFloodThatRefillsThePoolDisplacesASlowerHandshake` shows that a faster flood still closes a handshake.

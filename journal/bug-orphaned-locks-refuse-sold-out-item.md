@@ -30,6 +30,7 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4. A round trip is about 1.5
 
 | Longest one-way delay | Before | After |
 |---|---|---|
+| One item, 16 ms | | 1,278; 0; 0; 0 (none in 26 more seeds) |
 | One item, 20 ms | 15,028; 21,762; 5,743; 9,765 | 0; 0; 0; 0 (358 in one of four more seeds) |
 | One item, 30 ms | 26,964; 26,155; 14,999; 20,822 | 28,538; 28,555; 9,912 |
 | Carts, 6 ms | 9,979 (seed 1) | 0; 0; 0; 0 |

@@ -42,3 +42,4 @@ another running cluster's dead node serves nothing until that node is decommissi
 **Tests.** In `internal/node`: `TestInitializeThroughTheOnlySeedAfterItsErasureFindsTheCluster`,
 `TestInitializeThroughADecommissionedAndErasedSeedFindsTheCluster`,
 `TestInitializeWaitsForTheClusterThatHasClaimedItsEmptySeeds` and `TestOneServerClusterStopsServingOnceAnotherClaimsItsAddress`.
+`TestKnownBugInitializeThroughEmptySeedsOfAStoppedClusterCreatesAnother` shows what remains.

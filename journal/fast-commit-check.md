@@ -5,7 +5,7 @@ gRPC stubs with it. [recovery-check.md](recovery-check.md) has its cases for dis
 
 ## Promises
 
-From the brief, docs/guarantees.md, docs/protocol.md and docs/api.md. The *replay* applies the final listing's orders and the
+From the project's requirements, docs/guarantees.md, docs/protocol.md and docs/api.md. The *replay* applies the final listing's orders and the
 acknowledged adjustments in `commit_ts` order. A call's *window* runs from the highest timestamp returned before it started to
 the lowest fresh snapshot of a call that started after it ended.
 

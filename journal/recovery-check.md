@@ -5,7 +5,7 @@ the generated gRPC stubs with it.
 
 ## Promises
 
-From the brief, docs/guarantees.md, docs/recovery.md and docs/operations.md.
+From the project's requirements, docs/guarantees.md, docs/recovery.md and docs/operations.md.
 
 | Promise | Check on the record |
 |---|---|
@@ -135,7 +135,7 @@ No run within R1 or R6 gave a wrong answer or lost a commit.
    that was promoted from a learner had also certainly been created. cd81ed0 limits the exemption to a split child's first voters. The case waited in every
    later run. For a child's first voters the loss remains possible, and the manual now says so.
 
-## The reproductions of issue 20
+## The reproductions of damaged files and a reused address
 
 | Script | 93cd1ad | d34ccc2 |
 |---|---|---|

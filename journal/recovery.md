@@ -130,7 +130,7 @@ so the empty server joined. A joined server means that the survivor may be an ol
 server. The leader now confirms its quorum before the first reply to any process. Making the server join only after
 its registration would be wrong: S27 relies on an unjoined server being absent from the directory.
 
-The test for it, `TestQuickDiskReplacementBesideDeadServerNeedsNoOperator`, then found a second cause. An idle leader
+The test for it, now `TestQuickDiskReplacementBesideDeadServerAwaitsADeclaration`, then found a second cause. An idle leader
 checked its quorum only when an address became silent. A new identity that appeared within the failure timeout never
 caused that, so the leader stayed, with `/readyz` at 200, and its shard missed the recovery. A new process now causes the check.
 

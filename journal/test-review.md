@@ -2,6 +2,7 @@
 
 An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
 for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
+A second review read the changes from 8d28d20 to 637d32b that the first had not covered.
 Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
@@ -10,7 +11,7 @@ Changes that only add assertions or follow a signature are not listed.
 | The simulated operator erases an old copy (955598e, c4bcdf2) | Was looser: it erased any faulty disk. It now erases only an old copy. None of 1,000 new seeds needed it. The operator of `TestRandomFaults` already required one. |
 | The simulated operator counts a rejoining voter as a second failure (seed 27016893) | Looser, and kept. The servers waited like this in 838b2c3, whose manual did not list the case. A script requires the command and every commit. |
 | The simulated operator declares a dead learner (d851c10) | As strict. It needs a documented wait, and a command that names the learner. |
-| Operators accept a loss for a voter that skipped a split, and four kinds of automatic recovery now need a command | As strict. The tests require the wait, its message, and every commit afterwards. |
+| Operators accept a loss for a voter that skipped a split, and four kinds of automatic recovery now need a command | As strict. The tests require the wait, its message, and every commit afterwards. Since 8d28d20 that voter must also have restarted. |
 | The model's loosenings ace911d and 9ad6da0 | Undone. |
 | Three counterexamples moved to other scenarios, and `acts_as_operator` also accepts a loss | As strict. Each violates the same property, and no scenario left the searches. |
 | Retries of `ErrOverloaded` (ecc2cd3) | Stricter than 838b2c3. A spurious refusal still passes the gateway's tests and the race run. |
@@ -23,11 +24,22 @@ Changes that only add assertions or follow a signature are not listed.
 | A learner behind a link of 800 ms is promoted | A changed rule. The test requires the refusal at 6 s. |
 | `TestLocksSettleAcrossABrokenLink` delivers prewrites that share a message with a commit | As strict. The old fault was wrong, and the assertions now hold for 30 seeds. |
 | `readAllEntries` hides an incomplete group's entries, a damaged log's replica is observed through its status, and the model counts it as lost | As strict. One such replica still needs no operator. |
-| `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. |
+| `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. Since 0dd2203 it also gives the copy a witness; `TestMembershipOfAStoppedCopyNeedsNoRestart` requires a recovery without one. |
 | `TestOneRunningSeedIsEnough` no longer pairs one seed with a mistyped one | Looser, and kept: a process must not guess its cluster. A `TestKnownBug` test requires the wait and its message. |
 | Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
 | A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |
-| Two sales of returned units allow 2% of refusals | New tests, which are weaker than the promise of none. The remainder is a known issue. |
+| Two sales of returned units allow 2% of refusals (8951bbe) | Was looser. Both require none again. |
+| A sale of one item with delays of up to 16 ms and 30 seeds became one with 20 ms and seed 1 (8951bbe) | Looser, and kept. The former case fails: seed 1 refuses 1,278 of 40,000 orders, and the other 29 none. That is the known issue of orphaned locks. |
+| `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` has a slower network, and no limit on the expiry delay | Looser, and kept. Its former trace is a regression test with that limit. The new one takes 2.05 s, which the known issue now says. |
+| `TestLockTimeoutFollowsHealthyLifetimes` adds a sample before the timeout falls | As strict for the changed rule. Another test bounds the time without samples on both sides. |
+| The mutation of a key's horizon runs the trace on a slow network (c6b92a2) | As strict. The mutation fails that trace, with 6,354 refusals. |
+| `TestAcceptedLossCopiesARetainedLog` and `TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave` restart a voter | Was looser: the same assertions, but no test ran the former faults. Those now must recover every commit without an operator. |
+| `TestChildAwaitsACommandIfTwoDamagedParentsRestart` restarts two voters | As strict. The former fault has its own test, which allows no operator. |
+| `TestSpareIsNoDecommissionedServer`, `TestDeclarationAwaitsASilentLearnerUnlessAVoterHasRejoined` and `TestOperatorNeedsTheDirectoryForALostVoterThatIsNotNamed` use the metadata group, a directory or a third voter | As strict. Their former inputs declare half of the voters, and `TestDeclarationOfHalfTheVotersNeedsTheMetadataLeader` requires that refusal. |
+| That test refuses a voter whose address answers, and `TestStoppedClusterTakesNoCommitsOfItsCopy` allows no restart | Stricter. |
+| The model's cases with cold starts allow a reported wait beside an old copy, and search a fifth of the states by default | As strict for every earlier case, where neither applies. The new cases check the same properties, and a new directory must end the wait with every commit. |
+| The model keeps a rewritten forced entry for R4, and no longer excuses a skipped split or a lost child (8d28d20) | As strict for R4, and stricter otherwise. |
+| `TestBackupCommandOfEachReleaseCopiesACurrentCluster` requires an earlier release's `restore` to refuse the file (314e2dc) | Looser, and kept: the changelog has the upgrade step. That command had lost its only successful restore into a current cluster, which `TestRestoreCommandOfEachReleaseFillsACurrentCluster` requires again. |
 
 ## New waits
 
@@ -41,5 +53,5 @@ histories, no guessed cluster, no vote from a resumed image, and no demotion bes
 | A voter fails just after another has restarted | The others take over from a failed leader. | The same. The wait is not new, only its documentation. |
 | A declaration of half of the voters needs the metadata leader | `declare-lost` needs no metadata quorum. | None. It prevents a split by mutual declarations. |
 | A claimed cluster stops until `claim.json` is deleted | A running cluster keeps serving. | None. The requirement covers only creating and adopting a cluster. |
-| A replica that a diverged leader has removed waits for a restart | The intact majority serves once the stray server is gone. | None. |
+| A shard waits for a restart after two servers ran on a copy, or one beside a stopped voter. A removal by a diverged leader lasts while either history may be the copy. | The intact majority serves once the stray server is gone. | None. The first is a known issue. |
 | 2.5 s at the first `init`, and 2 s after the restart of an only server | No promise. | None. |

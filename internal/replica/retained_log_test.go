@@ -77,19 +77,41 @@ func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 }
 
 // Node 2 misses the writes, node 0 is damaged, and the survivor's disk is erased before it replicates the forced entry.
+func (c *cluster) leaveCommitsOnlyInARetainedLog() (damaged, survivor, lagging *testNode) {
+	damaged, survivor, lagging = c.nodes[0], c.nodes[1], c.nodes[2]
+	c.blockRaft(lagging)
+	for range 3 {
+		damaged.machines[firstShard].write(0, maxMessageBytes, func() {})
+	}
+	c.writeMany(positionCount)
+	c.removeByUnreplicatedMembership(damaged)
+	survivor.eraseDisk()
+	survivor.start()
+	return damaged, survivor, lagging
+}
+
+// The lagging voter has kept running, so its process shows that the forced membership committed nothing.
+func TestRunningVoterCopiesARetainedLog(t *testing.T) {
+	for name, restarts := range map[string]bool{"from the same process": false, "after a power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{})
+			damaged, _, _ := c.leaveCommitsOnlyInARetainedLog()
+			if restarts {
+				damaged.LosePower()
+				damaged.start()
+			}
+			c.Intercept(nil)
+			c.writeMany(positionCount)
+			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.retainedLogs) == 0 })
+		})
+	}
+}
+
 func TestAcceptedLossCopiesARetainedLog(t *testing.T) {
 	for name, restarts := range map[string]bool{"from the same process": false, "after a power loss": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
-			damaged, survivor, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
-			c.blockRaft(lagging)
-			for range 3 {
-				damaged.machines[firstShard].write(0, maxMessageBytes, func() {})
-			}
-			c.writeMany(positionCount)
-			c.removeByUnreplicatedMembership(damaged)
-			survivor.eraseDisk()
-			survivor.start()
+			damaged, survivor, lagging := c.leaveCommitsOnlyInARetainedLog()
 			// Otherwise its process shows that nothing was lost.
 			lagging.Kill()
 			lagging.start()

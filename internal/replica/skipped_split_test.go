@@ -40,12 +40,14 @@ func (c *cluster) recoverWithoutMajority(position keyspace.Position, survivor *t
 // The disk of node 2 has skipped the split, but a copy from before the split would look the same.
 func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
-	for name, isRemoved := range map[string]bool{"corrupt parent": false, "parent removed twice": true} {
+	for name, test := range map[string]struct{ isRemoved, keepsRunning bool }{
+		"corrupt parent": {}, "parent removed twice": {isRemoved: true}, "not if its process keeps running": {keepsRunning: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			skipping, faulty, survivor := c.nodes[2], c.nodes[3], c.nodes[4]
 			c.blockShard(child, skipping)
-			if isRemoved {
+			if test.isRemoved {
 				skipping.Kill()
 			} else {
 				c.partition(skipping)
@@ -53,7 +55,7 @@ func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 			}
 			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
 			c.write(childPosition)
-			if isRemoved {
+			if test.isRemoved {
 				c.changeMember(Remove, skipping)
 				skipping.start()
 				c.addVoter(skipping)
@@ -74,7 +76,7 @@ func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 			require.Len(t, survivor.getStatus(child).Descriptor.ListVoters(), 3)
 
 			faulty.eraseDisk()
-			if !isRemoved {
+			if !test.isRemoved && !test.keepsRunning {
 				// Only its process could show that it never had the child.
 				skipping.Kill()
 				for _, file := range skipping.Disk().ListFiles(skipping.getFirstStoreDirectory()) {
@@ -85,7 +87,11 @@ func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 			c.Intercept(nil)
 			c.Heal()
 			faulty.start()
-			c.recoverWithoutMajority(childPosition, survivor)
+			if test.keepsRunning {
+				c.write(childPosition)
+			} else {
+				c.recoverWithoutMajority(childPosition, survivor)
+			}
 		})
 	}
 }

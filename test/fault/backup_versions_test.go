@@ -102,6 +102,17 @@ func TestBackupCommandOfEachReleaseCopiesACurrentCluster(t *testing.T) {
 	})
 }
 
+func TestRestoreCommandOfEachReleaseFillsACurrentCluster(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _ release, released string) {
+		source := startCluster(t, localcluster.Config{NodeCount: 1})
+		source.storeEveryRowKind(1)
+		path := source.writeBackup()
+		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, IsForRestore: true})
+		target.requireExitStatus(0, released, "restore", path)
+		require.Equal(t, source.describeContents(), target.describeContents())
+	})
+}
+
 func TestFirstReleaseRefusesABackupOfVersion2(t *testing.T) {
 	source := startCluster(t, localcluster.Config{NodeCount: 1})
 	source.storeEveryRowKind(latestVersion)

@@ -69,20 +69,15 @@ func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
-				refusedCount, longestDelay := o.runUnpaidSale(test)
-				require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
-				require.Zero(o.t, refusedCount, "refused orders")
-			})
+			runOverload(t, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(test) })
 		})
 	}
 }
 
-// requireAnswers allows 2% of refusals, because a key's window needs a burst of rejections to grow.
 func (o *overload) requireAnswers(test unpaidSale) {
 	refusedCount, longestDelay := o.runUnpaidSale(test)
 	require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
-	require.Less(o.t, refusedCount, o.streams[0].totalCount/50, "refused orders")
+	require.Zero(o.t, refusedCount, "refused orders")
 }
 
 func TestCartsAreAnsweredWhileReturnedUnitsSellSlowly(t *testing.T) {
