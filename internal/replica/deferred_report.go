@@ -49,12 +49,14 @@ func (r *replica) deferToWitness(sender keyspace.Replica, m membership, e eviden
 }
 
 // getDeniedTerm returns the term of the deferred report if every voter but its source lacks that, and otherwise zero.
+// A member that is silent or has another directory may have been the witness, before its disk became an old copy.
 func (r *replica) getDeniedTerm() uint64 {
 	report := &r.witness.deferred
-	isAwaited := func(voter keyspace.Replica) bool {
-		return voter.ID != r.id && voter.Address != report.source && !report.deniers[voter.Address]
+	isAwaited := func(member keyspace.Replica) bool {
+		return member.ID != r.id && member.Address != report.source &&
+			(r.host.getPeerStatus(member).isSilent || !member.IsLearner && !report.deniers[member.Address])
 	}
-	if report.term == 0 || r.summarizeLog().GetLast().Term >= report.term || slices.ContainsFunc(r.membership.ListVoters(), isAwaited) {
+	if report.term == 0 || r.summarizeLog().GetLast().Term >= report.term || slices.ContainsFunc(r.membership.Replicas, isAwaited) {
 		return 0
 	}
 	return report.term

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// Node 2 misses its demotion and a cold start, so it defers node 0's membership. Node 1 is an old copy.
+func TestDenialOfAWitnessEndsWithTheOldCopy(t *testing.T) {
+	for _, hasMissedPromotion := range []bool{false, true} {
+		for _, isErased := range []bool{true, false} {
+			t.Run(fmt.Sprintf("hasMissedPromotion=%t/isErased=%t", hasMissedPromotion, isErased), func(t *testing.T) {
+				c := newCluster(t, clusterOptions{})
+				current, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+				c.writeMany(positionCount)
+				if hasMissedPromotion {
+					c.changeMember(Demote, restored)
+					c.writeMany(positionCount)
+					c.RunFor(time.Second)
+				}
+				old := restored.copyDisk()
+				if hasMissedPromotion {
+					c.changeMember(Promote, restored)
+				}
+				lagging.LosePower()
+				c.RunFor(5 * time.Second)
+				c.writeMany(positionCount)
+				current.Kill()
+				restored.Kill()
+				current.start()
+				restored.start()
+				c.writeMany(positionCount)
+				c.RunFor(time.Second)
+
+				current.Kill()
+				restored.restoreDisk(old)
+				for _, n := range c.nodes {
+					n.start()
+				}
+				require.False(t, c.tryWrite(0, 15*time.Second))
+				require.ErrorIs(t, current.host.CheckReadiness(), recovery.ErrNoWitness)
+				require.Equal(t, hasMissedPromotion, len(lagging.host.replicas[firstShard].membership.ListVoters()) == 2)
+
+				if restored.Kill(); isErased {
+					restored.eraseDisk()
+					restored.start()
+				} else {
+					c.RunFor(5 * time.Second)
+					c.declareLost(restored)
+				}
+				c.writeMany(positionCount)
+			})
+		}
+	}
+}
