@@ -44,6 +44,12 @@ func (r *replica) repeatRejoinRequests() {
 		members = slices.Concat(members, slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return slices.Contains(members, member) }))
 	}
 	r.sendRejoinRequests(members)
+	for _, member := range r.rejoin.awaited {
+		// No survey looks for an absent learner, and the parent sends it no snapshot until this shard commits.
+		if member.IsLearner {
+			r.announceOwnSplit(member)
+		}
+	}
 }
 
 func (r *replica) sendRejoinRequests(members []keyspace.Replica) {

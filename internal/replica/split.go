@@ -118,6 +118,13 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 	}
 }
 
+// announceOwnSplit lets member create its replica of this shard, if its replica of an ancestor has yet to apply the split.
+func (r *replica) announceOwnSplit(member keyspace.Replica) {
+	if r.registration.parent != 0 && !r.isDisputed() {
+		r.announceChild(member, r.registration.membership)
+	}
+}
+
 // announceChild sends the first membership of this replica's child, or its own. Both share the history up to the split.
 func (r *replica) announceChild(member keyspace.Replica, child membership) {
 	shared := evidence{history: r.getHistory().TruncateAfter(child.Entry.Index)}

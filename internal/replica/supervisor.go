@@ -108,9 +108,7 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 	for _, member := range r.membership.Replicas {
 		if member.ID != r.id && slices.Contains(addresses, member.Address) {
 			r.sendMembership(member)
-			if r.registration.parent != 0 && !r.isDisputed() {
-				r.announceChild(member, r.registration.membership)
-			}
+			r.announceOwnSplit(member)
 		}
 	}
 }

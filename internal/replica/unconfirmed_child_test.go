@@ -70,3 +70,22 @@ func TestFollowerThatIgnoresAnnouncedChildrenLosesNothing(t *testing.T) {
 	}
 	c.waitForConvergence()
 }
+
+// An old copy of one of two voters awaits the learner. The parent may be unable to bring that one its split, since it waits for the child.
+func TestChildAnnouncesItselfToAnAwaitedLearner(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	learner := c.nodes[2]
+	learner.Kill()
+	c.splitShard(4, unconfirmedChild)
+	c.writeMany(positionCount)
+	old := c.nodes[0].copyDisk()
+	c.RunFor(5 * time.Second)
+	c.nodes[1].Kill()
+	c.nodes[0].restoreDisk(old)
+	c.blockShard(firstShard, learner)
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.write(4)
+}
