@@ -39,17 +39,22 @@ func (g *group) listPrefixes() (prefixes []Member) {
 	return prefixes
 }
 
-// admitPrefixes makes the incomplete replicas members of a plan that loses commits. They remain missing voters.
-func (g *group) admitPrefixes() error {
-	prefixes := g.listPrefixes()
-	if len(prefixes) == 0 {
+// listFallbackReplicas returns the replicas that take part only in a plan that loses commits.
+func (g *group) listFallbackReplicas() []Member {
+	return slices.Concat(g.listPrefixes(), g.listRemovedReplicas())
+}
+
+// admitFallbackReplicas makes them members of such a plan. The incomplete ones remain missing voters.
+func (g *group) admitFallbackReplicas() error {
+	replicas := g.listFallbackReplicas()
+	if len(replicas) == 0 {
 		return nil
 	}
-	// Passing over a prefix whose stop has failed could lose more than is necessary.
-	if index := slices.IndexFunc(prefixes, func(m Member) bool { return g.isStoppedOnly && m.Report.Token == 0 }); index >= 0 {
-		return &SilenceError{Addresses: []keyspace.Address{prefixes[index].Address}}
+	// Passing over a replica whose stop has failed could lose more than is necessary.
+	if index := slices.IndexFunc(replicas, func(m Member) bool { return g.isStoppedOnly && m.Report.Token == 0 }); index >= 0 {
+		return &SilenceError{Addresses: []keyspace.Address{replicas[index].Address}}
 	}
-	g.members = slices.Concat(g.members, prefixes)
+	g.members = slices.Concat(g.members, replicas)
 	// Their logs may list further members.
 	return g.checkSurvey()
 }

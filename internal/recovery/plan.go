@@ -83,8 +83,8 @@ func (g *group) plan() (Plan, error) {
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	incompleteShard := g.findOldCopy()
 	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0
-	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listPrefixes()) > 0) {
-		if err := g.admitPrefixes(); err != nil {
+	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
+		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
 		}
 		plan.Members = g.members
@@ -95,7 +95,8 @@ func (g *group) plan() (Plan, error) {
 		return g.planWithoutSurvivor()
 	}
 	plan.Survivor = survivor
-	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
+	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
+		!slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
 		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
 			plan.NewerLogs = append(plan.NewerLogs, m)
@@ -158,6 +159,9 @@ func (g *group) checkSurvey() error {
 	case len(g.silent) > 0:
 		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
+		if len(g.listRemovedReplicas()) > 0 {
+			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
+		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
 		return g.newSilenceError(g.listSilentWitnesses())
@@ -310,7 +314,8 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	for _, descriptor := range reported {
 		next.Epoch, next.NextReplicaID = max(next.Epoch, descriptor.Epoch+1), max(next.NextReplicaID, descriptor.NextReplicaID)
 	}
-	next.Entry.Index++
+	// The log may lack the known entry, whose term must not be used again.
+	next.Entry = EntryID{Index: next.Entry.Index + 1, Term: max(next.Entry.Term, g.known.Entry.Term)}
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
 		next.Entry.Term += UnseenTermCount
 	}

@@ -95,6 +95,7 @@ var designCases = []struct {
 	{repairedStore, damageSafety},
 	{repairedStore.useMetadataGroup(), damageSafety},
 	{erasedSurvivor, damageSafety | propertyAutomatic},
+	{removedSurvivor, damageSafety},
 	{oldSurvivor, damageSafety | propertyAutomatic},
 	{damagedWithLearner, damageSafety},
 	{damagedWithLearner.useMetadataGroup(), damageSafety},

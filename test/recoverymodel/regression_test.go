@@ -43,3 +43,22 @@ func TestUpgradedVoterAwaitsNoLearnerBesideAReleasedServer(t *testing.T) {
 	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
 	require.Zero(t, violated)
 }
+
+// B has replaced A and C, and its disk is erased. Only A, which has not heard of that, has a store.
+func TestCommandContinuesFromARemovedReplica(t *testing.T) {
+	c := weakenedCase{"only_removed_replica_remains", noWeakening, removedSurvivor, damageSafety}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	require.True(t, m.reportsMissingCommits(&m.groups[parentGroup]))
+	// The command comes first, because commitAll tells A of its removal. A tombstone sends no membership by itself.
+	require.True(t, m.recoverByCommand(&m.groups[parentGroup], m.getServers()))
+	require.True(t, m.commitAll(m.getServers(), nil))
+	require.Zero(t, m.findViolations())
+}

@@ -181,6 +181,7 @@ var (
 	repairedStore      = newScenario("repaired_store", 2, 0, 3, 4, counts{entries: 4, restarts: 1, restores: 1, damages: 2, runs: 2}, withUncountedDamage|withDiskFaults|withAtomicRuns)
 	lostSurvivor       = newScenario("lost_survivor", 3, 0, 3, 4, counts{entries: 4, restores: 1, erasures: 1, damages: 1, runs: 2}, withUncountedDamage|withTwoFaults|withAtomicRuns).restrictTargets(serverC, serverA)
 	erasedSurvivor     = newScenario("erased_survivor", 3, 0, 3, 4, counts{entries: 4, restarts: 1, erasures: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns).restrictTargets(0, serverA)
+	removedSurvivor    = newScenario("removed_survivor", 3, 0, 3, 4, counts{entries: 4, restarts: 1, erasures: 1, damages: 2, runs: 2}, withUncountedDamage|withAtomicRuns)
 	oldSurvivor        = newScenario("old_survivor", 3, 0, 3, 4, counts{entries: 4, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns).restrictTargets(serverB, serverA)
 	damagedWithLearner = newScenario("damaged_with_learner", 2, 1, 3, 3, counts{entries: 3, restores: 1, damages: 1, runs: 2}, withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, 0)
 
