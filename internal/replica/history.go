@@ -106,7 +106,7 @@ func (r *replica) getEvidence() evidence {
 			isUnwitnessed: r.getUnwitnessedTerm() != 0, deniedTerm: r.getDeniedTerm(),
 		}
 	}
-	return evidence{history: r.reportedHistory, isRelayed: true}
+	return evidence{history: r.reportedHistory, isRelayed: true, isWarm: r.witness.isWarm}
 }
 
 // newStateRecord returns the record of a checkpoint at applied. A snapshot carries it to

@@ -123,6 +123,29 @@ func TestElectionBesideARunningVoterIsNoColdStart(t *testing.T) {
 	c.writeMany(positionCount)
 }
 
+// The recovery promotes a running learner, whose first response in S15 relays the forced membership. It has known a leader.
+func TestElectionBesideAPromotedLearnerIsNoColdStart(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCluster(t, clusterOptions{seed: seed})
+		survivor, running, erased := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.changeMember(Demote, running)
+		c.writeMany(positionCount)
+		c.RunFor(time.Second)
+		old := survivor.copyDisk()
+		survivor.Kill()
+		erased.eraseDisk()
+		survivor.start()
+		erased.start()
+		c.writeMany(positionCount)
+		c.RunFor(time.Second)
+
+		running.Kill()
+		survivor.restartOn(old)
+		running.start()
+		c.writeMany(positionCount)
+	}
+}
+
 func TestLearnerIsAWitness(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.changeMember(Demote, c.nodes[2])

@@ -222,6 +222,11 @@ func (f *injector) misplacePath(s *server, name string, maySwap bool) {
 	if isSwap {
 		disk.CopyFrom(sourceName, former, name)
 	}
+	if name == dataDirectory && owner == s {
+		// The source is an earlier state of this disk, so the fault equals that of replaceDisk.
+		s.markFaulty()
+		s.fault.isOldCopy = true
+	}
 }
 
 // getPathKind returns name without its numbers.
