@@ -9,8 +9,8 @@ After the operator had erased the old copy they still waited, `declare-lost` fai
 **Cause.** The lagging replica remembered the old copy's denial for good, and so kept the current server disputed. If its membership had only
 itself and that server as voters, it needed no denial at all.
 
-**Fix.** A denial holds only while every other member, learners included, runs under its node ID.
+**Fix.** At first a denial held only while every other member ran under its node ID (6b0f142). The mechanism was then [deleted](bug-removed-replicas-deny-their-removal.md).
 
-**Cost.** A copy's report beside a silent learner counts as reported commits, as it does beside a silent voter (`TestKnownBugReportOfAStoppedCopyNeedsARestart`).
+**Cost.** That of the deletion.
 
-**Test.** `TestDenialOfAWitnessEndsWithTheOldCopy` in `internal/replica`. Its four cases fail without the fix. The recovery model does not drop denied commits, and so did not show it.
+**Test.** `TestWaitBesideALaggingVoterEndsWithTheOldCopy` in `internal/replica`. Its four cases fail on 0dd2203. The recovery model did not drop denied commits, and so did not show it.

@@ -13,16 +13,17 @@
 **Fix.**
 
 - Replicas drop what a [disputed](bug-idle-shard-takes-commits-of-copy.md) server has reported. A removal that the sender has only heard of stops no intact replica. A stopped replica gives its own advice.
-- A replica that lacks a cold start takes no later membership from a peer without a witness, or from a tombstone. It asks the voters of its own membership. If none has the cold start,
-  it drops the reported commit and tells the peer, which is then disputed. No recovery continues from that peer, with or without `--accept-loss`.
 - A diverged leader's removal ends with that peer if only its history has diverged by a cold start. If both have, it ends when the peer has another directory. An accepted loss's removal still lasts.
 
 **Rejected.** Dropping every report whose source has stopped, or has no witness. R4 relies on those reports when the source's disk is lost.
 
-**Cost.** A replica that has missed a cold start learns a membership only once a member has a witness. Each membership message has two more fields.
-If two servers ran on the copy without a leader, they are each other's witnesses, and the shard's other servers still need a restart together.
-If a voter was down until the copy had stopped, a replica that heard the copy does not lead until its restart.
-Both look like a cluster that has lost commits, where R4 requires the wait (`TestKnownBugReportOfAStoppedCopyNeedsARestart`).
+**Tried and undone** (0dd2203, 6b0f142). A replica that lacked a cold start took no later membership from a peer without a witness, or from a tombstone. If its own voters all lacked
+the cold start too, it dropped the reported commit and told the peer, which was then disputed. Eight kinds of copy then needed no restart. But it
+[kept a cluster down](bug-erased-old-copy-still-denies-witness.md) and [revived an obsolete membership](bug-removed-replicas-deny-their-removal.md), which is worse than the wait.
 
-**Tests.** In `internal/replica`: `TestIdleShardDropsTheReportsOfADisputedServer`, `TestRestartsInTurnDropTheMembershipOfAStoppedCopy`, `TestMembershipOfAStoppedCopyNeedsNoRestart`,
-`TestRemovalByTheLeaderOfACopyEndsWithThatCopy` and `TestRemovalByAnAcceptedLossOutlastsItsSource`. In `test/recoverymodel`: `takes_unwitnessed_membership`.
+**What remains.** The others take the membership of a copy whose voters never respond, and relay it to each other across restarts in turn. They need a restart together, and the advice
+on every server can be `--accept-loss`. It looks like a cluster that has lost commits, where R4 requires the wait
+(`TestKnownBugMembershipOfAStoppedCopyNeedsARestart`, `TestKnownBugReportOfAStoppedCopyNeedsARestart`). Not relaying such a membership, while keeping the reported commit, is left to try.
+
+**Tests.** In `internal/replica`: `TestIdleShardDropsTheReportsOfADisputedServer`, `TestRestartsInTurnDropTheMembershipOfAStoppedCopy`,
+`TestRemovalByTheLeaderOfACopyEndsWithThatCopy` and `TestRemovalByAnAcceptedLossOutlastsItsSource`.

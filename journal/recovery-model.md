@@ -14,8 +14,8 @@ The design's own checker had a private copy of the rules, one group and one vers
 - States are compared by a 64-bit hash. Reachability (R5, automatic recovery) is a fixed schedule, tried in every 23rd state.
 - With `withColdStarts` any election may skip the terms of a cold start, and the witness rule applies. A group may then wait only beside an old copy that is still faulty.
   The wait must be reported, and a new directory for that server must end it with every commit. R5's operator names that server.
-  Disputes between shards, and the drop of a denied commit, are not modelled. 500,000 states of each such case showed no other wait.
-- A copy that has run is one step that restarts all servers. That case checks only that no other server takes its entries or memberships.
+  Disputes between shards are not modelled. 500,000 states of each such case showed no other wait.
+- A copy that has run is one step that restarts all servers. That case checks only that no other server takes its entries.
 
 ## Faults found in the code
 

@@ -24,7 +24,7 @@ Changes that only add assertions or follow a signature are not listed.
 | A learner behind a link of 800 ms is promoted | A changed rule. The test requires the refusal at 6 s. |
 | `TestLocksSettleAcrossABrokenLink` delivers prewrites that share a message with a commit | As strict. The old fault was wrong, and the assertions now hold for 30 seeds. |
 | `readAllEntries` hides an incomplete group's entries, a damaged log's replica is observed through its status, and the model counts it as lost | As strict. One such replica still needs no operator. |
-| `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. Since 0dd2203 it also gives the copy a witness; `TestMembershipOfAStoppedCopyNeedsNoRestart` requires a recovery without one. |
+| `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. |
 | `TestOneRunningSeedIsEnough` no longer pairs one seed with a mistyped one | Looser, and kept: a process must not guess its cluster. A `TestKnownBug` test requires the wait and its message. |
 | Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
 | A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |

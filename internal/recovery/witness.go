@@ -34,14 +34,6 @@ func (h History) FindRejoinWitnessTerm(m Membership, splitEntry EntryID) uint64 
 	return h.FindWitnessTerm(m)
 }
 
-// FindMissedColdStart returns the result of FindWitnessTerm if log has entries, but none from that term on, and otherwise zero.
-func (h History) FindMissedColdStart(m Membership, log Log) uint64 {
-	if term := h.FindWitnessTerm(m); log.GetLast().Index > 0 && log.GetLast().Term < term {
-		return term
-	}
-	return 0
-}
-
 // checkWitnesses keeps an automatic recovery from passing a member without a witness, unless a missing voter's disk is empty or corrupt.
 // A copy that has moved a replica lists a voter that is absent from the cluster's disks, and so looks lost.
 func (g *group) checkWitnesses() error {

@@ -73,7 +73,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
-		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history, isUnwitnessed: true})
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history})
 	case r != nil && e.to < r.id:
 		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
 	default:

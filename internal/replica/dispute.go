@@ -52,15 +52,9 @@ func (r *replica) rejectDisputedReport(e evidence) bool {
 		return false
 	}
 	r.disputedTerm = term
-	r.dropReportsOf(e.history, "its source has another history of another shard")
-	return true
-}
-
-// dropReportsOf drops the membership and the missing commit, if either is from a term of history that the log lacks.
-func (r *replica) dropReportsOf(history recovery.History, reason string) {
-	ownTerm := r.summarizeLog().GetLast().Term
-	isTaken := func(entry entryID) bool { return entry.Term > ownTerm && history.Contains(entry) }
+	isTaken := func(entry entryID) bool { return entry.Term > ownLast.Term && e.history.Contains(entry) }
 	if isTaken(r.membership.Entry) && r.membership.Epoch > r.registration.membership.Epoch || isTaken(r.rejoin.MissingCommit) {
-		r.dropReportedMembership(reason)
+		r.dropReportedMembership("its source has another history of another shard")
 	}
+	return true
 }

@@ -122,8 +122,6 @@ func TestRestartsInTurnDropTheMembershipOfAStoppedCopy(t *testing.T) {
 	for _, n := range c.nodes {
 		n.start()
 	}
-	// This stands for a second server on the copy. The others defer the membership of a replica without a witness.
-	c.nodes[0].host.postToReplica(firstShard, func(r *replica) { r.witness.isFound = true })
 	c.RunFor(5 * time.Second)
 	c.nodes[0].isStray = false
 	c.nodes[0].eraseDisk()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -151,7 +150,7 @@ func (r *replica) checkDivergences() error {
 		}
 	}
 	if len(addresses) == 0 {
-		return cmp.Or(r.checkWitness(), r.checkDeferredReport())
+		return r.checkWitness()
 	}
 	return fmt.Errorf("%w: the commits at %v do not continue those at %s", recovery.ErrDiverged, addresses, r.config.Network.LocalAddress())
 }

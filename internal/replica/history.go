@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/wire"
@@ -26,10 +24,6 @@ type evidence struct {
 	isDisputed bool
 	// isWarm is the sender's witnessState.isWarm.
 	isWarm bool
-	// isUnwitnessed reports that the sender has yet to find a witness, or is a tombstone.
-	isUnwitnessed bool
-	// deniedTerm is the sender's result of getDeniedTerm.
-	deniedTerm uint64
 }
 
 func appendHistory(buffer []byte, h recovery.History) []byte {
@@ -48,11 +42,7 @@ func (h *Host) appendEvidence(message []byte, e evidence) []byte {
 	if !h.usesVersion3() {
 		return message
 	}
-	message = appendHistory(message, e.history)
-	for _, flag := range [...]bool{e.isConfirmed, e.isRelayed, e.isDisputed, e.isWarm, e.isUnwitnessed} {
-		message = appendBool(message, flag)
-	}
-	return binary.AppendUvarint(message, e.deniedTerm)
+	return appendBool(appendBool(appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed), e.isDisputed), e.isWarm)
 }
 
 // handleBodyWithEvidence is handleBody for a message that may end with evidence.
@@ -61,7 +51,7 @@ func handleBodyWithEvidence[T any](e envelope, read func(*wire.Reader) T, handle
 	handleBody(e, func(reader *wire.Reader) T {
 		body := read(reader)
 		if reader.Len() > 0 {
-			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Uvarint()}
+			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
 		}
 		return body
 	}, func(body T) { handle(body, attached) })
@@ -101,10 +91,7 @@ func (g *machineGroup) GetHistory() recovery.History { return g.replica.getHisto
 // getEvidence returns the history that has committed r.membership, whose entry the log may lack.
 func (r *replica) getEvidence() evidence {
 	if own := r.getHistory(); own.Contains(r.membership.Entry) {
-		return evidence{
-			history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed(), isWarm: r.witness.isWarm,
-			isUnwitnessed: r.getUnwitnessedTerm() != 0, deniedTerm: r.getDeniedTerm(),
-		}
+		return evidence{history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed(), isWarm: r.witness.isWarm}
 	}
 	return evidence{history: r.reportedHistory, isRelayed: true, isWarm: r.witness.isWarm}
 }

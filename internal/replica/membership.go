@@ -50,13 +50,10 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	// Two replicas would otherwise pass a stopped copy's removal to each other across their restarts.
 	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
 	isDisputed := r.rejectDisputedReport(e)
-	if r.observeDeniedTerm(sender, e); !isCurrent && (r.deferToLeader(sender, m, e) || r.deferToWitness(sender, m, e) || isDisputed || isRelayedRemoval || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
 		return false
 	}
 	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())
-	if isCurrent || isInOwnLog {
-		r.dropContradictedReport(e.history)
-	}
 	if heard := r.getEvidence(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
 		if !isCurrent && (!isInOwnLog || isRemoval || r.isCorrupt()) {
 			return false

@@ -18,10 +18,6 @@ type witnessState struct {
 	isWarm bool
 	// lastDenialTicks holds the time of each member's last response without such an entry.
 	lastDenialTicks map[keyspace.ReplicaID]int64
-	// denier last reported, at deniedTick, that no other voter of its own membership has such an entry.
-	denier     keyspace.Address
-	deniedTick int64
-	deferred   deferredReport
 }
 
 // getUnwitnessedTerm returns the term that a witness must have reached, or zero if none is needed.
@@ -38,9 +34,6 @@ func (r *replica) getUnwitnessedTerm() uint64 {
 
 // observeWitness takes in a response of S15. isAccepted is the result of receiveMembership.
 func (r *replica) observeWitness(sender keyspace.Replica, response recovery.RejoinResponse, isAccepted bool) {
-	if report := &r.witness.deferred; response.LastEntry.Term < report.term {
-		report.deniers[sender.Address] = true
-	}
 	switch term := r.getUnwitnessedTerm(); {
 	case term == 0 || r.findDivergence(sender.Address) != nil:
 	case response.LastEntry.Term >= term:
@@ -50,19 +43,8 @@ func (r *replica) observeWitness(sender keyspace.Replica, response recovery.Rejo
 	}
 }
 
-func (r *replica) observeDeniedTerm(sender keyspace.Replica, e evidence) {
-	if e.deniedTerm != 0 && e.deniedTerm == r.getUnwitnessedTerm() {
-		r.witness.denier, r.witness.deniedTick = sender.Address, r.host.tickCount.Load()
-	}
-}
-
-// checkWitness returns an error that wraps recovery.ErrNoWitness while every other voter responds, and none
-// is a witness. The voters are those of this replica's membership, or of the earlier one that a peer has.
+// checkWitness returns an error that wraps recovery.ErrNoWitness while every other voter responds, and none is a witness.
 func (r *replica) checkWitness() error {
-	if r.witness.denier != "" && !r.host.hasTimedOut(r.witness.deniedTick) && r.getUnwitnessedTerm() != 0 {
-		return fmt.Errorf("%w: %s has commits since a restart of all voters, and the other voters known to %s have none of them",
-			recovery.ErrNoWitness, r.config.Network.LocalAddress(), r.witness.denier)
-	}
 	if len(r.witness.lastDenialTicks) == 0 || r.getUnwitnessedTerm() == 0 {
 		return nil
 	}

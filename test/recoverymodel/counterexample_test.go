@@ -83,7 +83,6 @@ var weakenedCases = []weakenedCase{
 
 	{"rejoins_without_witness", rejoinsWithoutWitness, runCopy, propertyNoCopiedEntry},
 	{"recovers_without_witness", recoversWithoutWitness, runCopy, propertyNoCopiedEntry},
-	{"takes_unwitnessed_membership", takesUnwitnessedMembership, runCopy, propertyNoCopiedEntry},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

@@ -42,7 +42,7 @@ const (
 	propertyPrefix
 	// propertySkippedSplit: no server that has had the child passes for one that skipped the split.
 	propertySkippedSplit
-	// propertyNoCopiedEntry: no other server takes an entry or a membership of a copy that has run.
+	// propertyNoCopiedEntry: no other server takes an entry of a copy that has run.
 	propertyNoCopiedEntry
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory

@@ -15,8 +15,7 @@ type rejoinMessage struct {
 	group    groupID
 	from, to uint8
 	// isSuperseded stands for the sequence when states are compared: a later response or a stop has come first.
-	isSuperseded  bool
-	isUnwitnessed bool
+	isSuperseded bool
 }
 
 // updateRejoin replaces a replica's recovery.Rejoin with a modified copy, and starts Raft if that allows it.
@@ -136,7 +135,7 @@ func (m *model) createResponse(g *group, i, j int) (message rejoinMessage, isEna
 	if !m.needsResponses(g, i) || i == j || peer.role < roleWaiting && (peer.role != roleStopped || m.weakening != respondsWhileStopped) {
 		return message, false
 	}
-	message = rejoinMessage{view: m.getView(g, j), group: g.id, from: uint8(j), to: uint8(i), isUnwitnessed: m.getUnwitnessedTerm(g, j) != 0}
+	message = rejoinMessage{view: m.getView(g, j), group: g.id, from: uint8(j), to: uint8(i)}
 	if message.view.commit = m.roundCommit(peer.commit); peer.role == roleLeader && m.hasMember(g, peer.applied, i) {
 		message.match = peer.matches[i]
 	}
@@ -151,9 +150,6 @@ func (m *model) drawSequence(g *group, i int) (sequence uint64) {
 func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 	g, i, j := &m.groups[message.group], int(message.to), int(message.from)
 	r := &g.replicas[i]
-	if message.isUnwitnessed && m.deferToWitness(g, i, message.view.commit, message.view.known) {
-		return
-	}
 	if m.learnMembership(g, i, message.view.known); r.role < roleWaiting {
 		return
 	}

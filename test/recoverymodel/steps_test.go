@@ -360,7 +360,7 @@ func (m *model) executeStep(next step) bool {
 	case stepDeliverResponse:
 		return m.deliverResponse()
 	case stepLearn:
-		return m.receiveMembership(g, i, j)
+		return m.learnMembership(g, i, g.replicas[j].known)
 	case stepCreate:
 		return m.createAbsentReplica(g, i, g.replicas[j].known)
 	case stepAnnounce:

@@ -82,7 +82,6 @@ const (
 	// S28.
 	rejoinsWithoutWitness
 	recoversWithoutWitness
-	takesUnwitnessedMembership
 
 	weakeningCount
 )

@@ -31,34 +31,6 @@ func (m *model) observeWitness(g *group, i, j int, view replicaView) {
 	}
 }
 
-// receiveMembership is learnMembership for a message from server j's replica or tombstone.
-func (m *model) receiveMembership(g *group, i, j int) bool {
-	sender := &g.replicas[j]
-	if sender.role == roleAbsent && m.deferToWitness(g, i, sender.known, sender.known) ||
-		m.getUnwitnessedTerm(g, j) != 0 && m.deferToWitness(g, i, sender.commit, sender.known) {
-		return true
-	}
-	return m.learnMembership(g, i, sender.known)
-}
-
-// deferToWitness reports whether server i takes only the commit of a sender without a witness, and not its membership.
-// It never drops that commit, as package replica does once every other voter has denied the cold start.
-func (m *model) deferToWitness(g *group, i int, commit, membership entryID) bool {
-	r := &g.replicas[i]
-	if !m.includes(withColdStarts) || r.role < roleWaiting || m.get(membership).epoch <= m.get(r.known).epoch || !m.hasEntry(commit, membership) ||
-		m.weakening == takesUnwitnessedMembership {
-		return false
-	}
-	if (recovery.History{Log: m.get(commit).log}).FindMissedColdStart(m.getMembership(membership), m.get(r.last).log) == 0 {
-		return false
-	}
-	if r.role != roleLeader {
-		m.recordReportedCommit(r, commit)
-		m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.ObserveCommit(m.get(commit).id, m.get(r.last).log) })
-	}
-	return true
-}
-
 // reportsNoWitness reports whether a running replica of g, or its automatic recovery, returns recovery.ErrNoWitness.
 func (m *model) reportsNoWitness(g *group, running serverSet) bool {
 	for i := range running.all() {
@@ -131,7 +103,7 @@ func (m *model) restartOnRunCopy(i, target int, exercise copyExercise) bool {
 
 func (m *model) hasTakenCopyEntry() bool {
 	for i := range m.serverCount {
-		if r := &m.groups[parentGroup].replicas[i]; !m.servers[i].isRestored && (m.hasEntry(r.last, m.copyEntry) || m.hasEntry(r.known, m.copyEntry)) {
+		if r := &m.groups[parentGroup].replicas[i]; !m.servers[i].isRestored && m.hasEntry(r.last, m.copyEntry) {
 			return true
 		}
 	}

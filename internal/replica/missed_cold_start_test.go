@@ -10,8 +10,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
-// Node 2 misses its demotion and a cold start, so it defers node 0's membership. Node 1 is an old copy.
-func TestDenialOfAWitnessEndsWithTheOldCopy(t *testing.T) {
+// Node 2 misses its demotion and a cold start. Node 1 is an old copy.
+func TestWaitBesideALaggingVoterEndsWithTheOldCopy(t *testing.T) {
 	for _, hasMissedPromotion := range []bool{false, true} {
 		for _, isErased := range []bool{true, false} {
 			t.Run(fmt.Sprintf("hasMissedPromotion=%t/isErased=%t", hasMissedPromotion, isErased), func(t *testing.T) {
@@ -44,7 +44,6 @@ func TestDenialOfAWitnessEndsWithTheOldCopy(t *testing.T) {
 				}
 				require.False(t, c.tryWrite(0, 15*time.Second))
 				require.ErrorIs(t, current.host.CheckReadiness(), recovery.ErrNoWitness)
-				require.Equal(t, hasMissedPromotion, len(lagging.host.replicas[firstShard].membership.ListVoters()) == 2)
 
 				if restored.Kill(); isErased {
 					restored.eraseDisk()
@@ -57,4 +56,28 @@ func TestDenialOfAWitnessEndsWithTheOldCopy(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Nodes 0 and 1 agree with each other that no cold start has happened, but node 2 has told them of their removal (R4).
+func TestRemovedReplicasThatMissedAColdStartDoNotLead(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	removed, survivor := c.nodes[:2], c.nodes[2]
+	for _, n := range removed {
+		n.Kill()
+	}
+	_, err := c.tryDeclareLost(true, removed...)
+	require.NoError(t, err)
+	c.writeMany(positionCount)
+	survivor.Kill()
+	c.nodes[3].Kill()
+	for _, n := range c.nodes[:3] {
+		n.start()
+	}
+	c.RunFor(10 * time.Second)
+	require.NotErrorIs(t, survivor.host.CheckReadiness(), recovery.ErrDiverged)
+	survivor.eraseDisk()
+	survivor.start()
+	require.False(t, c.tryWrite(0, 15*time.Second))
 }
