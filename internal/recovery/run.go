@@ -176,7 +176,12 @@ func (r *Run) Recover(first *Survey, done func([]Result)) {
 			done(results)
 			return
 		}
-		r.Survey(first.Directory, func(second *Survey) {
+		surveyor := *r
+		if r.Authority.AcceptsLoss {
+			// A child that has a leader is not selected, and divideRange would take it for lost.
+			surveyor.Shards = nil
+		}
+		surveyor.Survey(first.Directory, func(second *Survey) {
 			second.KeepStopped(first, stops)
 			r.forcePlans(second, results, stops, addresses, done)
 		})
