@@ -260,6 +260,10 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 	client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true})
 	client.DeclareLost(declaration, func(_ recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
+		if errors.Is(err, recovery.ErrInvalidDeclaration) {
+			// A server that an earlier command asked for may have left the cluster since. The next command asks again if it has not.
+			o.silentAddresses = nil
+		}
 		o.After(0, func() {
 			host.Kill()
 			done()
