@@ -4,8 +4,8 @@
 
 **Symptom.** A shard waited for one dead server and said so. Fifteen commands in a row ended with "no server knows a node at" a second address.
 
-**Cause.** The first command had also asked for a dead server that was being decommissioned. That decommission then finished, so the command refused the address, as the manual
-promises for an unknown one. The simulated operator never forgot an address that a command had asked for.
+**Cause.** The first command had also asked for a dead server that was being decommissioned. That decommission then finished, so the command refused the address, which
+guards against a mistyped one. The simulated operator never forgot an address that a command had asked for.
 
 **Fix.** It forgets them after such a refusal, and so names fewer servers. The servers are unchanged, and every commit is still required.
 
