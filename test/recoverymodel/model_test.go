@@ -16,8 +16,8 @@ const (
 	longStateCount = 5_000_000
 	// reachabilityInterval is prime, so that it does not follow the order of a state's steps.
 	reachabilityInterval = 23
-	// coldStartDivisor shortens the default search of the cases with cold starts.
-	coldStartDivisor = 5
+	// coldStartStateCount shortens the default search of the cases with cold starts. Each reaches a commit within it.
+	coldStartStateCount = 5000
 )
 
 // designCases must have no violation.
@@ -147,7 +147,7 @@ func TestRulesHold(t *testing.T) {
 			t.Parallel()
 			stateCount := maxStateCount
 			if c.includes(withColdStarts) && !*isLong {
-				stateCount /= coldStartDivisor
+				stateCount = coldStartStateCount
 			}
 			result := newModel(c.scenario, noWeakening, c.checked).search(stateCount)
 			require.Zero(t, result.violated, "these steps violate %v:\n%s", result.violated, formatTrace(result.trace))
