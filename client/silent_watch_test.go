@@ -18,6 +18,7 @@ import (
 // balancedGateways gives the first stream to a paused gateway, and every other call to a running one.
 type balancedGateways struct {
 	jorvikv1.UnimplementedOrderServiceServer
+	jorvikv1.UnimplementedCatalogServiceServer
 	streamCount atomic.Int64
 }
 
@@ -28,18 +29,51 @@ func (g *balancedGateways) WatchOrders(_ *jorvikv1.WatchOrdersRequest, stream jo
 	return stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: 7})
 }
 
-func TestWatchLeavesAPausedGatewayBehindABalancer(t *testing.T) {
-	t.Parallel()
-	listener, server := freeporttest.Listen(t), grpc.NewServer()
-	jorvikv1.RegisterOrderServiceServer(server, new(balancedGateways))
+// WatchItems reports 2 units on the first two streams, and 1 on later ones. Each stream then stays silent.
+func (g *balancedGateways) WatchItems(_ *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {
+	item := &jorvikv1.Item{ItemId: "lamp", Stock: 2}
+	if g.streamCount.Add(1) > 2 {
+		item.Stock = 1
+	}
+	if err := stream.Send(&jorvikv1.WatchItemsResponse{Items: []*jorvikv1.Item{item}}); err != nil {
+		return err
+	}
+	<-stream.Context().Done()
+	return nil
+}
+
+func startBalancedGateways(t *testing.T) (address string) {
+	listener, server, gateways := freeporttest.Listen(t), grpc.NewServer(), new(balancedGateways)
+	jorvikv1.RegisterOrderServiceServer(server, gateways)
+	jorvikv1.RegisterCatalogServiceServer(server, gateways)
 	grpc_health_v1.RegisterHealthServer(server, mockHealth{})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func TestWatchLeavesAPausedGatewayBehindABalancer(t *testing.T) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	defer cancel()
-	for response, err := range newClient(t, client.Config{Addresses: []string{listener.Addr().String()}}).WatchOrders(ctx, new(jorvikv1.WatchOrdersRequest)) {
+	for response, err := range newClient(t, client.Config{Addresses: []string{startBalancedGateways(t)}}).WatchOrders(ctx, new(jorvikv1.WatchOrdersRequest)) {
 		require.NoError(t, err)
 		require.EqualValues(t, 7, response.ResolvedTs)
 		break
 	}
+}
+
+func TestSilentItemWatchIsReopenedAndYieldsOnlyChanges(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	config := client.Config{Addresses: []string{startBalancedGateways(t)}, DisableRetries: true}
+	var unitCounts []int64
+	for response, err := range newClient(t, config).WatchItems(ctx, []string{"lamp"}) {
+		require.NoError(t, err)
+		if unitCounts = append(unitCounts, response.Items[0].Stock); len(unitCounts) == 2 {
+			break
+		}
+	}
+	require.Equal(t, []int64{2, 1}, unitCounts)
 }

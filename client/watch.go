@@ -51,11 +51,8 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 func (c *Client) WatchItems(ctx context.Context, itemIDs []string) iter.Seq2[*jorvikv1.WatchItemsResponse, error] {
 	return func(yield func(*jorvikv1.WatchItemsResponse, error) bool) {
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchItemsResponse, error), error) {
-			stream, err := jorvikv1.NewCatalogServiceClient(g.connection).WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: itemIDs})
-			if err != nil {
-				return nil, err
-			}
-			return stream.Recv, nil
+			stream := &itemStream{ctx: ctx, gateway: g, request: &jorvikv1.WatchItemsRequest{ItemIds: itemIDs}}
+			return stream.receiveChange, stream.open()
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchItemsResponse) bool { return yield(response, nil) }); err != nil {
 			yield(nil, err)

@@ -2,12 +2,12 @@
 
 **Found by** an independent check of the clients.
 
-**Symptom.** `WatchOrders` delivered nothing until the balancer's idle timeout.
+**Symptom.** `WatchOrders` and `WatchItems` delivered nothing until the balancer's idle timeout.
 
 **Cause.** Health checks reached another gateway.
 
-**Fix.** The Go client opens a new stream after 25 s without a response. A healthy `WatchItems` is silent too, so only the idle timeout of the balancer ends that one.
+**Fix.** The Go client opens a new stream after 25 s without a response. A healthy `WatchItems` is silent too, so the first fix left it out. It is now reopened as well, and the new stream's first response is dropped if no item has changed.
 
-**Cost.** One timer for each response.
+**Cost.** One timer for each response. `WatchItems` copies each response, and an idle one opens a stream every 25 s.
 
-**Test.** `TestWatchLeavesAPausedGatewayBehindABalancer`.
+**Test.** `TestWatchLeavesAPausedGatewayBehindABalancer` and `TestSilentItemWatchIsReopenedAndYieldsOnlyChanges`.
