@@ -22,15 +22,18 @@ type declarationPrinter struct {
 	// states holds the last state that was printed for each group. It is nil before the first round.
 	states    map[keyspace.ShardID]string
 	recovered map[keyspace.ShardID]bool
+	// namedCount is the number of identities of Progress.Named that have been printed.
+	namedCount int
 }
 
 func (p *declarationPrinter) writeRound(progress recovery.Progress) {
 	if p.states == nil {
 		p.states, p.recovered = map[keyspace.ShardID]string{}, map[keyspace.ShardID]bool{}
-		for _, identity := range progress.Named {
-			fmt.Fprintf(p.writer, "%s resolves to node %d\n", identity.Address, identity.NodeID)
-		}
 	}
+	for _, identity := range progress.Named[p.namedCount:] {
+		fmt.Fprintf(p.writer, "%s resolves to node %d\n", identity.Address, identity.NodeID)
+	}
+	p.namedCount = len(progress.Named)
 	for _, result := range progress.Results {
 		if _, isShown := p.states[result.Shard]; isShown && result.Err != nil {
 			continue

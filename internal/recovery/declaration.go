@@ -46,6 +46,8 @@ type Declaration struct {
 	run          Run
 	deadline     time.Duration
 	blockedCount int
+	// unresolved holds the addresses that have never answered, until the directory has.
+	unresolved []keyspace.Address
 	// hasCommitted holds the groups that have had a leader since the command began.
 	// The operator has not seen their later states, so it leaves them alone.
 	hasCommitted map[keyspace.ShardID]bool
@@ -79,6 +81,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		return fmt.Errorf("%w: no server answers: %w", ErrIncomplete, survey.Failures[slices.Min(d.Seeds)])
 	}
 	var unknown keyspace.Address
+	d.unresolved = slices.Clone(d.Addresses)
 	for _, address := range d.Addresses {
 		identities, isAwaited := listIdentities(survey, address)
 		server := survey.findServer(address)
@@ -108,7 +111,8 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 	}
 	// The directory may list the address, and may itself wait for this declaration.
 	if unknown != "" && (survey.Directory != nil || len(d.progress.Named)+len(d.run.Authority.NamedSeeds) == 0) {
-		return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v",
+		return fmt.Errorf("%w: no server knows a node at %s; the addresses that do not answer are %v; "+
+			"correct %[2]s if it is mistyped, or else repeat the command without that address",
 			ErrInvalidDeclaration, unknown, slices.Sorted(maps.Keys(survey.Failures)))
 	}
 	return nil
@@ -118,9 +122,11 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 // address, and whether one of those groups has no leader.
 func listIdentities(survey *Survey, address keyspace.Address) (identities []keyspace.NodeID, isAwaited bool) {
 	for _, shard := range survey.ListShards() {
-		for _, member := range slices.Concat(survey.FindMembership(shard).Replicas, survey.findNewestDescriptor(shard).Replicas) {
-			if member.Address == address {
-				identities, isAwaited = append(identities, member.NodeID), isAwaited || !survey.HasLeader(shard)
+		for _, descriptor := range survey.listAwaitedDescriptors(shard) {
+			for _, member := range descriptor.Replicas {
+				if member.Address == address {
+					identities, isAwaited = append(identities, member.NodeID), isAwaited || !survey.HasLeader(shard)
+				}
 			}
 		}
 	}
@@ -135,7 +141,36 @@ func listIdentities(survey *Survey, address keyspace.Address) (identities []keys
 	return slices.Compact(identities), isAwaited
 }
 
+// listAwaitedDescriptors returns every descriptor of shard whose members a plan may wait for.
+// A pending one may list a server that neither a committed one nor the directory has.
+func (s *Survey) listAwaitedDescriptors(shard keyspace.ShardID) []keyspace.Descriptor {
+	known := s.FindMembership(shard).Descriptor
+	descriptors := []keyspace.Descriptor{known, s.findNewestDescriptor(shard)}
+	for _, server := range s.Servers {
+		if report := server.findReplica(shard); report != nil {
+			descriptors = append(descriptors, slices.DeleteFunc(slices.Clone(report.Pending), func(pending keyspace.Descriptor) bool { return pending.Epoch <= known.Epoch })...)
+		}
+	}
+	return descriptors
+}
+
+// resolveRemainingAddresses names the identities at d.unresolved once the directory answers, which
+// it may do only after this declaration has recovered its group. An address that has answered meanwhile names none.
+func (d *Declaration) resolveRemainingAddresses(survey *Survey) {
+	d.unresolved = slices.DeleteFunc(d.unresolved, func(address keyspace.Address) bool { return survey.findServer(address) != nil })
+	if survey.Directory == nil {
+		return
+	}
+	for _, server := range survey.Directory.Servers {
+		if slices.Contains(d.unresolved, server.Address) && !slices.Contains(d.progress.Named, server) {
+			d.run.Authority.Named, d.progress.Named = append(d.run.Authority.Named, server.NodeID), append(d.progress.Named, server)
+		}
+	}
+	d.unresolved = nil
+}
+
 func (d *Declaration) runRound(survey *Survey, done func(Progress, error)) {
+	d.resolveRemainingAddresses(survey)
 	attempt := d.run
 	attempt.ID = d.Runtime.Uint64()
 	var skipped []Result

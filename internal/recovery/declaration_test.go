@@ -23,6 +23,7 @@ func TestUnknownAddressDoesNotBlockRecoveryOfTheDirectory(t *testing.T) {
 	require.ErrorIs(t, onlyUnknown.resolveAddresses(survey), ErrInvalidDeclaration)
 	survey.Directory = &Directory{}
 	require.ErrorIs(t, both.resolveAddresses(survey), ErrInvalidDeclaration)
+	require.ErrorContains(t, both.resolveAddresses(survey), "correct unknown if it is mistyped, or else repeat the command without that address")
 }
 
 // The second survey covers only the groups without a leader, so it lacks the membership that gave the declared server's identity.
@@ -52,4 +53,27 @@ func TestFormerMemberMayBeDeclaredAgain(t *testing.T) {
 	declaration := Declaration{Addresses: []keyspace.Address{replicaC.Address}}
 	require.NoError(t, declaration.resolveAddresses(survey))
 	require.Zero(t, declaration.run.Authority)
+}
+
+func TestAddressResolvesToAPendingMember(t *testing.T) {
+	state := newState(dataShardID, replicaA, replicaB)
+	obsolete, pending := newState(dataShardID, replicaA, replicaB, replicaD).Membership.Descriptor, newState(dataShardID, replicaA, replicaB, learnerC).Membership.Descriptor
+	pending.Epoch++
+	state.Pending = []keyspace.Descriptor{obsolete, pending}
+	for _, condition := range []Condition{ConditionIntact, ConditionLost} {
+		declaration := Declaration{Addresses: []keyspace.Address{learnerC.Address, replicaD.Address}}
+		require.NoError(t, declaration.resolveAddresses(&Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, condition, state)}}))
+		require.Equal(t, []keyspace.NodeID{learnerC.NodeID}, declaration.run.Authority.Named)
+	}
+}
+
+func TestDirectoryResolvesOnlyAddressesThatHaveNeverAnswered(t *testing.T) {
+	survivor := newServerReport(replicaA, ConditionIntact, newState(keyspace.MetaShardID, replicaA, replicaB))
+	erased := newErasedReport(replicaB)
+	declaration := Declaration{Addresses: []keyspace.Address{replicaB.Address, replicaD.Address}}
+	require.NoError(t, declaration.resolveAddresses(&Survey{Servers: []ServerReport{survivor}}))
+	declaration.resolveRemainingAddresses(&Survey{Servers: []ServerReport{survivor, erased}})
+	directory := &Directory{Servers: []Identity{{erased.Address, erased.NodeID}, {replicaD.Address, replicaD.NodeID}, {replicaE.Address, replicaE.NodeID}}}
+	declaration.resolveRemainingAddresses(&Survey{Servers: []ServerReport{survivor}, Directory: directory})
+	require.Equal(t, []keyspace.NodeID{replicaB.NodeID, replicaD.NodeID}, declaration.run.Authority.Named)
 }

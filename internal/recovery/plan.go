@@ -157,14 +157,14 @@ func (g *group) checkSurvey() error {
 	case g.known.Epoch == 0:
 		return g.explainUnreportedShard()
 	case len(g.silent) > 0:
-		return g.newSilenceError(keyspace.ListAddresses(g.silent))
+		return g.explainSilence(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
 		if len(g.listRemovedReplicas()) > 0 {
 			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
 		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
-		return g.newSilenceError(g.listSilentWitnesses())
+		return g.explainSilence(g.listSilentWitnesses())
 	case g.shard != keyspace.MetaShardID && g.survey.Directory == nil && g.isTied():
 		return ErrNeedsDirectory
 	case !g.mayBeObsolete():

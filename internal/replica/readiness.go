@@ -47,7 +47,12 @@ func (r *replica) checkReadiness(state publishedState) error {
 	case state.phase.isUnusable():
 		return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
 	case len(awaited) > 0:
-		return fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, keyspace.ListAddresses(awaited))
+		addresses := keyspace.ListAddresses(awaited)
+		err := fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, addresses)
+		if others := r.host.listAwaitedServers(addresses); len(others) > 0 {
+			return fmt.Errorf("%w, for which the servers at %v must answer or be named too", err, others)
+		}
+		return err
 	case !state.hasRejoined:
 		return fmt.Errorf("shard %d is loading or catching up", r.shard)
 	case r.isStalled(state):
@@ -58,6 +63,14 @@ func (r *replica) checkReadiness(state publishedState) error {
 	default:
 		return nil
 	}
+}
+
+// listAwaitedServers returns the silent servers that the recovery of any local group waits for, except those in excluded.
+func (h *Host) listAwaitedServers(excluded []keyspace.Address) (addresses []keyspace.Address) {
+	for _, r := range h.listReplicas() {
+		addresses = append(addresses, listSilentServers(r.getObstacle(r.getPublishedState()), slices.Concat(excluded, addresses))...)
+	}
+	return addresses
 }
 
 // isStalled reports a group that has had no leader for longer than an election takes.

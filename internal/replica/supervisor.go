@@ -96,7 +96,7 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 		}
 		if recovery.GetRemedy(err) == "" {
 			r.obstacle.Store(nil)
-		} else if former := r.obstacle.Swap(&err); former == nil || !errors.Is(*former, getSentinel(err)) {
+		} else if former := r.obstacle.Swap(&err); former == nil || isNewObstacle(err, *former) {
 			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
 		}
 	}
@@ -113,10 +113,24 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 	}
 }
 
+// isNewObstacle reports whether err has another kind than former, or names another silent server.
+func isNewObstacle(err, former error) bool {
+	return !errors.Is(former, getSentinel(err)) || len(listSilentServers(err, listSilentServers(former, nil))) > 0
+}
+
 // getSentinel returns the kind of a recovery's error, without its details.
 func getSentinel(err error) error {
 	if wrapped := errors.Unwrap(err); wrapped != nil {
 		return wrapped
 	}
 	return err
+}
+
+// listSilentServers returns the addresses that err names, if it is a recovery.SilenceError, except those in excluded.
+func listSilentServers(err error, excluded []keyspace.Address) []keyspace.Address {
+	silence, isSilence := errors.AsType[*recovery.SilenceError](err)
+	if !isSilence {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(silence.Addresses), func(address keyspace.Address) bool { return slices.Contains(excluded, address) })
 }

@@ -101,9 +101,10 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 			servers = append(servers, s)
 		}
 	}
-	// The declaration of a voter may in turn need that of a learner, which the command then names.
+	// The declaration of a voter may in turn need that of a learner, committed or pending, which the command then names.
 	for _, s := range o.removedServers {
-		if len(servers) > 0 && !slices.Contains(servers, s) && shard.addresses[s.Address()] && slices.Contains(o.silentAddresses, s.Address()) {
+		isMember := shard.addresses[s.Address()] || shard.pendingAddresses[s.Address()]
+		if len(servers) > 0 && !slices.Contains(servers, s) && isMember && slices.Contains(o.silentAddresses, s.Address()) {
 			servers = append(servers, s)
 		}
 	}
@@ -111,6 +112,7 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 }
 
 // recordPendingDepartures notes a server that is gone while another voter's demotion or removal is uncommitted.
+// It also updates shard.pendingAddresses.
 func (o *operator) recordPendingDepartures(shard *shardHistory) {
 	recordDeparture := func(pending keyspace.Descriptor) {
 		for _, gone := range o.removedServers {
@@ -126,6 +128,9 @@ func (o *operator) recordPendingDepartures(shard *shardHistory) {
 		s.surveyReplica(shard.newest.ID, func(report recovery.ReplicaReport) {
 			for _, pending := range report.Pending {
 				recordDeparture(pending)
+				for _, member := range pending.Replicas {
+					shard.pendingAddresses[member.Address] = true
+				}
 			}
 		})
 	}

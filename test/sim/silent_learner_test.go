@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -78,6 +79,43 @@ func TestDeadVoterAndDeadLearnerAreBothDeclared(t *testing.T) {
 		f.addAndStartServer()
 		f.waitForCommitsWithout(voter)
 		require.Contains(t, f.operator.silentAddresses, learner.Address())
+	})
+	require.NoError(t, err)
+}
+
+// The survivor has restarted, so it may be an old copy, and the learner that its log adds may be a voter with later commits.
+func TestDeadVoterAndDeadPendingLearnerAreBothNamed(t *testing.T) {
+	settings := quietScenario
+	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay = 10, 1, 10*time.Second
+	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+		demoted := f.servers[0]
+		f.demoteServer(demoted, f.servers[1])
+		f.RunFor(time.Second)
+		leader := f.findLeaders()[0]
+		survivor, voter := leader.server, f.servers[2]
+		if survivor == voter {
+			voter = f.servers[1]
+		}
+		voter.Kill()
+		pending := f.addServer()
+		f.startServer(pending)
+		for _, leader := range f.findLeaders() {
+			leader.requestChange(replica.Change{Kind: replica.AddLearner, NodeID: pending.node.ID(), Address: pending.Address()}, ignoreDescriptor)
+		}
+		f.RunFor(100 * time.Millisecond)
+		pending.Kill()
+		survivor.Kill()
+		f.startServer(survivor)
+		f.startServer(demoted)
+		f.RunFor(10 * time.Second)
+		require.True(t, f.operator.isReportedAsAwaited(leader.Descriptor.ID, voter))
+		require.True(t, f.operator.isReportedAsAwaited(leader.Descriptor.ID, pending))
+		require.ErrorContains(t, survivor.node.Host().CheckReadiness(), fmt.Sprintf("the servers at [%s] must answer or be named too", pending.Address()))
+
+		f.loseServer(pending)
+		f.loseServer(voter)
+		f.addAndStartServer()
+		f.waitForCommitsWithout(voter)
 	})
 	require.NoError(t, err)
 }
