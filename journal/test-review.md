@@ -9,7 +9,7 @@ Changes that only add assertions or follow a signature are not listed.
 |---|---|
 | The model allows a wait for an uncopyable log (e465644) | Was looser: any failed recovery passed in such a state. It must now end with `ErrCommitsMissing`. |
 | The simulated operator erases an old copy (955598e, c4bcdf2) | Was looser: it erased any faulty disk. It now erases only an old copy. None of 1,000 new seeds needed it. The operator of `TestRandomFaults` already required one. |
-| The simulated operator counts a rejoining voter as a second failure (seed 27016893) | Looser, and kept. The servers waited like this in 838b2c3, whose manual did not list the case. A script requires the command and every commit. |
+| The simulated operator counts a rejoining voter as a second failure (seed 27016893) | Looser, and kept. The servers waited like this in 838b2c3, whose manual did not list the case. A script requires the command and every commit. The product cannot avoid the wait: an old copy that has acknowledged the missing entries looks the same. Another script allows no command if the third voter has them. |
 | The simulated operator declares a dead learner (d851c10) | As strict. It needs a documented wait, and a command that names the learner. |
 | Operators accept a loss for a voter that skipped a split, and four kinds of automatic recovery now need a command | As strict. The tests require the wait, its message, and every commit afterwards. Since 8d28d20 that voter must also have restarted. |
 | The model's loosenings ace911d and 9ad6da0 | Undone. |
@@ -25,7 +25,7 @@ Changes that only add assertions or follow a signature are not listed.
 | `TestLocksSettleAcrossABrokenLink` delivers prewrites that share a message with a commit | As strict. The old fault was wrong, and the assertions now hold for 30 seeds. |
 | `readAllEntries` hides an incomplete group's entries, a damaged log's replica is observed through its status, and the model counts it as lost | As strict. One such replica still needs no operator. |
 | `TestRestartsInTurnDropTheMembershipOfAStoppedCopy` drops rejoin responses | As strict. It reaches the same state, and has the same assertions. |
-| `TestOneRunningSeedIsEnough` no longer pairs one seed with a mistyped one | Looser, and kept: a process must not guess its cluster. A `TestKnownBug` test requires the wait and its message. |
+| `TestOneRunningSeedIsEnough` no longer pairs one seed with a mistyped one | Looser, and kept: a process must not guess its cluster. The former input gives the same answers as that of `TestForeignSeedBesideOneSilentSeedIsNotSelected`, where selecting the cluster is wrong. A `TestKnownBug` test requires the wait and its message. |
 | Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
 | A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |
 | Two sales of returned units allow 2% of refusals (8951bbe) | Was looser. Both require none again. |

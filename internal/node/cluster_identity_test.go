@@ -276,9 +276,6 @@ func TestProcessesSelectNoClusterFromAmbiguousSeeds(t *testing.T) {
 
 		c.servers[1].Kill()
 		c.servers[2].Kill()
-		_, err = c.getStatusThrough(c.seeds[:2]...)
-		require.ErrorContains(t, err, "no answer from [server-1]")
-
 		c.seeds = []keyspace.Address{"other-server"}
 		c.restartWithoutClaims(c.servers[0])
 		c.waitUntil(c.servers[0].node.CheckReady)

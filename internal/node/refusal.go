@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
 var (
@@ -57,6 +58,8 @@ func getRemedy(err error) string {
 		return "check the disk and start the server again. If the error lasts, " + rebuildRemedy
 	case isAny(syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM):
 		return "raise the process's limit on open files or memory"
+	case isAny(replica.ErrUnregisteredStore):
+		return "repair that store, or move it out of the data directory and keep it. The server then starts with its other stores"
 	}
 	return "if --data-dir is wrong, a disk is not mounted or files were moved, correct that. Otherwise " + rebuildRemedy
 }

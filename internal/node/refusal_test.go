@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"path"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/durable"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replica"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
 )
@@ -135,4 +137,8 @@ func TestMissingOrForeignLogBesideStoresIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, testLogDirectory)
 		require.ErrorContains(t, err, rebuildRemedy)
 	})
+}
+
+func TestRefusalOfAnUnregisteredStoreSaysToMoveIt(t *testing.T) {
+	require.Contains(t, getRemedy(errors.Join(raftlog.ErrCorrupt, replica.ErrUnregisteredStore)), "move it out of the data directory and keep it")
 }

@@ -104,9 +104,7 @@ func newCluster(t *testing.T, options clusterOptions) *cluster {
 	return c
 }
 
-func (n *testNode) start() {
-	process := n.Start()
-	n.machines = map[keyspace.ShardID]*listMachine{}
+func (n *testNode) newConfig(process *simenv.Process) Config {
 	config := Config{
 		Runtime: process, Network: process, Logger: process.Logger(), FS: process.FS(), Directory: "/data",
 		Engine: storage.NewMemoryEngine(process.FS()), NodeID: n.id,
@@ -118,8 +116,14 @@ func (n *testNode) start() {
 	if n.cluster.tune != nil {
 		n.cluster.tune(&config)
 	}
+	return config
+}
+
+func (n *testNode) start() {
+	process := n.Start()
+	n.machines = map[keyspace.ShardID]*listMachine{}
 	var err error
-	if n.host, err = Open(config); errors.Is(err, syscall.ENOSPC) {
+	if n.host, err = Open(n.newConfig(process)); errors.Is(err, syscall.ENOSPC) {
 		n.Kill()
 		return
 	}

@@ -27,10 +27,11 @@ type snapshotLimiter struct {
 	nextSendTime time.Duration
 }
 
-func (l *snapshotLimiter) tryAcquire() bool {
+// tryAcquire always admits the metadata group, whose snapshot is small, and without which no order commits.
+func (l *snapshotLimiter) tryAcquire(shard keyspace.ShardID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.activeCount == maxOutgoingSnapshots {
+	if l.activeCount >= maxOutgoingSnapshots && shard != keyspace.MetaShardID {
 		return false
 	}
 	l.activeCount++
@@ -112,7 +113,7 @@ func (r *replica) offerSnapshot(f *follower) {
 	}
 	r.announceChildren(f.Replica)
 	// During a split the child may not exist yet, and the export would follow the split.
-	if !r.isSplitting && !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire() {
+	if !r.isSplitting && !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire(r.shard) {
 		r.startSnapshot(f)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 )
 
+// ErrUnregisteredStore is an error of Open. The store's registration was in a lost end of the log, and the store does not supply it.
+var ErrUnregisteredStore = errors.New("a store has no registration")
+
 // listUnregisteredStores returns the stores that have no group in log.
 func (c *Config) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlog.GroupID, err error) {
 	names, err := c.FS.List(c.FS.PathJoin(c.Directory, "stores"))
@@ -42,7 +45,7 @@ func (h *Host) registerStores() error {
 	}
 	for _, id := range ids {
 		if err := h.registerStore(id); err != nil {
-			return fmt.Errorf("%w: the store %s has no registration: %w", raftlog.ErrCorrupt, h.getStoreDirectory(id.Shard, id.Replica), err)
+			return fmt.Errorf("%w: %w: %s: %w", raftlog.ErrCorrupt, ErrUnregisteredStore, h.getStoreDirectory(id.Shard, id.Replica), err)
 		}
 	}
 	return nil
