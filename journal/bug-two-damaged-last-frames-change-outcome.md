@@ -15,8 +15,6 @@ last frame. After the restart, a delayed `PlaceOrder` of that ID committed.
 **Rejected.** A checksum in each sector changes every offset in the log, and still cannot tell a zeroed sector from an unwritten one.
 A marker block after the last frame worked, but cost a direct write for each round, and vanished with a zeroed end. `END` replaced it.
 
-**Limit.** A power loss can set `END` back by about 250 ms. Damage to the header of the last frame, or to a last frame of several sectors, then passes for a torn write.
-
 **Cost.** A server with such damage loses all its replicas, where it only caught up before. Two such servers, or the only one, wait for an operator.
 
 **Tests.** `TestInvalidLastFrameWithinOneSectorIsDamage` and `TestAnyDamageToAcknowledgedLastFrameIsDetected`.

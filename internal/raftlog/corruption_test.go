@@ -174,7 +174,7 @@ func TestSummaryFollowsWithinItsIntervalOrAtAProbe(t *testing.T) {
 func TestUnreadableEndIsTornOnlyIfItHidesOneFrame(t *testing.T) {
 	for hiddenCount, expected := range map[int]error{1: nil, 2: ErrCorrupt} {
 		n := newNodeWithEntries(t, 4)
-		n.killWithoutEndFile()
+		n.killWithOldEndFile()
 		n.faults.unreadable = n.listFrames()[4-hiddenCount:]
 		require.NoError(t, n.open())
 		require.ErrorIs(t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity(), expected)

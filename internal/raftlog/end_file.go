@@ -1,13 +1,15 @@
 package raftlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"slices"
-	"time"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,12 +18,10 @@ import (
 )
 
 const (
-	// endFileName holds a logEnd. It is a lower bound, so a missing, damaged or old file only detects less.
+	// endFileName holds a logEnd. Its replacements are named END.1, END.2 and so on.
 	endFileName = "END"
-	// endSyncDelay bounds how far a power loss sets the file back.
-	endSyncDelay = 250 * time.Millisecond
-	// endRetryInterval is the pause after a failed write of the file, which stops no round.
-	endRetryInterval = 10 * time.Second
+	// endCopyCount is the number of blocks in the file. Each starts with the same logEnd.
+	endCopyCount = 2
 )
 
 // logEnd says that size bytes of a segment have been synced.
@@ -30,105 +30,142 @@ type logEnd struct {
 	size     int64
 }
 
+func getLaterEnd(a, b logEnd) logEnd {
+	if cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.size, b.size)) < 0 {
+		return b
+	}
+	return a
+}
+
 func (e logEnd) encode(logID uint64) []byte {
 	encoded := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, logID), e.sequence), uint64(e.size))
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
 }
 
+// decodeLogEnd reports whether block starts with an end of the log logID.
+func decodeLogEnd(block []byte, logID uint64) (end logEnd, isValid bool) {
+	reader := wire.NewReader(block)
+	reader.Uint64()
+	end = logEnd{reader.Uint64(), int64(reader.Uint64())}
+	expected := end.encode(logID)
+	if !slices.Equal(block[:min(len(block), len(expected))], expected) {
+		return logEnd{}, false
+	}
+	return end, true
+}
+
 // endFile belongs to the writer.
 type endFile struct {
-	// handle is nil until the file has been opened.
-	handle             vfs.File
-	isDirty, isSyncing bool
-	hasDurableName     bool
-	retryAt            time.Duration
+	// file is nil until the file has been opened for writing.
+	file *segmentFile
+	// numbers is sorted. The last is that of the current file, and the others await deletion.
+	numbers []uint64
+	// isValid means that the current file has an intact copy, and that no newer file exists.
+	isValid bool
+	// end is the end of the last synced frame with records. The file lacks it while isDirty.
+	end     logEnd
+	isDirty bool
+	buffer  []byte
 }
 
-func (l *Log) getEndFilePath() string { return l.config.FS.PathJoin(l.config.Directory, endFileName) }
-
-// loadEnd returns zero if the file is missing, damaged or another log's.
-func (l *Log) loadEnd() (logEnd, error) {
-	content, err := durable.ReadFile(l.config.FS, l.getEndFilePath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isMediaError(err) {
-		return logEnd{}, fmt.Errorf("read %s: %w", l.getEndFilePath(), err)
+func parseEndFileName(name string) (number uint64, isValid bool) {
+	digits, hasPrefix := strings.CutPrefix(name, endFileName+".")
+	number, err := strconv.ParseUint(digits, 10, 64)
+	if hasPrefix && err == nil && name == formatEndFileName(number) {
+		return number, true
 	}
-	reader := wire.NewReader(content)
-	reader.Uint64()
-	end := logEnd{reader.Uint64(), int64(reader.Uint64())}
-	if !slices.Equal(content, end.encode(l.logID)) {
-		return logEnd{}, nil
-	}
-	return end, nil
+	return 0, name == endFileName
 }
 
-func (l *Log) openEndFile() error {
-	if l.writer.endFile.handle != nil {
+func formatEndFileName(number uint64) string {
+	if number == 0 {
+		return endFileName
+	}
+	return fmt.Sprintf("%s.%d", endFileName, number)
+}
+
+func (l *Log) getNumberedEndFilePath(number uint64) string {
+	return l.config.FS.PathJoin(l.config.Directory, formatEndFileName(number))
+}
+
+// getEndFilePath returns the path of the current file.
+func (l *Log) getEndFilePath() string {
+	var number uint64
+	if numbers := l.writer.endFile.numbers; len(numbers) > 0 {
+		number = numbers[len(numbers)-1]
+	}
+	return l.getNumberedEndFilePath(number)
+}
+
+// saveEnd makes endFile.end durable. It must follow the fsync of the frames before that end, or a
+// power loss could pass for damage. It must precede their acknowledgement, or damage could pass for a power loss.
+func (l *Log) saveEnd() error {
+	e := &l.writer.endFile
+	if !e.isDirty {
 		return nil
 	}
-	handle, err := l.config.FS.OpenReadWrite(l.getEndFilePath(), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		l.writer.endFile.handle = handle
+	e.buffer = growAligned(e.buffer[:0], endCopyCount*blockSize)[:endCopyCount*blockSize]
+	encoded := e.end.encode(l.logID)
+	for block := range slices.Chunk(e.buffer, blockSize) {
+		copy(block, encoded)
 	}
-	return err
-}
-
-// saveEnd records the end of newest, which is synced, in the page cache. No round waits for the file's fsync.
-func (l *Log) saveEnd(newest *segment) {
-	file := &l.writer.endFile
-	now := l.config.Runtime.Now()
-	if now < file.retryAt {
-		return
+	var err error
+	if e.isValid {
+		err = l.overwriteEndFile()
 	}
-	err := l.openEndFile()
-	if err == nil {
-		_, err = file.handle.WriteAt(logEnd{newest.link.sequence, newest.size}.encode(l.logID), 0)
+	if !e.isValid || err != nil {
+		if replaceErr := l.replaceEndFile(); replaceErr != nil {
+			return errors.Join(err, replaceErr)
+		}
 	}
 	if err != nil {
-		l.config.Logger.Warn("cannot record the end of the raft log", "error", err)
-		file.retryAt = now + endRetryInterval
-		return
+		writeErrors.Inc()
+		l.config.Logger.Error("raft log write failed; continuing in another file", "error", err, "file", l.getEndFilePath())
 	}
-	file.isDirty = true
-	if l.isRunning() {
-		l.scheduleEndSync()
-	}
+	e.isDirty = false
+	return nil
 }
 
-func (l *Log) scheduleEndSync() {
-	file := &l.writer.endFile
-	if !file.isDirty || file.isSyncing {
-		return
+func (l *Log) overwriteEndFile() error {
+	e := &l.writer.endFile
+	if e.file == nil {
+		handle, err := l.config.FS.OpenReadWrite(l.getEndFilePath(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		enableDirectIO(handle)
+		e.file = &segmentFile{path: l.getEndFilePath(), handle: handle}
 	}
-	file.isSyncing = true
-	l.loop.After(endSyncDelay, func() {
-		file.isDirty = false
-		l.loop.Background(func() { _ = l.runIO(l.syncEndFile) }, func() {
-			file.isSyncing = false
-			l.scheduleEndSync()
-		})
-	})
+	return e.file.writeAndSync(e.buffer, 0)
 }
 
-func (l *Log) syncEndFile() error {
-	file := &l.writer.endFile
-	file.hasDurableName = file.hasDurableName || durable.SyncDirectory(l.config.FS, l.config.Directory) == nil
-	return file.handle.SyncData()
+// replaceEndFile uses a new name, because an unwritable file may also refuse its deletion.
+func (l *Log) replaceEndFile() error {
+	e := &l.writer.endFile
+	var number uint64
+	if len(e.numbers) > 0 {
+		number = e.numbers[len(e.numbers)-1] + 1
+	}
+	path := l.getNumberedEndFilePath(number)
+	if err := durable.ReplaceFile(l.config.FS, path, e.buffer); err != nil {
+		// A new file that exists would hide later writes of the old one.
+		_, statErr := l.config.FS.Stat(path)
+		e.isValid = e.isValid && errors.Is(statErr, fs.ErrNotExist)
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	// The old files are never read again, so their errors do not matter.
+	_ = e.closeFile()
+	for _, obsolete := range e.numbers {
+		_ = l.config.FS.Remove(l.getNumberedEndFilePath(obsolete))
+	}
+	e.numbers, e.isValid = []uint64{number}, true
+	return nil
 }
 
-// checkEnd adds a gap if the replayed segments end before r.syncedEnd.
-func (r *recovery) checkEnd() {
-	l, expected := r.log, r.syncedEnd
-	var actual logEnd
-	if len(l.segments) > 0 {
-		newest := l.segments[len(l.segments)-1]
-		actual = logEnd{newest.link.sequence, newest.size}
+func (e *endFile) closeFile() error {
+	file := e.file
+	if e.file = nil; file == nil {
+		return nil
 	}
-	l.writer.lastSequence = max(l.writer.lastSequence, expected.sequence)
-	isShort := actual.sequence < expected.sequence || actual.sequence == expected.sequence && actual.size < expected.size
-	if isShort && len(l.segments) == 0 {
-		r.addGap("its segment files are missing or empty")
-	} else if isShort {
-		r.addEndGap("the log ends at offset %d of segment %d, but %s records offset %d of segment %d",
-			actual.size, actual.sequence, l.getEndFilePath(), expected.size, expected.sequence)
-	}
+	return file.handle.Close()
 }

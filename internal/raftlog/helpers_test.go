@@ -166,7 +166,7 @@ func (r fileRange) overlaps(other fileRange) bool {
 	return r.path == other.path && r.start < other.end && other.start < r.end
 }
 
-// diskFaults counts the fsyncs and reads of segment files, and fails the next failureCount fsyncs.
+// diskFaults counts the fsyncs and reads of segment files, and the fsyncs of END. It fails the next failureCount fsyncs.
 type diskFaults struct {
 	syncCount, failureCount, readByteCount int
 	readErrorCount, writeErrorCount        int

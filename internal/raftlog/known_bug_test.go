@@ -19,21 +19,3 @@ func TestKnownBugOldCopyOfLogIsUndetected(t *testing.T) {
 	require.NoError(t, n.log.OpenGroup(id).CheckIntegrity())
 	require.Len(t, readAllEntries(t, n.log.OpenGroup(id)), 3)
 }
-
-// The detection is expected to fail, because the disk equals that after a power loss during the last round.
-// See journal/bug-two-lost-log-ends-lose-orders.md.
-func TestKnownBugZeroedLogEndJustBeforeAPowerLossIsUndetected(t *testing.T) {
-	undetectedCount := 0
-	for seed := range uint64(powerLossCount) {
-		n := newSeededNodeWithEntries(t, seed, 2)
-		n.simulator.RunFor(2 * endSyncDelay)
-		n.appendAndWait(newGroupID(1), newEntryWrite(3, 3000))
-		n.host.LosePower()
-		n.zeroLastFrame()
-		require.NoError(t, n.open())
-		if len(readAllEntries(t, n.log.OpenGroup(newGroupID(1)))) == 2 {
-			undetectedCount++
-		}
-	}
-	require.Positive(t, undetectedCount)
-}

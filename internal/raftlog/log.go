@@ -147,10 +147,7 @@ func (l *Log) Close() error {
 func (l *Log) closeFiles() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var err error
-	if handle := l.writer.endFile.handle; handle != nil {
-		err = handle.Close()
-	}
+	err := l.writer.endFile.closeFile()
 	for _, s := range l.segments {
 		err = errors.Join(err, s.file.handle.Close())
 	}

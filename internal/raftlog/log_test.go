@@ -52,7 +52,7 @@ func TestMemoryOnlyReads(t *testing.T) {
 	}
 }
 
-func TestRoundHasOneSyncOrNone(t *testing.T) {
+func TestRoundHasTwoSyncsOrNone(t *testing.T) {
 	n := newTestNode(t, 1)
 	n.appendAndWait(newGroupID(0), newEntryWrite(1, 10))
 	n.simulator.RunFor(time.Second)
@@ -62,10 +62,10 @@ func TestRoundHasOneSyncOrNone(t *testing.T) {
 		n.log.OpenGroup(newGroupID(shard)).Append(newEntryWrite(1, 10), nil)
 	}
 	n.appendAndWait(newGroupID(20), newEntryWrite(1, 10))
-	require.Equal(t, 1, n.faults.syncCount)
+	require.Equal(t, 2, n.faults.syncCount, "one for the frame and one for END")
 
 	n.appendAndWait(newGroupID(1), Write{HardState: &raftpb.HardState{Commit: new(uint64(1))}, Truncate: 1})
-	require.Equal(t, 1, n.faults.syncCount, "a commit index and a truncation need no fsync")
+	require.Equal(t, 2, n.faults.syncCount, "a commit index and a truncation need no fsync")
 
 	n.appendAndWait(newGroupID(1), Write{Sync: true})
 	n.restartAfterPowerLoss()

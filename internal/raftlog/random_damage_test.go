@@ -45,11 +45,11 @@ func (h *crashHistory) writeRandomHistory() {
 }
 
 // damageRandomly damages one segment file, most often at the start of one of frames.
-func (n *testNode) damageRandomly(frames []fileRange) (damaged fileRange) {
+func (n *testNode) damageRandomly(frames []fileRange) {
 	random := n.simulator.Random()
 	files := slices.DeleteFunc(n.listFiles(), func(file fileRange) bool { return !strings.HasSuffix(file.path, segmentFileSuffix) || file.end == 0 })
 	if len(files) == 0 {
-		return fileRange{}
+		return
 	}
 	file := files[random.IntN(len(files))]
 	start := random.Int64N(file.end)
@@ -62,24 +62,19 @@ func (n *testNode) damageRandomly(frames []fileRange) (damaged fileRange) {
 	switch random.IntN(9) {
 	case 0, 1:
 		n.modifyRange(file.path, start, 1, func(content []byte) { content[0] ^= 1 << random.IntN(8) })
-		return fileRange{file.path, start, start + 1}
 	case 2, 3:
 		n.modifyRange(file.path, blocks.start, blocks.end-blocks.start, clearBytes)
-		return blocks
 	case 4:
 		n.faults.unreadable = append(n.faults.unreadable, blocks)
-		return blocks
 	case 5:
 		n.faults.unreadable = append(n.faults.unreadable, file)
 	case 6:
 		n.writeFile(file.path, n.readFile(file.path)[:start])
-		file.start = start
 	case 7:
 		require.NoError(n.t, n.host.Disk().FS().Remove(file.path))
 	case 8:
 		n.writeFile(file.path, n.readFile(files[random.IntN(len(files))].path))
 	}
-	return file
 }
 
 // swapRandomFiles changes nothing that matters, because names say nothing about segments.
@@ -133,7 +128,7 @@ func readVerdicts(l *Log) map[GroupID]verdict {
 }
 
 // After any damage every group has its true state or an error, and keeps both through
-// restarts and recycling. Only the loss of the last frame allows an earlier state.
+// restarts and recycling.
 func TestDamageGivesTheTrueStateOrAnError(t *testing.T) {
 	verdictCounts := map[verdict]int{}
 	for seed := range uint64(3 * *seedCount) {
@@ -143,9 +138,7 @@ func TestDamageGivesTheTrueStateOrAnError(t *testing.T) {
 			frames, allowed := h.listFrames(), h.states[h.durableCount:]
 			h.swapRandomFiles(frames)
 			for range 1 + h.simulator.Random().IntN(3) {
-				if h.damageRandomly(frames).overlaps(frames[len(frames)-1]) {
-					allowed = h.states
-				}
+				h.damageRandomly(frames)
 			}
 			require.NoError(t, h.open())
 			actual, verdicts := readModel(t, h.log), readVerdicts(h.log)

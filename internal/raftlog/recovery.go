@@ -19,8 +19,13 @@ type recovery struct {
 	replayer *replayer
 	// unreadablePath names a file whose segment I/O errors may hide, or is empty.
 	unreadablePath string
-	syncedEnd      logEnd
-	acceptsLoss    bool
+	// syncedEnd is from the END file, and replayedEnd follows the last valid frame with records.
+	syncedEnd, replayedEnd logEnd
+	// hasLostEndFile means that the log must have a valid END file, and has none.
+	hasLostEndFile bool
+	// endReadErr is set if a block of that file is unreadable.
+	endReadErr  error
+	acceptsLoss bool
 }
 
 // recover rebuilds the groups. It changes no file until the log has been accepted.
@@ -31,7 +36,7 @@ func (l *Log) recover() error {
 		return err
 	}
 	l.logID, r.scanner.logID = format.logID, format.logID
-	if r.syncedEnd, err = l.loadEnd(); err != nil {
+	if err := r.loadEnd(); err != nil {
 		return err
 	}
 	_, err = l.config.FS.Stat(l.getAcceptLossPath())
@@ -55,11 +60,13 @@ func (l *Log) recover() error {
 		}
 	}
 	l.checkFreeFiles()
-	if l.hasLostEnd && r.syncedEnd.sequence != 0 && l.openEndFile() == nil {
-		// The next start must reach the same verdict, also after a power loss.
-		_ = l.syncEndFile()
+	if err := r.createEndFile(); err != nil {
+		return err
 	}
-	if err := r.syncLastFrame(); err != nil || !r.acceptsLoss {
+	if err := r.syncLastFrame(); err != nil {
+		return err
+	}
+	if err := r.saveReplayedEnd(); err != nil || !r.acceptsLoss {
 		return err
 	}
 	return l.discardLostEnd()
@@ -91,8 +98,11 @@ func (r *recovery) openFiles() (formatFile, error) {
 	for _, name := range names {
 		if number, isValid := parseSegmentFileName(name); isValid {
 			numbers = append(numbers, number)
+		} else if number, isValid := parseEndFileName(name); isValid {
+			l.writer.endFile.numbers = append(l.writer.endFile.numbers, number)
 		}
 	}
+	slices.Sort(l.writer.endFile.numbers)
 	slices.Sort(numbers)
 	for _, number := range numbers {
 		l.writer.lastFileNumber = number
@@ -177,7 +187,9 @@ func (r *recovery) replayChain(chain []*segment) error {
 			return err
 		}
 	}
-	r.checkEnd()
+	if err := r.checkEnd(); err != nil {
+		return err
+	}
 	if r.unreadablePath != "" && !r.replayer.hasSummary {
 		// Version 1 has no seals, which would show whether a newer segment exists.
 		r.addGap("%s is unreadable, and may hold the newest segment", r.unreadablePath)
@@ -280,6 +292,9 @@ func (r *recovery) replayFrames(current *segment, end int64) (tail segmentTail, 
 		current.size = offset
 		current.addFrame(l.pending.start, int64(len(frame)))
 		l.pending.start += position(len(payload))
+		if hasRecords(payload) {
+			r.replayedEnd = logEnd{current.link.sequence, current.size}
+		}
 		offset, tail = current.size, segmentTail{offset: current.size}
 	}
 	return tail, nil

@@ -27,6 +27,8 @@ type replayer struct {
 	lastSummary summaryFingerprint
 	// minFileSize is the last file size record. No write or crash shortens a file.
 	minFileSize int64
+	// hasFileSize means that a segment is of version 3, whose writer creates the END file first.
+	hasFileSize bool
 }
 
 // replayedGroup is a group with what the replay has proven about it.
@@ -88,7 +90,7 @@ func (r *replayer) replayFrame(payload []byte, start position, startsSegment boo
 			continue
 		}
 		if kind == recordFileSize {
-			r.minFileSize = int64(reader.Uint64())
+			r.minFileSize, r.hasFileSize = int64(reader.Uint64()), true
 			continue
 		}
 		switch g := r.openGroup(id); kind {

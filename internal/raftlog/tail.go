@@ -7,7 +7,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/wire"
 )
 
-// This file has what tells damage from a torn write when the END file is too old to do so.
+// This file has what tells damage from a torn write in a frame after the position in the END file.
 
 // sectorSize is the unit that a disk writes wholly or not at all.
 const sectorSize = 512

@@ -16,10 +16,10 @@ func (n *testNode) requireCorrupt() {
 	require.ErrorIs(n.t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity(), ErrCorrupt)
 }
 
-// killWithoutEndFile leaves only the segments to show what was synced, as a power loss may.
-func (n *testNode) killWithoutEndFile() {
+// killWithOldEndFile leaves only the segments to show what was synced.
+func (n *testNode) killWithOldEndFile() {
 	n.host.Kill()
-	require.NoError(n.t, n.host.Disk().FS().Remove(n.log.getEndFilePath()))
+	n.writeFile(n.log.getEndFilePath(), logEnd{}.encode(n.log.logID))
 }
 
 func TestZeroedLogEndIsDamage(t *testing.T) {
@@ -27,7 +27,6 @@ func TestZeroedLogEndIsDamage(t *testing.T) {
 		for _, keptCount := range []int{2, 8, 10} {
 			n := newNodeWithEntries(t, 12)
 			if losesPower {
-				n.simulator.RunFor(2 * endSyncDelay)
 				n.host.LosePower()
 			} else {
 				n.host.Kill()
@@ -75,7 +74,7 @@ func TestInvalidLastFrameWithinOneSectorIsDamage(t *testing.T) {
 	for _, entryCount := range []uint64{3, 8} {
 		n := newNodeWithEntries(t, entryCount)
 		n.appendAndWait(newGroupID(1), newEntryWrite(entryCount+1, 50))
-		n.killWithoutEndFile()
+		n.killWithOldEndFile()
 		frameDamages["payload bit"](n, n.listFrames()[entryCount])
 		n.requireCorrupt()
 	}
@@ -94,7 +93,7 @@ func TestAnyDamageToAcknowledgedLastFrameIsDetected(t *testing.T) {
 func TestTruncatedNewestSegmentIsDamage(t *testing.T) {
 	for _, size := range []int{blockSize, 2*blockSize + 100, 3 * blockSize} {
 		n := newNodeWithEntries(t, 4)
-		n.killWithoutEndFile()
+		n.killWithOldEndFile()
 		n.host.Disk().Truncate(n.listFrames()[0].path, size)
 		n.requireCorrupt()
 	}

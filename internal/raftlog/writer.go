@@ -94,16 +94,22 @@ func (l *Log) writeRound(forceSync bool) ([]func(), error) {
 		l.abortRound(r, err)
 		return nil, err
 	}
-	now := l.config.Runtime.Now()
-	syncDuration.Observe((now - startedAt).Seconds())
+	syncDuration.Observe((l.config.Runtime.Now() - startedAt).Seconds())
 	writtenBytes.Add(float64(alignUp(int64(len(r.buffer)))))
-	l.finishRound(r, target, now)
+	l.registerFrame(r, target)
+	err = l.saveEnd()
+	now := l.config.Runtime.Now()
 	if r.startsSegment && l.isRunning() {
 		l.maintainSegments(now)
 	}
 	if len(target.frames) == 2 {
 		l.sealPredecessor(target)
 	}
+	if err != nil {
+		l.deferCallbacks(r, err)
+		return nil, err
+	}
+	l.finishRound(now)
 	return r.callbacks, nil
 }
 
@@ -187,26 +193,47 @@ func (l *Log) appendFrame(target *segment, buffer []byte) error {
 	return nil
 }
 
-func (l *Log) finishRound(r round, target *segment, now time.Duration) {
+// registerFrame adds the synced frame of r to target.
+func (l *Log) registerFrame(r round, target *segment) {
 	l.mutex.Lock()
-	hasRecovered := l.lastError != nil
 	target.addFrame(r.start, alignUp(int64(len(r.buffer))))
 	if r.startsSegment {
 		l.appendSegment(target)
 	}
 	l.cache.evict(l.config.CacheSize, l.pending.start)
+	l.mutex.Unlock()
+
+	w := &l.writer
+	w.active, w.spareBuffer, w.failureCount = target, r.buffer, 0
+	// The loss of a frame without records is harmless. If END is invalid, the frame has the summary that says what was lost.
+	if r.recordsEnd > frameHeaderSize || !w.endFile.isValid {
+		w.endFile.end, w.endFile.isDirty = logEnd{target.link.sequence, target.size}, true
+	}
+}
+
+func (l *Log) finishRound(now time.Duration) {
+	l.mutex.Lock()
+	hasRecovered := l.lastError != nil
 	l.lastSyncLatency = now - l.writing.waitingSince
 	l.writing, l.lastSyncAt, l.lastError = batch{}, now, nil
 	l.mutex.Unlock()
 
-	l.writer.active, l.writer.spareBuffer, l.writer.failureCount, l.writer.errorSeries = target, r.buffer, 0, writeErrorSeries{}
-	// The loss of a frame without records is harmless.
-	if r.recordsEnd > frameHeaderSize {
-		l.saveEnd(target)
-	}
+	l.writer.errorSeries = writeErrorSeries{}
 	if hasRecovered {
 		l.config.Logger.Info("raft log writes succeed again")
 	}
+}
+
+// deferCallbacks passes the callbacks of r, whose frame is synced but not in END, to the next round.
+func (l *Log) deferCallbacks(r round, err error) {
+	l.mutex.Lock()
+	isFirstFailure := l.lastError == nil
+	l.pending.callbacks = slices.Concat(r.callbacks, l.pending.callbacks)
+	l.pending.needsSync, l.pending.waitingSince = true, r.waitingSince
+	l.writing, l.lastError = batch{}, err
+	l.mutex.Unlock()
+
+	l.reportFailedRound(err, isFirstFailure)
 }
 
 // abortRound returns the records of a failed round to the pending batch. After
@@ -223,10 +250,14 @@ func (l *Log) abortRound(r round, err error) {
 
 	l.writer.active = nil
 	l.writer.failureCount++
+	l.reportFailedRound(err, isFirstFailure)
+}
+
+func (l *Log) reportFailedRound(err error, isFirstFailure bool) {
 	writeErrors.Inc()
 	pathWriteRetry.Record()
 	if isFirstFailure {
-		l.config.Logger.Error("raft log write failed; retrying in another segment", "error", err)
+		l.config.Logger.Error("raft log write failed; retrying in another file", "error", err)
 	}
 	if err := l.checkWritable(err); err != nil && l.config.OnUnwritable != nil {
 		l.config.OnUnwritable(err)

@@ -266,3 +266,26 @@ func TestAcceptedLossJoinsLogsThatAreDamagedAtDifferentEntries(t *testing.T) {
 		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return len(n.host.retainedLogs) > 0 })
 	})
 }
+
+func TestFramesDestroyedRightAfterAPowerLossStopTheGroup(t *testing.T) {
+	for _, losesEndFile := range []bool{false, true} {
+		c := newCluster(t, clusterOptions{tune: useOneSegment})
+		c.nodes[2].Kill()
+		c.write(0)
+		c.RunFor(time.Second)
+		images := []diskImage{c.nodes[0].copyDisk(), c.nodes[1].copyDisk()}
+		c.write(1)
+		for i, n := range c.nodes[:2] {
+			n.LosePower()
+			if n.killAndRestoreSegments(images[i]); losesEndFile {
+				n.Disk().Delete("/data/log/END")
+			}
+		}
+		for _, n := range c.nodes {
+			n.start()
+		}
+		require.False(t, c.tryWrite(0, 15*time.Second))
+		_, err := c.tryDeclareLost(false)
+		require.ErrorIs(t, err, recovery.ErrIncomplete)
+	}
+}

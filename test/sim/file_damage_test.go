@@ -305,6 +305,10 @@ func (f *injector) damageUnchangedBlocks(s *server, earlier *simenv.Disk) {
 	}
 	var locations []location
 	for _, name := range earlier.ListFiles(logDirectory) {
+		if path.Ext(name) != ".segment" {
+			// No checkpoint covers the END file.
+			continue
+		}
 		former, current := earlier.ReadFile(name), s.Disk().ReadFile(name)
 		for start := 0; start+blockSize <= min(len(former), len(current)); start += blockSize {
 			block := former[start : start+blockSize]
