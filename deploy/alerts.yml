@@ -113,7 +113,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every order waits for one."
+          summary: "The p99 fsync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every order waits for two."
       - alert: JorvikStoreFailure
         expr: >
           increase(jorvik_rare_path_total{path="replica_store_failure"}[10m]) > 0 or increase(jorvik_rare_path_total{path="replica_lost"}[10m]) > 0 or increase(jorvik_storage_merge_failures_total[10m]) > 0
