@@ -339,16 +339,21 @@ func (g *group) addSpare(next *Membership, survivor Member) error {
 			penalty++
 		}
 		if !slices.Contains(keyspace.ListAddresses(g.required), server.Address) {
-			penalty += 2
-		}
-		if server.HasDiskFault && g.known.ID != keyspace.MetaShardID {
 			penalty += 4
 		}
-		if g.survey.Directory != nil && slices.Contains(g.survey.Directory.Decommissioning, server.NodeID) {
+		// These are the faults of placement.Node.FindFault. The metadata group stays on its voters' servers despite them (checkSurvey).
+		isFaulty := server.HasDiskFault || slices.Contains(server.SilentPeers, survivor.Address) ||
+			slices.Contains(g.survey.findServer(survivor.Address).SilentPeers, server.Address)
+		if isFaulty && g.known.ID == keyspace.MetaShardID {
+			penalty += 2
+		} else if isFaulty {
 			penalty += 8
 		}
-		if slices.Contains(g.authority.Named, server.NodeID) {
+		if g.survey.Directory != nil && slices.Contains(g.survey.Directory.Decommissioning, server.NodeID) {
 			penalty += 16
+		}
+		if slices.Contains(g.authority.Named, server.NodeID) {
+			penalty += 32
 		}
 		return penalty
 	}

@@ -1,0 +1,17 @@
+# A recovery chose a second voter that the survivor could not reach
+
+**Found by** a reading of the code, and then shown in the simulator.
+
+**Symptom.** A voter's disk was replaced, and its link to the survivor was broken. `declare-lost` put the new voter on that server although another worked, and the shard never elected a leader.
+
+**Cause.** The command reaches both ends of such a link. `addSpare` knew of disk faults, but not of links.
+
+**Fix.** A survey reports the peers from which a server gets no heartbeat. A broken link to the survivor counts like a disk fault, as in placement. The metadata group
+now heeds both among its voters' servers, but still stays on them, because they stand in for its directory. It waits for the link if only one of them remains.
+Two servers that share no group know nothing of their link.
+
+**Rejected.** Zones and load. They keep no shard from committing, and placement corrects both once it has a leader.
+
+**Cost.** One more field in a survey.
+
+**Test.** `TestForcedMembershipAvoidsASpareThatTheSurvivorCannotReach` in `internal/replica`, and `TestSpareHasAWorkingDiskAndLinkUnlessTheMetadataGroupWouldLeaveItsServers` in `internal/recovery`.
