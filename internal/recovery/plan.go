@@ -82,7 +82,7 @@ func (g *group) plan() (Plan, error) {
 	}
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	incompleteShard := g.findOldCopy()
-	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0
+	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0 || isFound && g.mayBeBypassed(survivor)
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
 		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
@@ -107,8 +107,10 @@ func (g *group) plan() (Plan, error) {
 		return plan, g.explainIncompleteLogs(ErrCommitsMissing)
 	case g.isMajorityMissing() && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
-	case plan.LosesCommits && !g.authority.AcceptsLoss:
+	case incompleteShard != 0 && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: its replica of shard %d lacks a reported commit", ErrOldCopy, incompleteShard)
+	case plan.LosesCommits && !g.authority.AcceptsLoss:
+		return plan, fmt.Errorf("%w: that replica is at %s", ErrSurvivorMayBeRemoved, survivor.Address)
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
@@ -238,8 +240,8 @@ func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, is
 			}
 		}
 		// ConditionIntact precedes ConditionRepaired.
-		if cmp.Or(CompareEntries(best.getLastEntry(), source.getLastEntry()), cmp.Compare(survivor.Report.Condition, candidate.Report.Condition),
-			CompareEntries(candidate.getLastEntry(), survivor.getLastEntry())) > 0 {
+		if cmp.Or(CompareEntries(best.getLastEntry(), source.getLastEntry()), g.compareBypasses(candidate, survivor),
+			cmp.Compare(survivor.Report.Condition, candidate.Report.Condition), CompareEntries(candidate.getLastEntry(), survivor.getLastEntry())) > 0 {
 			survivor, source, isFound = candidate, best, true
 		}
 	}

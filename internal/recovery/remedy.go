@@ -21,6 +21,8 @@ func GetRemedy(err error) string {
 		return "bring back one of their disks, or give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrCommitsMissing), errors.Is(err, ErrOldCopy):
 		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
+	case errors.Is(err, ErrSurvivorMayBeRemoved):
+		return "bring back the declared servers, or stop them for good and give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrOnlySplitRows):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, or give up the shard's commits since its split with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrNoSurvivor):

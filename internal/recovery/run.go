@@ -195,6 +195,7 @@ func (r *Run) Recover(first *Survey, done func([]Result)) {
 		}
 		for _, m := range result.Plan.Members {
 			request := &StopRequest{Shard: result.Shard, Replica: m.ID, Process: m.Process, LastEntry: m.getLastEntry(), RunID: r.ID, Excused: result.Plan.Excused}
+			request.MayBeRemoved = slices.Contains(result.Plan.ListRemoved(), m.ID)
 			calls.start(m.Address, Request{Stop: request}, func(response Response, err error) {
 				if stop := (Stop{result.Shard, response.Token}); err == nil && stop.Token != 0 {
 					stops, addresses[stop] = append(stops, stop), m.Address
@@ -212,7 +213,11 @@ func (r *Run) forcePlans(second *Survey, results []Result, stops []Stop, address
 		if result.Err != nil {
 			continue
 		}
-		if result.Plan, result.Err = ConfirmPlan(result.Shard, second, result.authority); result.Err != nil {
+		removed := result.Plan.ListRemoved()
+		if result.Plan, result.Err = ConfirmPlan(result.Shard, second, result.authority); result.Err == nil {
+			result.Err = result.Plan.CheckRemovals(removed)
+		}
+		if result.Err != nil {
 			for _, stop := range stops {
 				if stop.Shard == result.Shard {
 					calls.start(addresses[stop], Request{Resume: &stop}, func(Response, error) {})

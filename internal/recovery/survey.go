@@ -43,6 +43,8 @@ type StopRequest struct {
 	RunID uint64
 	// Excused is Plan.Excused.
 	Excused Excuse `json:",omitzero"`
+	// MayBeRemoved is set for the replicas in Plan.ListRemoved.
+	MayBeRemoved bool `json:",omitzero"`
 }
 
 // Stop identifies one period in which a replica is stopped.
@@ -115,6 +117,8 @@ type ReplicaReport struct {
 	HasRejoined bool `json:",omitzero"`
 	// WasCurrent is Rejoin.WasCurrent.
 	WasCurrent bool `json:",omitzero"`
+	// MayBeRemoved reports that the replica has not entered Raft since a stop with StopRequest.MayBeRemoved, in any process.
+	MayBeRemoved bool `json:",omitzero"`
 	// HasSplitRows reports a lost replica beside which its split has kept the shard's first rows.
 	HasSplitRows bool `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.

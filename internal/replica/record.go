@@ -85,6 +85,8 @@ type registration struct {
 	isRemoved bool
 	// isCorrupt means that the replica runs again only as the survivor of a recovery, and that its files outlast its removal.
 	isCorrupt bool
+	// mayBeRemoved is recovery.ReplicaReport.MayBeRemoved.
+	mayBeRemoved bool
 	// parent is the shard whose split created the replica, or zero.
 	parent keyspace.ShardID
 	// membership is the one that created or removed the replica.
@@ -97,8 +99,21 @@ type registration struct {
 // formatVersion. No peer reads a registration.
 const registrationVersion = 2
 
+// The bits of a registration's flags. Release 838b2c3 writes only the first.
+const (
+	flagCorrupt = 1 << iota
+	flagMayBeRemoved
+)
+
 func (r registration) encode() []byte {
-	buffer := appendBool(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), r.isCorrupt)
+	var flags byte
+	if r.isCorrupt {
+		flags |= flagCorrupt
+	}
+	if r.mayBeRemoved {
+		flags |= flagMayBeRemoved
+	}
+	buffer := append(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), flags)
 	buffer = appendUvarints(buffer, uint64(r.parent), 0)
 	return appendMembership(buffer, r.membership)
 }
@@ -107,7 +122,8 @@ func readRegistration(reader *wire.Reader) registration {
 	history, version := readHistoryPrefix(reader)
 	record := registration{isRemoved: reader.Byte() != 0, history: history}
 	if version == registrationVersion {
-		record.isCorrupt, record.parent = reader.Byte() != 0, keyspace.ShardID(reader.Uvarint())
+		flags := reader.Byte()
+		record.isCorrupt, record.mayBeRemoved, record.parent = flags&flagCorrupt != 0, flags&flagMayBeRemoved != 0, keyspace.ShardID(reader.Uvarint())
 		readList(reader, readHeldRange)
 	} else if version != formatVersion {
 		reader.Fail()

@@ -153,7 +153,13 @@ func (r *replica) enterRaft(term uint64) {
 		// A vote for itself, in a term in which it never campaigns, is an abstention.
 		state = &raftpb.HardState{Term: &term, Vote: new(uint64(r.id)), Commit: state.Commit}
 	}
-	r.log.Append(raftlog.Write{HardState: state}, nil)
+	write := raftlog.Write{HardState: state}
+	if r.registration.mayBeRemoved {
+		// Every voter has responded, so none has forced, or still holds, the plan that removes this replica.
+		r.registration.mayBeRemoved = false
+		write.Metadata = r.registration.encode()
+	}
+	r.log.Append(write, nil)
 	// A group that has had no leader has no history that a copy could share. The old copy
 	// of a sole voter leads without asking anyone, and must not outrank the group's present leader.
 	r.needsUniqueTerm = r.log.getLastIndex() > 1 && len(r.membership.ListVoters()) > 1

@@ -38,6 +38,11 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		}
 	case recovery.ConditionIntact, recovery.ConditionRepaired:
 		write.HardState = r.getHardState()
+		if request.MayBeRemoved {
+			// The forced membership may never reach this replica, which a later recovery must not take for a voter.
+			r.registration.mayBeRemoved = true
+			write.Metadata = r.registration.encode()
+		}
 		if r.stop == nil || r.stop.runID != request.RunID {
 			pathRecoveryStop.Record()
 			r.stopRaft(phaseStopped)

@@ -147,6 +147,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	attached := r.getEvidence()
 	report.History, report.IsDisputed, report.HasRejoined = attached.history, attached.isDisputed, r.rejoin.HasRejoined()
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
+	report.MayBeRemoved = r.registration.mayBeRemoved
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

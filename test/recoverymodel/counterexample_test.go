@@ -76,10 +76,12 @@ var weakenedCases = []weakenedCase{
 	{"trusts_restarted_voter", trustsRestartedVoter, lostSurvivor, propertyR1},
 	{"never_rewrites_entry", neverRewritesEntry, lostSurvivor, propertyAutomatic},
 	{"ignores_unsplit_ranges", ignoresUnsplitRanges, threeSplitWalks, propertyAutomatic},
+	{"forgets_planned_removal", forgetsPlannedRemoval, fiveVoterWalks.addColdStarts(), propertyOneHistory},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},
 	{"never_retires", neverRetires, damagedPartner, propertyR1},
+	{"trusts_repaired_survivor", trustsRepairedSurvivor, droppedDamagedVoters, propertyR1},
 
 	{"rejoins_without_witness", rejoinsWithoutWitness, runCopy, propertyNoCopiedEntry},
 	{"recovers_without_witness", recoversWithoutWitness, runCopy, propertyNoCopiedEntry},

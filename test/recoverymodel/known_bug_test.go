@@ -26,8 +26,3 @@ func TestKnownBugMutualDeclarationsSplitAGroup(t *testing.T) {
 	bounds := newScenario("mutual_declarations", 2, 0, 4, 3, counts{entries: 3, runs: 2}, withTwoFaults|withOperator|withAtomicRuns)
 	weakenedCase{"known_mutual_declarations", noWeakening, bounds, propertyR1}.requireKnownViolation(t)
 }
-
-// The steps are expected to fail: a command names the running survivor of an automatic recovery. See journal/bug-declared-survivor-splits-a-group.md.
-func TestKnownBugDeclarationOfARunningSurvivorSplitsAGroup(t *testing.T) {
-	weakenedCase{"known_declaration_after_recovery", noWeakening, fiveVoterWalks.addColdStarts(), propertyOneHistory}.requireKnownViolation(t)
-}

@@ -110,6 +110,10 @@ var designCases = []struct {
 	{splitEmptyDisk, safety | reachability | propertySkippedSplit},
 	{splitDamage, damageSafety | propertySkippedSplit},
 
+	{droppedVoter, safety},
+	{droppedDamagedVoters, damageSafety},
+	{leavingVoter, propertyR1 | propertyOneHistory},
+
 	{runCopy, propertyNoCopiedEntry},
 	{twoVoters.addColdStarts(), safety | reachability},
 	{commandOldDisk.addColdStarts(), safety | reachability},
@@ -148,10 +152,13 @@ func TestRulesHold(t *testing.T) {
 			stateCount := maxStateCount
 			if c.includes(withColdStarts) && !*isLong {
 				stateCount = coldStartStateCount
+			} else if c.initialSteps != "" {
+				stateCount = longStateCount
 			}
 			result := newModel(c.scenario, noWeakening, c.checked).search(stateCount)
 			require.Zero(t, result.violated, "these steps violate %v:\n%s", result.violated, formatTrace(result.trace))
 			require.Positive(t, result.stepCounts[stepCommit], "no state follows a commit")
+			require.True(t, result.isExhaustive || c.initialSteps == "", "a scenario with initialSteps must have fewer than %d states", stateCount)
 			switch {
 			case c.walkCount > 0:
 				t.Logf("%s: %d states, random walks", c.name, result.stateCount)

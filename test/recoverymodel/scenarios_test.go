@@ -77,6 +77,8 @@ type scenario struct {
 	copiedServers, changedServers serverSet
 	// walkCount selects seeded walks instead of a breadth-first search.
 	walkCount int
+	// initialSteps, one a line, lead to the state in which the search starts. They count toward limits.
+	initialSteps string
 }
 
 func (s *scenario) includes(f feature) bool { return s.features&f != 0 }

@@ -23,6 +23,8 @@ type replicaDisk struct {
 	hasSplit bool
 	// isDamaged marks a corrupt store, and isRetired the record that it runs again only as a survivor (S27 step 2).
 	isDamaged, isRetired bool
+	// mayBeRemoved records the stop of a plan that removes the replica, until that enters Raft.
+	mayBeRemoved bool
 	// isIncomplete marks a log that has lost its end.
 	isIncomplete bool
 	// hasSplitRows marks a child that was lost when its parent applied the split.
@@ -187,6 +189,7 @@ func newModel(bounds scenario, w weakening, checked property) *model {
 	}
 	g.replicas[0].role, g.replicas[0].applied = roleLeader, root
 	m.recordUnsplitRanges()
+	m.takeInitialSteps()
 	return m
 }
 
@@ -220,6 +223,7 @@ type replicaView struct {
 	id, token, missingIndex               uint8
 	condition, prefixCondition            recovery.Condition
 	hasRejoined, wasCurrent, hasSplitRows bool
+	mayBeRemoved                          bool
 }
 
 func (m *model) getView(g *group, i int) replicaView {
@@ -228,7 +232,7 @@ func (m *model) getView(g *group, i int) replicaView {
 		return replicaView{known: r.known, id: max(r.disk.id, r.disk.removedID), condition: recovery.ConditionLost, hasSplitRows: r.disk.hasSplitRows}
 	}
 	view := replicaView{term: r.disk.term, last: r.last, commit: r.commit, known: r.known, truncated: r.disk.truncated, id: r.disk.id, token: r.token}
-	view.hasSplitRows = r.disk.hasSplitRows && r.role == roleDamaged
+	view.hasSplitRows, view.mayBeRemoved = r.disk.hasSplitRows && r.role == roleDamaged, r.disk.mayBeRemoved
 	if view.condition = recovery.ConditionDamaged; r.role > roleDamaged {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)

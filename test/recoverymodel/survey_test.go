@@ -3,6 +3,7 @@ package recoverymodel
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
@@ -49,6 +50,7 @@ type run struct {
 type stopRequest struct {
 	last                    entryID
 	id, restartCount, token uint8
+	mayBeRemoved            bool
 }
 
 type forceRequest struct {
@@ -104,7 +106,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	}
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
-		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows,
+		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows, MayBeRemoved: view.mayBeRemoved,
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
@@ -165,6 +167,7 @@ func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
 	for _, member := range plan.Members {
 		i := getServer(member.Address)
 		next.members, next.stops[i].id, next.stops[i].last = next.members|makeSet(i), uint8(member.ID), next.views[i].replica.last
+		next.stops[i].mayBeRemoved = slices.Contains(plan.ListRemoved(), member.ID)
 	}
 	if m.weakening != neverExcuses {
 		next.excusedID, next.excusedEpoch = uint8(plan.Excused.Voter), uint8(plan.Excused.Epoch)
@@ -185,6 +188,7 @@ func (m *model) stopReplica(r *run, i int) bool {
 	if target.role == roleDamaged {
 		target.disk.isRetired = m.weakening != neverRetires
 	} else {
+		target.disk.mayBeRemoved = target.disk.mayBeRemoved || request.mayBeRemoved && m.weakening != forgetsPlannedRemoval
 		m.syncDisk(target)
 		m.leaveRaft(g, i, roleStopped, recovery.Excuse{Voter: keyspace.ReplicaID(r.excusedID), Epoch: uint64(r.excusedEpoch)})
 	}
@@ -211,10 +215,14 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	m.completeSurvey(&next, isAtomic)
 	first, second := &recovery.Survey{}, m.buildSurvey(&next)
 	var stops []recovery.Stop
+	var removed []keyspace.ReplicaID
 	for i := range r.expected.all() {
 		first.Servers = append(first.Servers, recovery.ServerReport{Address: getAddress(i), Process: recovery.ProcessID(makeID(i, r.stops[i].restartCount))})
 		if token := r.stops[i].token; token != 0 {
 			stops = append(stops, recovery.Stop{Shard: shard, Token: encodeToken(i, token)})
+		}
+		if r.stops[i].mayBeRemoved {
+			removed = append(removed, keyspace.ReplicaID(r.stops[i].id))
 		}
 	}
 	if m.weakening != acceptsAnyStop {
@@ -225,7 +233,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 		confirm = recovery.NewPlan
 	}
 	plan, err := m.weakening.createPlan(confirm, shard, second, r.getAuthority())
-	if err = m.weakening.filterPlan(&plan, err); err != nil {
+	if err = cmp.Or(m.weakening.filterPlan(&plan, err), plan.CheckRemovals(removed)); err != nil {
 		return err
 	}
 	survivor := getServer(plan.Survivor.Address)

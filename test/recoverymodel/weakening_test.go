@@ -73,11 +73,13 @@ const (
 	trustsRestartedVoter
 	neverRewritesEntry
 	ignoresUnsplitRanges
+	forgetsPlannedRemoval
 
 	// R6.
 	ignoresDamagedLog
 	neverCopiesDamagedLog
 	neverRetires
+	trustsRepairedSurvivor
 
 	// S28.
 	rejoinsWithoutWitness
@@ -152,7 +154,7 @@ type planFunc func(keyspace.ShardID, *recovery.Survey, recovery.Authority) (reco
 
 func (w weakening) createPlan(create planFunc, shard keyspace.ShardID, survey *recovery.Survey, authority recovery.Authority) (recovery.Plan, error) {
 	plan, err := create(shard, survey, w.filterAuthority(authority))
-	if w == declaresMajority && errors.Is(err, recovery.ErrMajorityMissing) {
+	if w == declaresMajority && errors.Is(err, recovery.ErrMajorityMissing) || w == trustsRepairedSurvivor && errors.Is(err, recovery.ErrSurvivorMayBeRemoved) {
 		authority.AcceptsLoss = true
 		return create(shard, survey, authority)
 	}
