@@ -7,7 +7,6 @@ places, captures and refunds an order on the catalog of the README's quick start
 
 import concurrent.futures
 import http.client
-import itertools
 import json
 import os
 import random
@@ -56,15 +55,17 @@ class Client:
     """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings."""
 
     def __init__(self, gateway_urls, token=None, timeout_seconds=30):
-        gateway_urls = list(gateway_urls)
-        self._gateway_urls = itertools.cycle(gateway_urls)
-        self._gateway_url = next(self._gateway_urls)
+        self._gateway_urls = list(gateway_urls)
+        if not self._gateway_urls:
+            raise ValueError("gateway_urls is empty")
+        # The gateway at which a call starts. Each call advances its own copy, so threads may share a Client.
+        self._gateway_index = 0
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._timeout_seconds = timeout_seconds
         # A call outlasts two silent gateways. A smaller share would abandon slow ones.
-        self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / min(len(gateway_urls), 3))
+        self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / min(len(self._gateway_urls), 3))
 
     def place_order(self, order_id, shopper_id, quantities, amount, **optional_fields):
         """Returns outcome and state. Only a state of held or captured confirms the order."""
@@ -88,8 +89,9 @@ class Client:
         body = json.dumps(fields).encode()
         may_take_effect, last_error = False, None
         max_delay_seconds = 0.01
+        gateway_index = self._gateway_index
         while (remaining_seconds := deadline - time.monotonic()) > 0:
-            request = urllib.request.Request(self._gateway_url + path, body, self._headers)
+            request = urllib.request.Request(self._gateway_urls[gateway_index] + path, body, self._headers)
             try:
                 return send_with_timeout(request, min(self._send_timeout_seconds, remaining_seconds))
             except RequestError as error:
@@ -102,7 +104,9 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 may_take_effect |= not isinstance(getattr(error, "reason", None), (ConnectionRefusedError, socket.gaierror))
                 last_error = error
-            self._gateway_url = next(self._gateway_urls)
+            failed_index, gateway_index = gateway_index, (gateway_index + 1) % len(self._gateway_urls)
+            if self._gateway_index == failed_index:
+                self._gateway_index = gateway_index
             # Random, growing delays keep many clients from retrying at the same moment.
             time.sleep(max(0, min(random.uniform(0, max_delay_seconds), deadline - time.monotonic())))
             max_delay_seconds = min(1, 2 * max_delay_seconds)

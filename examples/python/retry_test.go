@@ -119,6 +119,24 @@ func TestTimeoutBoundsTheWholeCall(t *testing.T) {
 	require.Equal(t, "answered", result)
 }
 
+func TestConcurrentCallsAllLeaveASilentGateway(t *testing.T) {
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}))
+	defer silent.Close()
+	const callCount = 8
+	healthy := httptest.NewServer(newHandler(success))
+	defer healthy.Close()
+	const script = `
+import concurrent.futures, sys, jorvik_client
+call_count = int(sys.argv[1])
+store = jorvik_client.Client(sys.argv[2:], timeout_seconds=10)
+with concurrent.futures.ThreadPoolExecutor(call_count) as executor:
+    print(len(list(executor.map(store.resolve_order, ["order"] * call_count))))`
+	require.Equal(t, fmt.Sprint(callCount), strings.TrimSpace(runScript(t, script, fmt.Sprint(callCount), silent.URL, healthy.URL)))
+}
+
 func TestBackoffDoesNotOverflow(t *testing.T) {
 	server := httptest.NewServer(newHandler(append(slices.Repeat([]reply{newFailure(503, 14)}, 1100), success)...))
 	defer server.Close()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/loop"
 )
 
 const (
@@ -31,7 +32,7 @@ type itemCachePartition struct {
 type itemResult struct {
 	item        *jorvikv1.Item
 	err         error
-	requestedAt time.Duration
+	requestedAt loop.Instant
 }
 
 type cachedItem struct {
@@ -42,9 +43,9 @@ type cachedItem struct {
 }
 
 type itemWaiter struct {
-	// oldest is the earliest requestedAt that it accepts.
-	oldest time.Duration
-	done   func(*itemResult)
+	calledAt  loop.Instant
+	staleness time.Duration
+	done      func(*itemResult)
 }
 
 // GetRecentItem implements CatalogService.GetItem for a request with max_staleness_ms. It also returns
@@ -54,26 +55,26 @@ func (s *Service) GetRecentItem(request *jorvikv1.GetItemRequest, done func(item
 		done(nil, 0, err)
 		return
 	}
-	now, staleness := s.Runtime.Now(), time.Duration(request.MaxStalenessMs)*time.Millisecond
+	now, staleness := loop.GetInstant(s.Runtime), time.Duration(request.MaxStalenessMs)*time.Millisecond
 	partition := &s.items[xxhash.Sum64String(request.ItemId)%itemCachePartitionCount]
 	partition.mutex.Lock()
 	entry := partition.getEntry(request.ItemId)
 	latest := entry.latest
-	isHit := latest != nil && now-latest.requestedAt <= staleness
+	isHit := latest != nil && now.Since(latest.requestedAt) <= staleness
 	if !isHit {
-		entry.waiters = append(entry.waiters, itemWaiter{now - staleness, func(result *itemResult) {
-			done(result.item, max(result.requestedAt+staleness-s.Runtime.Now(), 0), result.err)
+		entry.waiters = append(entry.waiters, itemWaiter{now, staleness, func(result *itemResult) {
+			done(result.item, max(staleness-loop.GetInstant(s.Runtime).Since(result.requestedAt), 0), result.err)
 		}})
 	}
 	// A read from half of the limit on keeps the callers of a popular item from ever waiting.
-	startsRead := !entry.isReading && (!isHit || now-latest.requestedAt > staleness/2)
+	startsRead := !entry.isReading && (!isHit || now.Since(latest.requestedAt) > staleness/2)
 	entry.isReading = entry.isReading || startsRead
 	partition.mutex.Unlock()
 	if startsRead {
 		s.refreshItem(partition, entry, strings.Clone(request.ItemId))
 	}
 	if isHit {
-		done(latest.item, latest.requestedAt+staleness-now, latest.err)
+		done(latest.item, staleness-now.Since(latest.requestedAt), latest.err)
 	}
 }
 
@@ -93,14 +94,14 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 }
 
 func (s *Service) refreshItem(partition *itemCachePartition, entry *cachedItem, itemID string) {
-	result := &itemResult{requestedAt: s.Runtime.Now()}
+	result := &itemResult{requestedAt: loop.GetInstant(s.Runtime)}
 	s.GetItem(&jorvikv1.GetItemRequest{ItemId: itemID}, func(item *jorvikv1.Item, err error) {
 		result.item, result.err = item, err
 		hasFailed := err != nil && status.Code(err) != codes.NotFound
 		var answered, remaining []itemWaiter
 		partition.mutex.Lock()
 		for _, waiter := range entry.waiters {
-			if hasFailed || waiter.oldest <= result.requestedAt {
+			if hasFailed || waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
 				answered = append(answered, waiter)
 			} else {
 				remaining = append(remaining, waiter)

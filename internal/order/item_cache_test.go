@@ -19,6 +19,7 @@ import (
 type clockStore struct {
 	Coordinator
 	*simenv.Simulator
+	host      *simenv.Host
 	service   *Service
 	drawDelay func() time.Duration
 	failure   error
@@ -27,7 +28,8 @@ type clockStore struct {
 
 func newClockStore(drawDelay func() time.Duration) *clockStore {
 	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay}
-	c.service = NewService(Config{Runtime: c.AddHost("gateway").Start(), Coordinator: c})
+	c.host = c.AddHost("gateway")
+	c.service = NewService(Config{Runtime: c.host.Start(), Coordinator: c})
 	return c
 }
 
@@ -70,6 +72,33 @@ func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, callCount, answeredCount)
 	require.Positive(t, failedCount)
+}
+
+// A suspended machine resumes with a wall clock that has advanced, and a monotonic clock that has not.
+func TestItemFromBeforeASuspendIsNotRecent(t *testing.T) {
+	const readDelay = 10 * time.Millisecond
+	for name, delayBeforeSuspend := range map[string]time.Duration{"cached": 2 * readDelay, "being read": readDelay / 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newClockStore(func() time.Duration { return readDelay })
+			var readTimes []time.Duration
+			requestItem := func() {
+				c.service.GetRecentItem(&jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1000}, func(item *jorvikv1.Item, _ time.Duration, err error) {
+					require.NoError(t, err)
+					readTimes = append(readTimes, time.Duration(item.Stock))
+				})
+			}
+			requestItem()
+			c.RunFor(delayBeforeSuspend)
+			c.host.JumpClock(5 * time.Second)
+			resumedAt := c.Now()
+			requestItem()
+			// A later correction of the wall clock must not keep the caller waiting.
+			c.host.JumpClock(-time.Hour)
+			c.RunFor(3 * readDelay)
+			require.Len(t, readTimes, 2)
+			require.GreaterOrEqual(t, readTimes[1], resumedAt)
+		})
+	}
 }
 
 func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {

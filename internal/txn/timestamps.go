@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/prefetch"
 )
 
 const (
-	// maxPrefetchAge limits how stale a first attempt's start_ts may be. It is
-	// only an identity, but a stale one makes more readers wait for its locks.
+	// maxPrefetchAge limits how stale a first attempt's start_ts may be. A stale one makes more
+	// readers wait for its locks, and a gate's check relies on this limit (mvcc.closingMargin).
 	maxPrefetchAge = 200 * time.Millisecond
 	// A prefetch covers several times the recent use, and a burst from idle.
 	minPrefetchCount = 2048
@@ -29,7 +30,7 @@ type timestamps struct {
 	prefetchEnd    keyspace.Timestamp
 	// prefetched is the next unused start_ts, from a call made at prefetchedAt.
 	prefetched   keyspace.Timestamp
-	prefetchedAt time.Duration
+	prefetchedAt loop.Instant
 	// prefetchUses counts the start_ts taken since then.
 	prefetchUses  int
 	isPrefetching bool
@@ -46,7 +47,7 @@ type timestampBatch struct {
 // takePrefetched returns an unused start_ts, or zero.
 func (w *worker) takePrefetched() keyspace.Timestamp {
 	w.prefetchUses++
-	if w.prefetched == w.prefetchEnd || w.now-w.prefetchedAt > maxPrefetchAge {
+	if w.prefetched == w.prefetchEnd || w.instant.Since(w.prefetchedAt) > maxPrefetchAge {
 		return 0
 	}
 	w.prefetched++
@@ -57,7 +58,7 @@ func (w *worker) takePrefetched() keyspace.Timestamp {
 // enough fresh ones remain.
 func (w *worker) getPrefetchCount() int {
 	remaining := int(w.prefetchEnd - w.prefetched)
-	if w.isPrefetching || w.prefetchUses == 0 || remaining > w.prefetchUses && w.now-w.prefetchedAt < maxPrefetchAge/8 {
+	if w.isPrefetching || w.prefetchUses == 0 || remaining > w.prefetchUses && w.instant.Since(w.prefetchedAt) < maxPrefetchAge/8 {
 		return 0
 	}
 	return min(4*w.prefetchUses+minPrefetchCount, maxPrefetchCount)
@@ -78,7 +79,7 @@ func (w *worker) requestTimestamps() {
 	w.waiting = timestampBatch{commits: make([]*attempt, 0, len(batch.commits))}
 	w.callCount++
 	w.lastCallAt = w.now
-	calledAt := w.now
+	calledAt := w.instant
 	w.isPrefetching = w.isPrefetching || prefetchCount > 0
 	count := 2 + len(batch.reads) + len(batch.starts) + prefetchCount
 	w.config.Oracle.GetTimestamps(count, func(first keyspace.Timestamp, err error) {

@@ -18,8 +18,9 @@ type worker struct {
 	loop   loop.Loop
 	router *router.Router
 	random *rand.Rand
-	// now is the time at which the current task began.
-	now time.Duration
+	// now is the time at which the current task began, and instant is that time on both clocks.
+	now     time.Duration
+	instant loop.Instant
 	// openCount estimates the started and queued transactions, for other goroutines.
 	openCount atomic.Int64
 
@@ -51,7 +52,8 @@ func (w *worker) post(task func()) { w.loop.Post(func() { w.run(task) }) }
 // run runs task and then starts whatever it made possible. Every entry into the
 // worker goes through it.
 func (w *worker) run(task func()) {
-	w.now = w.config.Runtime.Now()
+	w.instant = loop.GetInstant(w.config.Runtime)
+	w.now = w.instant.Monotonic()
 	w.router.SetTime(w.now)
 	task()
 	w.admitQueued()
