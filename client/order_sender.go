@@ -15,6 +15,9 @@ import (
 const (
 	maxBatchOrderCount = 2048
 	maxBatchBytes      = 1 << 20
+	// A stream without an outcome for maxStreamStall is replaced, because a load balancer
+	// keeps it on a gateway that has become unready or is paused.
+	maxStreamStall = trialPause
 )
 
 // orderSender batches the orders of one gateway onto a stream, which it opens on demand.
@@ -27,7 +30,7 @@ type orderSender struct {
 	mutex    sync.Mutex
 	queue    []*pendingOrder
 	isClosed bool
-	// retiredStreams are draining. They still have orders in flight.
+	// retiredStreams are draining or have stalled. They still have orders in flight.
 	retiredStreams []*orderStream
 }
 
@@ -78,6 +81,11 @@ func (s *orderSender) sendQueuedOrders() {
 			s.retireStream(stream)
 			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
+		}
+		if isOpen && stream.getStallDuration(time.Now()) > maxStreamStall {
+			_ = stream.stream.CloseSend()
+			s.retireStream(stream)
+			isOpen = false
 		}
 		if !isOpen {
 			var err error
@@ -136,6 +144,10 @@ func (s *orderSender) expireOrders(now time.Time) {
 	orders := s.removeQueuedOrders(func(order *pendingOrder) bool { return now.After(order.deadline) })
 	for _, stream := range s.listStreams() {
 		orders = append(orders, stream.removeExpiredOrders(now)...)
+		// A paused gateway neither ends a stream nor unblocks its send. The margin excludes a send that is about to start.
+		if stream.getOldestWait() == 0 && stream.getStallDuration(now) > 2*maxStreamStall {
+			stream.cancel()
+		}
 	}
 	for _, order := range orders {
 		s.client.expireOrder(order)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,6 +35,8 @@ type orderStream struct {
 	batches      []*sentBatch // In sequence order.
 	nextSequence uint64
 	closeCause   error
+	// stalledSince is the time of the last outcome if orders still wait, or else of the first send after it, or zero.
+	stalledSince time.Time
 }
 
 // sentBatch is the orders of one message. Lookups and deadlines are per batch, so an order needs
@@ -114,6 +117,7 @@ func (s *orderStream) addBatch(batch *sentBatch) error {
 		batch.firstSequence = s.nextSequence
 		s.nextSequence += uint64(len(batch.orders))
 		s.batches = append(s.batches, batch)
+		s.stalledSince = cmp.Or(s.stalledSince, batch.sentAt)
 	}
 	return s.closeCause
 }
@@ -160,7 +164,19 @@ func (s *orderStream) removeAnsweredOrders(results []*jorvikv1.PlaceOrderResult,
 	}
 	s.gateway.latencies.add(totalLatency, outcomeCount, removedCount-outcomeCount)
 	s.releaseOrders(removedCount)
+	if outcomeCount > 0 {
+		if s.stalledSince = now; len(s.batches) == 0 {
+			s.stalledSince = time.Time{}
+		}
+	}
 	return orders
+}
+
+// getStallDuration returns for how long the stream's orders have had no outcome.
+func (s *orderStream) getStallDuration(now time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return now.Sub(cmp.Or(s.stalledSince, now))
 }
 
 func (s *orderStream) removeOrder(sequence uint64) (*pendingOrder, *sentBatch) {

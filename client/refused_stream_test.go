@@ -15,9 +15,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 )
 
-// refuseStreams resets each stream as unprocessed once its message has arrived, as HAProxy does when
+// refuseStreams resets each stream with code once its message has arrived, as HAProxy does when
 // a gateway dies before its reply. It returns when the connection ends.
-func refuseStreams(connection net.Conn, sendCount *atomic.Int64) {
+func refuseStreams(connection net.Conn, code http2.ErrCode, sendCount *atomic.Int64) {
 	defer connection.Close()
 	framer, isWrite := http2.NewFramer(connection, connection), map[uint32]bool{}
 	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
@@ -35,18 +35,29 @@ func refuseStreams(connection net.Conn, sendCount *atomic.Int64) {
 			if isWrite[frame.StreamID] {
 				sendCount.Add(1)
 			}
-			err = framer.WriteRSTStream(frame.StreamID, http2.ErrCodeRefusedStream)
+			err = framer.WriteRSTStream(frame.StreamID, code)
 		}
 	}
 }
 
 func TestGRPCDoesNotResendAStreamThatAProxyRefuses(t *testing.T) {
+	requireUnknownAfterReset(t, http2.ErrCodeRefusedStream)
+}
+
+// gRPC reports these resets as RESOURCE_EXHAUSTED and PERMISSION_DENIED, which are refusals if a gateway sends them.
+func TestResetStreamIsNotARefusal(t *testing.T) {
+	for _, code := range []http2.ErrCode{http2.ErrCodeEnhanceYourCalm, http2.ErrCodeFlowControl, http2.ErrCodeInadequateSecurity} {
+		t.Run(code.String(), func(t *testing.T) { requireUnknownAfterReset(t, code) })
+	}
+}
+
+func requireUnknownAfterReset(t *testing.T, code http2.ErrCode) {
 	listener := freeporttest.Listen(t)
 	defer listener.Close()
 	var sendCount atomic.Int64
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go refuseStreams(connection, &sendCount)
+			go refuseStreams(connection, code, &sendCount)
 		}
 	}()
 	store := newClient(t, client.Config{Addresses: []string{listener.Addr().String()}, DisableRetries: true})

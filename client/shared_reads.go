@@ -15,9 +15,10 @@ import (
 const maxSharedKeyCount = 16
 
 // isSharable reports a small, fresh read without holds, whose keys have one identifier each.
+// A read without keys is not, because only its own timestamp has the cluster's tag, which a cursor needs.
 func isSharable(request *jorvikv1.ReadSnapshotRequest) bool {
-	return request != nil && request.SnapshotTs == 0 && len(request.HoldKeys) == 0 &&
-		len(request.ItemIds)+len(request.ShopperIds)+len(request.CouponCodes)+len(request.OrderIds) <= maxSharedKeyCount
+	keyCount := len(request.GetItemIds()) + len(request.GetShopperIds()) + len(request.GetCouponCodes()) + len(request.GetOrderIds())
+	return keyCount > 0 && keyCount <= maxSharedKeyCount && request.SnapshotTs == 0 && len(request.HoldKeys) == 0
 }
 
 // readTogether reads each distinct key once. Its snapshot is requested after every one of the calls began.

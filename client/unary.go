@@ -123,6 +123,7 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 		g.hasResponded.Store(true)
 		return nil
 	}
+	err = g.convertError(err)
 	// gRPC sets the peer only if it opened a stream for the request.
 	if remote.Addr != nil {
 		call.sendCount++
@@ -130,5 +131,5 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	} else if status.Code(err) == codes.Unavailable {
 		g.isAvailable.Store(false)
 	}
-	return g.convertError(err)
+	return err
 }
