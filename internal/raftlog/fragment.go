@@ -1,6 +1,9 @@
 package raftlog
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // fragmentBudgetFactor times Config.SizeBudget is the retained size at which fragments
 // stop pinning segments. Nothing relocates them, so they could otherwise fill the disk.
@@ -12,6 +15,8 @@ type fragment struct {
 	// start precedes entries. Its term may be zero, for unknown.
 	start   EntryID
 	entries []indexEntry
+	// suffixIndex, if not zero, is the index after which entries were written after the gap, and stayed in the group's log.
+	suffixIndex uint64
 }
 
 // getEntryID returns a zero term if f lacks index.
@@ -35,7 +40,7 @@ func (g *Group) keepFragment(current fragment) {
 		return other.start == current.start && other.getLastIndex() == last && other.getEntryID(last) == current.getEntryID(last)
 	}
 	if len(current.entries) > 0 && !slices.ContainsFunc(g.fragments, isEqual) {
-		g.fragments = append(g.fragments, fragment{current.start, slices.Clone(current.entries)})
+		g.fragments = append(g.fragments, fragment{current.start, slices.Clone(current.entries), current.suffixIndex})
 	}
 }
 
@@ -65,7 +70,7 @@ func (g *Group) RevertTo(checkpoint EntryID) {
 func (g *Group) revertTo(checkpoint EntryID) (isChanged bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	current := fragment{g.truncated, g.entries}
+	current := fragment{start: g.truncated, entries: g.entries}
 	intact := current
 	if g.lostIndex > g.entryOffset {
 		intact = current.cutThrough(g.lostIndex)
@@ -95,7 +100,7 @@ func (g *Group) appendRevert(current, chosen fragment) {
 
 // cutThrough returns f without the entries through index, which f must have.
 func (f fragment) cutThrough(index uint64) fragment {
-	return fragment{f.getEntryID(index), f.entries[index-f.start.Index:]}
+	return fragment{f.getEntryID(index), f.entries[index-f.start.Index:], f.suffixIndex}
 }
 
 // replaceEntries makes chosen the entries of an incomplete group, and current a fragment.
@@ -151,12 +156,13 @@ func (l *Log) findOldestPin() (oldest position, isFound bool) {
 }
 
 func (g *replayedGroup) getCurrentFragment() fragment {
-	return fragment{EntryID{Index: g.entryOffset, Term: g.offsetTerm}, g.entries}
+	return fragment{start: EntryID{Index: g.entryOffset, Term: g.offsetTerm}, entries: g.entries}
 }
 
 // truncateFragments applies a truncation that a checkpoint has caused.
 func (g *replayedGroup) truncateFragments() {
-	g.fragments = slices.DeleteFunc(g.fragments, func(f fragment) bool { return f.getLastIndex() <= g.truncated.Index })
+	// A suffix alone would not pin the gap's segment, without which no replay finds the fragment.
+	g.fragments = slices.DeleteFunc(g.fragments, func(f fragment) bool { return cmp.Or(f.suffixIndex, f.getLastIndex()) <= g.truncated.Index })
 	for i, f := range g.fragments {
 		g.fragments[i] = f.cutThrough(max(f.start.Index, g.truncated.Index))
 	}
@@ -168,7 +174,7 @@ func (g *replayedGroup) replayRevert(start, last EntryID) {
 	chosen := g.findFragment(current, last)
 	chosen.entries = chosen.entries[:last.Index-chosen.start.Index]
 	if start.Index >= chosen.start.Index && start.Index <= last.Index {
-		chosen = fragment{start, chosen.cutThrough(start.Index).entries}
+		chosen = fragment{start: start, entries: chosen.cutThrough(start.Index).entries}
 	}
 	g.replaceEntries(current, chosen, start)
 	g.gap, g.offsetTerm = nil, chosen.start.Term

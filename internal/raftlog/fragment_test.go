@@ -88,6 +88,20 @@ func TestRevertKeepsTheEntriesAfterTheGap(t *testing.T) {
 	})
 }
 
+func TestTruncationThroughAGapDeletesItsFragment(t *testing.T) {
+	for truncatedIndex, hasFragment := range map[uint64]bool{3: true, 4: false, 5: false} {
+		n, id := newNodeWithEntries(t, 5), newGroupID(1)
+		n.appendAndWait(id, Write{Entries: []*raftpb.Entry{newEntry(5, 2, 10), newEntry(6, 2, 10)}})
+		n.log.Probe(0)
+		n.simulator.RunFor(time.Second)
+		n.appendAndWait(id, Write{Truncate: truncatedIndex, Sync: true})
+		n.host.Kill()
+		frameDamages["payload bit"](n, n.listFrames()[4])
+		require.NoError(t, n.open())
+		require.Equal(t, hasFragment, n.log.OpenGroup(id).HasFragments(), truncatedIndex)
+	}
+}
+
 func TestFragmentsStopPinningAnOverfullLog(t *testing.T) {
 	n, _ := newNodeWithGaps(t, 5)
 	n.recycleSegments()

@@ -186,7 +186,9 @@ func (g *replayedGroup) discardPrefix(through EntryID) {
 
 func (g *replayedGroup) discardBeforeSuffix() {
 	if g.entryOffset < g.suffixStart.Index {
-		g.keepFragment(g.getCurrentFragment())
+		current := g.getCurrentFragment()
+		current.suffixIndex = g.suffixStart.Index
+		g.keepFragment(current)
 	}
 	g.discardPrefix(g.suffixStart)
 }
