@@ -126,6 +126,47 @@ func TestStageRefusesRowsThatMustNotBeSoldOrRedeemed(t *testing.T) {
 	})
 }
 
+func TestStageRefusesUnknownWordsThatMayForbidUse(t *testing.T) {
+	for name, cells := range map[string]string{
+		"active":          "inactive|nie|expired|2030-01-01",
+		"is_enabled":      "disabled|-1",
+		"status":          "deactivated|gesperrt|0|FALSE|not active|Expired - not used|on hold|KO|ended per policy",
+		"code_status":     "expired|blocked",
+		"Voucher state":   "void",
+		"unused":          "nie|spent|none",
+		"remaining_uses":  "none|exhausted|0 of 1|-1",
+		"unused_balance":  "$0.00",
+		"use_count":       "once",
+		"redemption_date": "yesterday",
+		"order_id":        `NULL|\N`,
+	} {
+		for cell := range strings.SplitSeq(cells, "|") {
+			checkFiles(t, []fileCase{{Coupons, fmt.Sprintf("coupon_code,%s\nA,\nB,%s\n", name, cell), fmt.Sprintf("line 3: column %q is %q", name, cell)}})
+		}
+	}
+	checkFiles(t, []fileCase{
+		{Items, "item_id,stock,product_status\nrug,1,recalled\n", `column "product_status" is "recalled", which does not show`},
+		{Items, "item_id,stock,active,status,state\nrug,1,Yes,In stock,CA\nlamp,0,active,sold out,new\nbed,2,✓,1,used\nvase,1,,NULL,\n", ""},
+		{Coupons, "coupon_code,enabled,status,remaining_uses,unused\nA,x,Issued,unlimited,unused\nB,on,not used yet,1 of 1,TRUE\nC,1,Fully redeemed,0,no\n", ""},
+		{Coupons, "coupon_code,status,redeemed_at,email_status\nA,complete,2030-01-01,bounced\nB,valid,,opened\n", ""},
+	})
+}
+
+func TestStageReadsLocalizedBooleans(t *testing.T) {
+	for trueCell, falseCell := range map[string]string{"WAHR": "FALSCH", "VRAI": "FAUX", "VERDADERO": "FALSO", "WAAR": "ONWAAR", "ИСТИНА": "ЛОЖЬ", "Ja": "Nein"} {
+		checkFiles(t, []fileCase{{Items, fmt.Sprintf("item_id;stock;active;paused\nrug;5;%s;%s\n", trueCell, falseCell), ""}})
+		checkFiles(t, []fileCase{{Items, fmt.Sprintf("item_id;stock;active\nrug;5;%s\n", falseCell), inactiveRemedy}})
+		for text, isRedeemed := range map[string]bool{
+			"unused\nA;" + trueCell: false, "unused\nA;" + falseCell: true, "used\nA;" + trueCell: true, "used\nA;" + falseCell: false, "redeemed_by\nA;Faux": true,
+		} {
+			staged, err := Stage(t.Context(), strings.NewReader("coupon_code;"+text+"\n"), Coupons)
+			require.NoError(t, err, text)
+			assert.Equal(t, isRedeemed, staged.HasRedeemedRows, text)
+			staged.Close()
+		}
+	}
+}
+
 func TestStageRefusesInvisibleCharacters(t *testing.T) {
 	for _, character := range "\u202a\u202c\u202e\u2066\u2068\u2069\u061c\u2060\u200c\u200d\u200a\u2028\u034f\u3164\ufe0f" {
 		identifier := "al" + string(character) + "ice"

@@ -102,8 +102,10 @@ func (r *rowReader) readRow() (Row, error) {
 		}
 		row, err := r.parseRow(cells)
 		if err == nil {
-			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells),
-				checkRedemptionsAreClear(r.header.redemptionColumns, cells))
+			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells))
+		}
+		if err == nil && !row.IsRedeemed {
+			err = cmp.Or(checkRedemptionsAreClear(r.header.redemptionColumns, cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])

@@ -11,14 +11,18 @@ import (
 type redemptionColumn struct {
 	index      int
 	isRedeemed func(cell string) bool
-	// strictName is set if the column can only be about redemptions, so that an unknown text in it may be a mark.
-	strictName string
+	name       string
+	// isSpendable is nil unless the column can only be about redemptions, so that an unknown text in it may be a mark.
+	isSpendable func(cell string) bool
 }
 
 const negatedRedemption = `(not|never)( yet| been)* (redeemed|used|spent|consumed)`
 
 // usageRuleCellPattern matches a cell such as "1 per customer".
 var usageRuleCellPattern = regexp.MustCompile(`(?i)^\d+ ?(x|uses?|times?)? per \D*$`)
+
+// positiveNumberPattern matches a cell whose first number is above zero, such as "1 of 2" or "$0.50".
+var positiveNumberPattern = regexp.MustCompile(`^[^\d-]*[0.,]*[1-9]`)
 
 // The patterns match the result of joinWords.
 var (
@@ -31,28 +35,31 @@ var (
 	// These have the word of a rule, but under them "yes" can only be about the past.
 	pastPeriodPattern = regexp.MustCompile(`^((is|was|times) )?(redeemed|used) (before|(in|this|during)( this| the)? (period|window))$`)
 	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
-	plainRedemptionPattern = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
-	unredeemedCellPattern  = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
-	negatedStatusPattern   = regexp.MustCompile(`\b(` + negatedRedemption + `|(to|can) be (redeemed|used))\b`)
-	negationPattern        = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
-	amountNamePattern      = regexp.MustCompile(`\b(amount|value|total)\b|^spent$`)
-	statusNamePattern      = regexp.MustCompile(`status$|\bstate$`)
+	plainRedemptionPattern  = regexp.MustCompile(`^((is|times)? ?(redeemed|used) ?(by.*|at|on|date)?|(usage|redemption) ?count|redemptions)$|\b(redeemed|used) by\b`)
+	unredeemedCellPattern   = regexp.MustCompile(`^(never|not yet|un(redeemed|used|spent|consumed)|` + negatedRedemption + `( yet)?)$`)
+	negatedStatusPattern    = regexp.MustCompile(`\b(` + negatedRedemption + `|(to|can) be (redeemed|used))\b`)
+	unredeemedPhrasePattern = regexp.MustCompile(`\b(` + negatedRedemption + `( yet)?|un(redeemed|used|spent|consumed)|(to|can) be (redeemed|used))\b`)
+	negationPattern         = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
+	amountNamePattern       = regexp.MustCompile(`\b(amount|value|total)\b|^spent$`)
+	statusNamePattern       = regexp.MustCompile(`status$|\bstate$`)
 	// Under these names, a cell that is no mark must match spendableCellPattern.
-	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$|\b(redemption|redeem|redeemed) ?(status|state)$`)
-	spendableCellPattern = regexp.MustCompile(`^(active|available|valid|open|new|issued|sent|unclaimed|redeemable|unlimited|(single|multi|multiple|one time|one)( use)?)$|\bper\b`)
+	strictNamePattern    = regexp.MustCompile(`^((coupon|code|last|first) )?(uses|usage|redemption|redeemed|used)( ?(status|state|flag))?$|\b(redemption|redeem|redeemed) ?(status|state)$|^(use|usage|redeem|redemption) (count|date)$`)
+	spendableCellPattern = regexp.MustCompile(`^(active|available|valid|open|new|issued|sent|unclaimed|redeemable|unlimited|(single|multi|multiple|one time|one)( use)?)$`)
 	redeemedCellPattern  = regexp.MustCompile(`\b(redeemed|used|spent|consumed)\b`)
 )
 
 func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 	for index, cell := range headerCells {
 		name, words := normalizeColumnName(cell), joinWords(cell)
-		column := redemptionColumn{index: index}
+		column := redemptionColumn{index: index, name: strings.TrimSpace(cell)}
 		if strictNamePattern.MatchString(words) {
-			column.strictName = strings.TrimSpace(cell)
+			column.isSpendable = isSpendableText
 		}
 		switch {
-		case name == "redeemedbyorderid" || name == "orderid": // In Jorvik's exports, where "0" and "no" are order IDs.
+		case name == "redeemedbyorderid": // In Jorvik's exports, where "0", "no" and "null" are order IDs.
 			column.isRedeemed = isNotEmpty
+		case name == "orderid": // "NULL" may be an order ID or a database's empty cell.
+			column.isRedeemed, column.isSpendable = isPresent, func(cell string) bool { return cell == "" }
 		case statusNamePattern.MatchString(words):
 			isFlag := redemptionNamePattern.MatchString(words)
 			column.isRedeemed = func(cell string) bool { return isFlag && isTrue(cell) || isRedeemedStatus(cell) }
@@ -66,7 +73,7 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 			attributePattern.MatchString(words) && !redeemedCellPattern.MatchString(words):
 			continue
 		case negationPattern.MatchString(words):
-			column.isRedeemed = isFalse
+			column.isRedeemed, column.isSpendable = isFalse, hasRemainingUse
 		case redeemedCellPattern.MatchString(words) && amountNamePattern.MatchString(words):
 			column.isRedeemed = isNonzeroAmount
 		case redeemedCellPattern.MatchString(words):
@@ -94,16 +101,24 @@ func isRedemptionDetail(cell string) bool {
 	return isSet(cell) && !unredeemedCellPattern.MatchString(joinWords(cell))
 }
 
-// checkRedemptionsAreClear refuses a cell that is known neither as a mark nor as the absence of one, unless the row has a mark.
+func isSpendableText(cell string) bool {
+	words := joinWords(cell)
+	return !isRedemptionDetail(cell) || spendableCellPattern.MatchString(words) || slices.Contains(strings.Fields(words), "per") || negatedStatusPattern.MatchString(words)
+}
+
+// hasRemainingUse is for a column such as "unused" or "remaining_uses", under which "none" may mean 0.
+func hasRemainingUse(cell string) bool {
+	words := joinWords(cell)
+	return !isPresent(cell) && words != "none" || isAffirmative(cell) || positiveNumberPattern.MatchString(cell) ||
+		spendableCellPattern.MatchString(words) || unredeemedCellPattern.MatchString(words)
+}
+
+// checkRedemptionsAreClear is for a row without a mark. It refuses a cell that is not known as the absence of one.
 func checkRedemptionsAreClear(columns []redemptionColumn, cells []string) error {
 	for _, column := range columns {
-		if column.strictName == "" || column.index >= len(cells) {
-			continue
-		}
-		cell := cells[column.index]
-		words := joinWords(cell)
-		if isRedemptionDetail(cell) && !spendableCellPattern.MatchString(words) && !negatedStatusPattern.MatchString(words) && !isMarkedRedeemed(columns, cells) {
-			return fmt.Errorf(`column %q is %.40q, which does not show whether the coupon is redeemed; write "yes" or "no", or delete the column`, column.strictName, cell)
+		if column.isSpendable != nil && column.index < len(cells) && !column.isSpendable(cells[column.index]) {
+			return fmt.Errorf(`column %q is %.40q, which does not show whether the coupon is redeemed; write "yes" or "no" under a column "redeemed", and delete this column`,
+				column.name, cells[column.index])
 		}
 	}
 	return nil
