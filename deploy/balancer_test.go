@@ -79,13 +79,19 @@ func TestDocumentedBalancersNeverRepeatAWrite(t *testing.T) {
 			}
 			address := freeporttest.ReserveAddress(t)
 			start(t, address, gateways)
-			require.Eventually(t, func() bool {
+			isReady := func() bool {
 				response, err := http.Get("http://" + address + "/readyz")
 				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-			}, time.Minute, 10*time.Millisecond)
+			}
+			require.Eventually(t, isReady, time.Minute, 10*time.Millisecond)
 			for index := range 5 {
+				request, err := http.NewRequest(http.MethodPost, "http://"+address+"/v1/orders", strings.NewReader(fmt.Sprint(index)))
+				require.NoError(t, err)
+				// With this key net/http resends a request whose reused connection closes without a reply, as libcurl always does.
+				request.Header["Idempotency-Key"] = nil
+				require.True(t, isReady(), "this request leaves a connection to reuse, if the balancer allows that")
 				// A broken connection means unknown too.
-				if response, err := http.Post("http://"+address+"/v1/orders", "application/json", strings.NewReader(fmt.Sprint(index))); err == nil {
+				if response, err := http.DefaultClient.Do(request); err == nil {
 					require.NoError(t, response.Body.Close())
 					require.Equal(t, http.StatusBadGateway, response.StatusCode)
 				}
