@@ -15,13 +15,18 @@ two voters from appending in its old term, which the test showed it to do.
 - Exiting. If the peers have restarted too, nobody can tell which side is the image, so healthy servers would exit.
 - A plain heartbeat counter. The image counts on while it reconnects, and overtakes what the peer has heard. A round advances only with the peer's echo.
 - Rejoining after a jump of the wall clock. The clock is often corrected only after the first vote.
-- Rejoining after every pause. A paused server and a dead one would then stop a shard that has a sound majority.
 
-**What remains, and why no fix exists.** In run A, server 2 is cut off, server 0 is imaged and commits with server 1, server 1 fails, and server 0 is resumed from the image with its clock advanced.
+**What remains.** In run A, server 2 is cut off, server 0 is imaged and commits with server 1, server 1 fails, and server 0 is resumed from the image with its clock advanced.
 In run B, server 2 is cut off, server 0 is paused for the same time, and server 1 fails. Server 0 has the same memory, disk and clock in both, server 2 has received the same messages, and
-connections break in both. A must wait. B has a majority with every commit, and no faulty disk, so it must serve: a wait would let one dead server stop a cluster whenever
-another stalls before the demotion. `TestPausedProcessDoesNotRejoin` is B, and `TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing` is A. Only the hypervisor
-knows the difference.
+connections break in both. A must wait, so any fix makes B wait too, although B has a majority with every commit and no faulty disk.
+`TestPausedProcessDoesNotRejoin` is B, and `TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing` is A.
+
+**An attempt that was built and not kept.** A process whose tick was over 5 s late ran S15 again, and its replicas sent nothing until then. In the simulation an image that was resumed
+after 6 s waited for server 1. Pauses of a minute of one, two or all servers needed no operator, also beside a demoted one. But B waited for `declare-lost`: a pause beside a death
+is not among the [promised waits](../docs/recovery.md#when-a-group-waits). An image that was resumed after 1 s still voted. Every threshold leaves such an interval, and without one
+each vote needs every voter.
+
+The hypervisor knows the difference, and can announce a new VM generation ID. That event is optional and asynchronous, so a vote can precede it. It was not tried.
 
 **Cost.** About 22 bytes in each heartbeat, and one round trip after a broken connection. A machine that was suspended for over a second waits for every voter, as after a restart.
 

@@ -25,6 +25,7 @@ random rule acts alike in both. It must serve in A, which is an ordinary power l
 helps: a gateway that survives, or a wait for the third voter at every commit, which gives up the tolerance of one crash.
 
 That proof covers old copies of the whole log, and a disk that drops the synced writes of both the frames and `END`. Damage to either or both is detected.
+Inode numbers and change times would reveal a copy of files, but not a snapshot of the volume. They also show only that a directory was copied, as in every move to a new volume, and not that it is old.
 
 **The first version** wrote `END` to the page cache, and synced it in the background after 250 ms. Frames that a disk destroyed after a power loss in that interval
 passed for a torn write. It also ignored a damaged `END`, and a failed write of it.
