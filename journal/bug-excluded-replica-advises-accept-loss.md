@@ -21,9 +21,21 @@
 the cold start too, it dropped the reported commit and told the peer, which was then disputed. Eight kinds of copy then needed no restart. But it
 [kept a cluster down](bug-erased-old-copy-still-denies-witness.md) and [revived an obsolete membership](bug-removed-replicas-deny-their-removal.md), which is worse than the wait.
 
-**What remains.** The others take the membership of a copy whose voters never respond, and relay it to each other across restarts in turn. They need a restart together, and the advice
-on every server can be `--accept-loss`. It looks like a cluster that has lost commits, where R4 requires the wait
-(`TestKnownBugMembershipOfAStoppedCopyNeedsARestart`, `TestKnownBugReportOfAStoppedCopyNeedsARestart`). Not relaying such a membership, while keeping the reported commit, is left to try.
+**Second fix.** A replica that lacks a cold start takes no later membership from a peer whose log lacks it too. One restart of each server that has heard of the copy,
+in any order, therefore ends the wait. Refusing a message cannot break R1, and neither peer could have led under that membership. A peer whose log has the cold start still relays, or a lagging
+voter could block its group. `/readyz` and `declare-lost` name those servers and the restart, and do not advise `--accept-loss`.
+Their former advice [overruled the intact voters](bug-declaration-continues-from-copy.md).
 
-**Tests.** In `internal/replica`: `TestIdleShardDropsTheReportsOfADisputedServer`, `TestRestartsInTurnDropTheMembershipOfAStoppedCopy`,
-`TestRemovalByTheLeaderOfACopyEndsWithThatCopy` and `TestRemovalByAnAcceptedLossOutlastsItsSource`.
+**What remains, and why no rule can end it.** Those restarts are still needed (`TestKnownBugMembershipOfAStoppedCopyNeedsARestart`, `TestKnownBugReportOfAStoppedCopyNeedsARestart`).
+Let A and B restart together and commit while C lags, and then let B start on an old copy. A reports its commits to B, and then starts on an old copy or an empty disk.
+B and C have the disks, and have received the messages, of a cluster whose A ran on a copy and was then put right. So any rule that ends one wait ends both.
+
+| Rule when the source leaves its disk | The model's counterexample | Violates |
+|---|---|---|
+| Drop the membership and the commit. | `drops_report_of_gone_source`: B leads without a commit that was reported to it. | R4 |
+| Drop the membership, and keep the commit. | `drops_membership_of_gone_source`: B elects A's old copy, which loses a confirmed commit. The present rule waits. | R1, with two faulty disks |
+
+The second rule would also end no wait beside an empty disk, where every remaining log lacks the commit. A restart is the operator's statement that the source was a copy.
+
+**Tests.** In `internal/replica`: `TestIdleShardDropsTheReportsOfADisputedServer`, `TestRestartsInTurnDropTheMembershipOfAStoppedCopy`, `TestCommitOfAStoppedCopyAdvisesARestart`,
+`TestRemovalByTheLeaderOfACopyEndsWithThatCopy` and `TestRemovalByAnAcceptedLossOutlastsItsSource`. The two known-bug tests require the advice, and that restarts in turn suffice.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -134,26 +135,36 @@ func (g *group) checkHistories() error {
 	}
 	for i, server := range servers {
 		for _, other := range servers[:i] {
-			if g.haveDiverged(server, other) {
-				return fmt.Errorf("%w: the commits at %s contradict those at %s", ErrDiverged, other.Address, server.Address)
+			if err := g.compareServers(other, server); err != nil {
+				return err
 			}
 		}
 	}
-	return g.checkWitnesses()
+	return cmp.Or(g.checkColdStarts(), g.checkWitnesses())
 }
 
-// haveDiverged also compares the other shards of two servers, unless an operator has named one. A copy's
-// commits look like later ones in a shard that has been idle.
-func (g *group) haveDiverged(a, b *ServerReport) bool {
-	isNamed := slices.Contains(g.authority.Named, a.NodeID) || slices.Contains(g.authority.Named, b.NodeID)
-	if first, second := a.findReplica(g.known.ID), b.findReplica(g.known.ID); !isNamed && (first.hasDisputedTerm(second) || second.hasDisputedTerm(first)) {
-		return true
+// compareServers returns an ErrDiverged that names the shard in which a and b differ. It also compares their other
+// shards, unless an operator has named one. A copy's commits look like later ones in a shard that has been idle.
+func (g *group) compareServers(a, b *ServerReport) error {
+	first, second := a.findReplica(g.known.ID), b.findReplica(g.known.ID)
+	if first.History.Compare(second.History) == RelationDiverged {
+		return fmt.Errorf("%w: the commits at %s contradict those at %s", ErrDiverged, a.Address, b.Address)
 	}
-	return slices.ContainsFunc(a.Replicas, func(report ReplicaReport) bool {
+	if slices.Contains(g.authority.Named, a.NodeID) || slices.Contains(g.authority.Named, b.NodeID) {
+		return nil
+	}
+	for _, report := range a.Replicas {
 		other := b.findReplica(report.Membership.ID)
-		return other != nil && report.History.Compare(other.History) == RelationDiverged &&
-			(report.Membership.ID == g.known.ID || !isNamed && report.Condition == ConditionIntact && other.Condition == ConditionIntact)
-	})
+		if other != nil && report.Condition == ConditionIntact && other.Condition == ConditionIntact && report.History.Compare(other.History) == RelationDiverged {
+			return fmt.Errorf("%w: in shard %d, the commits at %s contradict those at %s", ErrDiverged, report.Membership.ID, a.Address, b.Address)
+		}
+	}
+	if second.hasDisputedTerm(first) {
+		a, b = b, a
+	} else if !first.hasDisputedTerm(second) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has commits that %s lacks, and its /readyz names a shard in which it has another history or no witness", ErrDiverged, a.Address, b.Address)
 }
 
 // hasDisputedTerm reports whether r is disputed, and has committed in a term that the log of other lacks.

@@ -161,6 +161,10 @@ func (g *group) checkSurvey() error {
 	case len(g.silent) > 0:
 		return g.explainSilence(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
+		// The voters of a copy's membership look lost.
+		if err := g.checkHistories(); err != nil {
+			return err
+		}
 		if len(g.listRemovedReplicas()) > 0 {
 			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
 		}

@@ -11,6 +11,8 @@ func GetRemedy(err error) string {
 		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address; name all that are gone in one command"
 	case errors.Is(err, ErrDiverged):
 		return "no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a new one; if there is no such directory, give a new one to the server whose directory is an old copy"
+	case errors.Is(err, ErrSourceGone):
+		return "no file has been deleted: if that server had started on a copy of the cluster, restart the servers that have heard of the commits; otherwise bring back a disk that has the commits, because a restart gives them up"
 	case errors.Is(err, ErrNeedsDirectory):
 		return "bring back the metadata group first"
 	case errors.Is(err, ErrNeedsOperator):

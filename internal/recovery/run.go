@@ -122,6 +122,11 @@ func (r *Run) Survey(directory *Directory, done func(*Survey)) {
 				for _, member := range server.listMembers() {
 					askServer(member.Address)
 				}
+				for _, report := range server.Replicas {
+					for _, former := range report.FormerMembers {
+						askServer(former)
+					}
+				}
 				for _, seed := range server.Seeds {
 					resolveSeed(seed)
 				}

@@ -109,6 +109,10 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// History has committed Membership.
 	History History `json:",omitzero"`
+	// Hearsay is nil unless the log lacks the entry of Membership, or a reported cold start.
+	Hearsay *Hearsay `json:",omitzero"`
+	// FormerMembers holds the servers outside Membership that may show it to come from a copy that has run (S28). A survey asks them too.
+	FormerMembers []keyspace.Address `json:",omitzero"`
 	// IsDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from a peer's.
 	IsDisputed bool `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.

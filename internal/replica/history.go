@@ -24,6 +24,8 @@ type evidence struct {
 	isDisputed bool
 	// isWarm is the sender's witnessState.isWarm.
 	isWarm bool
+	// hasMissedColdStart reports that the sender's log lacks the last cold start of a history that it relays.
+	hasMissedColdStart bool
 }
 
 func appendHistory(buffer []byte, h recovery.History) []byte {
@@ -42,7 +44,8 @@ func (h *Host) appendEvidence(message []byte, e evidence) []byte {
 	if !h.usesVersion3() {
 		return message
 	}
-	return appendBool(appendBool(appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed), e.isDisputed), e.isWarm)
+	message = appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed)
+	return appendBool(appendBool(appendBool(message, e.isDisputed), e.isWarm), e.hasMissedColdStart)
 }
 
 // handleBodyWithEvidence is handleBody for a message that may end with evidence.
@@ -51,7 +54,7 @@ func handleBodyWithEvidence[T any](e envelope, read func(*wire.Reader) T, handle
 	handleBody(e, func(reader *wire.Reader) T {
 		body := read(reader)
 		if reader.Len() > 0 {
-			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
+			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
 		}
 		return body
 	}, func(body T) { handle(body, attached) })
@@ -93,7 +96,7 @@ func (r *replica) getEvidence() evidence {
 	if own := r.getHistory(); own.Contains(r.membership.Entry) {
 		return evidence{history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed(), isWarm: r.witness.isWarm}
 	}
-	return evidence{history: r.reportedHistory, isRelayed: true, isWarm: r.witness.isWarm}
+	return evidence{history: r.reportedHistory, isRelayed: true, isWarm: r.witness.isWarm, hasMissedColdStart: r.getMissedColdStartTerm() != 0}
 }
 
 // newStateRecord returns the record of a checkpoint at applied. A snapshot carries it to

@@ -50,7 +50,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	// Two replicas would otherwise pass a stopped copy's removal to each other across their restarts.
 	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
 	isDisputed := r.rejectDisputedReport(e)
-	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.isCirculating(m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
 		return false
 	}
 	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())
@@ -68,6 +68,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
 		r.reportedHistory = e.history
 	}
+	r.reportedColdStartTerm = max(r.reportedColdStartTerm, e.history.FindWitnessTerm(m))
 	isNewer := m.Epoch > r.membership.Epoch
 	if isRemoval && !isCurrent && !r.isCorrupt() && !r.log.hasEntry(m.Entry) {
 		r.exclude(m)
@@ -105,7 +106,7 @@ func (r *replica) dropReportedMembership(reason string) {
 	if r.membership = r.registration.membership; r.isInitialized() {
 		r.membership = r.appliedMembership
 	}
-	r.reportedHistory, r.rejoin.MissingCommit = recovery.History{}, entryID{}
+	r.reportedHistory, r.reportedColdStartTerm, r.rejoin.MissingCommit = recovery.History{}, 0, entryID{}
 	if r.phase == phaseExcluded {
 		r.resume()
 	}

@@ -46,6 +46,10 @@ func (r *replica) checkReadiness(state publishedState) error {
 			r.shard, keyspace.ListAddresses(state.membership.Replicas))
 	case state.phase.isUnusable():
 		return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
+	case len(awaited) > 0 && state.hasMissedColdStart:
+		return fmt.Errorf("shard %d waits for the voters at %v, and lacks commits that a server has reported since a restart of all voters; "+
+			"if that server had started on a copy of the cluster, stop it and restart this one; otherwise, if a voter is gone for good, run `jorvik node declare-lost`",
+			r.shard, keyspace.ListAddresses(awaited))
 	case len(awaited) > 0:
 		addresses := keyspace.ListAddresses(awaited)
 		err := fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, addresses)

@@ -142,8 +142,13 @@ func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin r
 		return
 	}
 	// A split from a later term than the leader's may come from a copy of an idle group's disks (S28).
-	if leader, hasLeader := r.findContact(r.leaderID); hasLeader && child.Entry.Term > r.term && r.membership.Range.Overlaps(child.Range) {
+	leader, hasLeader := r.findContact(r.leaderID)
+	if hasLeader && child.Entry.Term > r.term && r.membership.Range.Overlaps(child.Range) {
 		r.requestMembership(leader)
+		return
+	}
+	// So may one from after a cold start that this replica lacks. The child would outlast that copy, and every restart.
+	if !hasLeader && r.lacksTerm(e.history.FindWitnessTerm(child)) {
 		return
 	}
 	r.host.mutex.Lock()

@@ -143,6 +143,11 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 			r.handleLogFailure(err)
 		}
 	}
+	if hearsay, err := r.describeHearsay(); err == nil {
+		report.Hearsay, report.FormerMembers = hearsay, r.listFormerMembers(hearsay)
+	} else {
+		r.handleLogFailure(err)
+	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
 	attached := r.getEvidence()
 	report.History, report.IsDisputed, report.HasRejoined = attached.history, attached.isDisputed, r.rejoin.HasRejoined()

@@ -194,57 +194,27 @@ func TestKnownBugTwoServersOnACopyOverruleTheStoppedThird(t *testing.T) {
 }
 
 // This test passes while the limit exists. Each copy has voters that never respond, so nothing shows that it has no witness.
+// The restart of nodes 1 and 2, one at a time, is no part of the limit.
 func TestKnownBugMembershipOfAStoppedCopyNeedsARestart(t *testing.T) {
-	for name, exercise := range map[string]func(*cluster){
-		"one move":    func(c *cluster) { c.moveReplica(c.nodes[1], c.nodes[3]) },
-		"two moves":   (*cluster).moveOffNodes1And2,
-		"added voter": func(c *cluster) { c.addVoter(c.nodes[3]) },
-		"two replaced disks": func(c *cluster) {
-			for _, n := range c.nodes[1:3] {
-				c.changeMember(Remove, n)
-				n.eraseDisk()
-				n.start()
-				c.addVoter(n)
-			}
-		},
-		"accepted loss": func(c *cluster) {
-			c.nodes[1].Kill()
-			c.nodes[2].Kill()
-			_, err := c.tryDeclareLost(true, c.nodes[1:3]...)
-			require.NoError(c.t, err)
-			c.writeMany(positionCount)
-		},
-		"tombstone":                 func(c *cluster) { c.moveReplica(c.nodes[0], c.nodes[3]) },
-		"tombstone after two moves": copyExercises["tombstone"],
-		"replaced disk":             copyExercises["one replaced disk"],
-	} {
+	for name, exercise := range membershipExercises {
 		for _, isErased := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isErased=%t", name, isErased), func(t *testing.T) {
-				c := newCluster(t, clusterOptions{nodeCount: 5})
-				c.writeMany(positionCount)
-				stray, own := c.nodes[0], c.copyDisks()
-				stray.restoreDisk(c.runCopy(own, func() { exercise(c) })[0])
-				stray.isStray = true
-				for _, n := range c.nodes[:3] {
-					n.start()
-				}
-				c.requireNoNewValue(15 * time.Second)
-
+				c, own := startBesideCopy(t, 3, exercise)
+				stray := c.nodes[0]
 				stray.isStray = false
-				if stray.restoreDisk(own[0]); isErased {
+				if stray.restoreDisk(own); isErased {
 					stray.eraseDisk()
 				}
 				for _, n := range []*testNode{stray, c.nodes[3], c.nodes[4]} {
 					n.start()
 				}
 				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
+				c.requireNoAdviceToAcceptLoss()
+				for _, n := range c.nodes[1:3] {
+					require.ErrorContains(t, n.host.CheckReadiness(), "restart th")
+				}
 
-				for _, n := range c.nodes {
-					n.Kill()
-				}
-				for _, n := range c.nodes {
-					n.start()
-				}
+				c.restartInTurn(c.nodes[1:3]...)
 				c.writeMany(positionCount)
 				c.requireFirstStores(c.nodes[1:3]...)
 			})
@@ -385,13 +355,9 @@ func TestKnownBugReportOfAStoppedCopyNeedsARestart(t *testing.T) {
 				c.nodes[2].start()
 			}
 			require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
+			c.requireNoAdviceToAcceptLoss()
 
-			for _, n := range c.nodes[1:3] {
-				n.Kill()
-			}
-			for _, n := range c.nodes[1:3] {
-				n.start()
-			}
+			c.restartInTurn(c.nodes[1:3]...)
 			c.writeMany(positionCount)
 		})
 	}

@@ -85,6 +85,9 @@ var weakenedCases = []weakenedCase{
 
 	{"rejoins_without_witness", rejoinsWithoutWitness, runCopy, propertyNoCopiedEntry},
 	{"recovers_without_witness", recoversWithoutWitness, runCopy, propertyNoCopiedEntry},
+	{"ignores_missed_cold_start", ignoresMissedColdStart, runCopyCommand, propertyNoCopiedEntry},
+	{"drops_report_of_gone_source", dropsReportOfGoneSource, goneSource, propertyR4},
+	{"drops_membership_of_gone_source", dropsMembershipOfGoneSource, goneSource, propertyR1},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

@@ -115,6 +115,8 @@ var designCases = []struct {
 	{leavingVoter, propertyR1 | propertyOneHistory},
 
 	{runCopy, propertyNoCopiedEntry},
+	{runCopyCommand, propertyNoCopiedEntry},
+	{goneSource, propertyR4},
 	{twoVoters.addColdStarts(), safety | reachability},
 	{commandOldDisk.addColdStarts(), safety | reachability},
 	{threeServers.addColdStarts(), safety | reachability},

@@ -246,7 +246,7 @@ func (m *model) exchangeMessages(running serverSet) {
 				m.resumeReplica(g, i)
 				m.applySplit(i)
 				for j := range (running &^ makeSet(i)).all() {
-					m.learnMembership(g, i, g.replicas[j].known)
+					m.learnFromPeer(g, i, j)
 					m.createAbsentReplica(g, i, g.replicas[j].known)
 					m.announceChild(i, j)
 					m.askPeer(g, i, j, false)

@@ -150,6 +150,9 @@ func (m *model) drawSequence(g *group, i int) (sequence uint64) {
 func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 	g, i, j := &m.groups[message.group], int(message.to), int(message.from)
 	r := &g.replicas[i]
+	if m.isCirculating(g, i, message.view) {
+		return
+	}
 	if m.learnMembership(g, i, message.view.known); r.role < roleWaiting {
 		return
 	}

@@ -218,8 +218,10 @@ func (m *model) hasVoter(g *group, membership entryID, i int) bool {
 
 // replicaView is a replica at the moment of a response or a survey.
 type replicaView struct {
-	term, missingTerm                     uint32
-	last, commit, known, truncated        entryID
+	term, missingTerm              uint32
+	last, commit, known, truncated entryID
+	// reported is the replica's reportedCommit, if that follows a cold start that its log lacks.
+	reported                              entryID
 	id, token, missingIndex               uint8
 	condition, prefixCondition            recovery.Condition
 	hasRejoined, wasCurrent, hasSplitRows bool
@@ -237,6 +239,9 @@ func (m *model) getView(g *group, i int) replicaView {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)
 		view.hasRejoined, view.wasCurrent = m.rejoins[g.id][i].HasRejoined(), m.rejoins[g.id][i].WasCurrent
+		if m.findMissedColdStart(r.last, r.reportedCommit) != 0 {
+			view.reported = r.reportedCommit
+		}
 		missing := m.rejoins[g.id][i].MissingCommit
 		view.condition, view.missingTerm, view.missingIndex = recovery.ConditionIntact, uint32(missing.Term), uint8(missing.Index)
 		if r.disk.isRetired {

@@ -109,7 +109,7 @@ func (s step) String() string {
 		stepResume:          actor + " resumes",
 		stepConfirm:         run + " confirms its plan",
 		stepForce:           run + " forces its membership",
-		stepRunCopy:         "all restart, " + actor + " on a copy that has " + [...]string{"run", "removed " + peer, "replaced " + peer}[s.argument%3],
+		stepRunCopy:         "all restart, " + actor + " on a copy that has " + [...]string{"run", "removed " + peer, "replaced " + peer, "added " + peer}[s.argument%4],
 	}[s.kind]
 	switch {
 	case s.kind == stepChange && changeKinds[s.argument] == withSplit:
@@ -270,6 +270,8 @@ func (l *stepList) addRunStarts(g *group, slot int) {
 		}
 		for named := range l.getServers() + 1 {
 			isAllowed := named == 0 && mayNeedRun || named.count() == 1 || named.count() == 2 && l.includes(withTwoNames)
+			// A copy beside a declared voter of the cluster cannot be detected.
+			isAllowed = isAllowed && (!l.includes(withRunCopy) || named&(makeSet(l.voterCount)-1) == 0)
 			l.addIf(isAllowed, stepStartCommand, slot, uint32(named)<<8|uint32(reachable))
 		}
 	}
@@ -360,7 +362,7 @@ func (m *model) executeStep(next step) bool {
 	case stepDeliverResponse:
 		return m.deliverResponse()
 	case stepLearn:
-		return m.learnMembership(g, i, g.replicas[j].known)
+		return m.learnFromPeer(g, i, j)
 	case stepCreate:
 		return m.createAbsentReplica(g, i, g.replicas[j].known)
 	case stepAnnounce:
@@ -372,6 +374,7 @@ func (m *model) executeStep(next step) bool {
 	case stepCopy:
 		return m.copyDisk(i)
 	case stepRestore:
+		m.dropReportsOf(g, i)
 		return m.restoreDisk(i)
 	case stepRunCopy:
 		return m.restartOnRunCopy(i, j, copyExercise(next.argument))

@@ -84,6 +84,9 @@ const (
 	// S28.
 	rejoinsWithoutWitness
 	recoversWithoutWitness
+	ignoresMissedColdStart
+	dropsReportOfGoneSource
+	dropsMembershipOfGoneSource
 
 	weakeningCount
 )
@@ -205,6 +208,8 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 		report.WasCurrent = w == trustsRestartedVoter
 	case w == recoversWithoutWitness:
 		report.History = recovery.History{}
+	case w == ignoresMissedColdStart:
+		report.Hearsay = &recovery.Hearsay{}
 	case w == ignoresPendingChanges:
 		report.Pending = nil
 	case w == alwaysComparesLearners:

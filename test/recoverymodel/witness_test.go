@@ -68,6 +68,7 @@ const (
 	exerciseRemoval
 	// exerciseReplacement gives a server's voter a new replica ID.
 	exerciseReplacement
+	exerciseAddition
 	exerciseCount
 )
 
@@ -75,7 +76,7 @@ const (
 func (m *model) restartOnRunCopy(i, target int, exercise copyExercise) bool {
 	g := &m.groups[parentGroup]
 	log := g.acknowledged
-	if !m.hasVoter(g, log, i) || !m.hasVoter(g, log, target) {
+	if !m.hasVoter(g, log, i) || m.hasVoter(g, log, target) == (exercise == exerciseAddition) {
 		return false
 	}
 	// No replica campaigns in the first term of a cycle, so the cluster shares no term with the copy.
@@ -89,8 +90,8 @@ func (m *model) restartOnRunCopy(i, target int, exercise copyExercise) bool {
 	case exerciseRemoval:
 		next.voters, next.replicaIDs[target] = next.voters&^makeSet(target), 0
 		appendEntry()
-	case exerciseReplacement:
-		next.replicaIDs[target], next.nextReplicaID = next.nextReplicaID, next.nextReplicaID+1
+	case exerciseReplacement, exerciseAddition:
+		next.voters, next.replicaIDs[target], next.nextReplicaID = next.voters|makeSet(target), next.nextReplicaID, next.nextReplicaID+1
 		appendEntry()
 	}
 	disk := &g.replicas[i].disk

@@ -1,0 +1,60 @@
+package recoverymodel
+
+import (
+	"cmp"
+
+	"github.com/jorvik-market/jorvik/internal/recovery"
+)
+
+// findMissedColdStart returns the term of the last cold start up to commit, or zero if the log that ends with last has reached it.
+func (m *model) findMissedColdStart(last, commit entryID) uint64 {
+	if commit == 0 {
+		return 0
+	}
+	if term := (recovery.History{Log: m.get(commit).log}).FindWitnessTerm(m.getMembership(m.get(commit).membership)); term > m.get(last).id.Term {
+		return term
+	}
+	return 0
+}
+
+func (m *model) buildHearsay(view replicaView) *recovery.Hearsay {
+	if view.reported == 0 && (!view.condition.HasLog() || m.hasEntry(view.last, view.known)) {
+		return nil
+	}
+	hearsay := &recovery.Hearsay{ColdStartTerm: m.findMissedColdStart(view.last, cmp.Or(view.reported, view.known))}
+	if view.condition == recovery.ConditionIntact && view.last != 0 {
+		hearsay.LastEntry, hearsay.Descriptors = m.get(view.last).id, append(hearsay.Descriptors, m.getMembership(m.get(view.commit).membership).Descriptor)
+		hearsay.Descriptors = append(hearsay.Descriptors, m.buildState(view).Pending...)
+	}
+	return hearsay
+}
+
+// isCirculating reports whether server i refuses the membership of sender, because both lack a cold start that precedes it.
+func (m *model) isCirculating(g *group, i int, sender replicaView) bool {
+	r := &g.replicas[i]
+	return m.get(sender.known).epoch > m.get(r.known).epoch && r.last != 0 && m.findMissedColdStart(r.last, sender.known) != 0 &&
+		sender.condition.HasLog() && m.findMissedColdStart(sender.last, sender.known) != 0
+}
+
+func (m *model) learnFromPeer(g *group, i, j int) bool {
+	return !m.isCirculating(g, i, m.getView(g, j)) && m.learnMembership(g, i, g.replicas[j].known)
+}
+
+// dropReportsOf does nothing without a weakening. With one, the others forget what they have heard of a cold start when
+// server source leaves the disk that has it. That would end the wait for a stopped copy's membership without a restart.
+func (m *model) dropReportsOf(g *group, source int) {
+	if m.weakening != dropsReportOfGoneSource && m.weakening != dropsMembershipOfGoneSource {
+		return
+	}
+	for i := range m.serverCount {
+		r := &g.replicas[i]
+		if r.role < roleWaiting || m.findMissedColdStart(r.last, r.reportedCommit) == 0 || !m.hasEntry(g.replicas[source].last, r.reportedCommit) {
+			continue
+		}
+		r.known = m.get(r.commit).membership
+		m.leaveRaft(g, i, roleWaiting, recovery.Excuse{})
+		if m.weakening == dropsReportOfGoneSource {
+			m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
+		}
+	}
+}
