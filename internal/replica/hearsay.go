@@ -37,6 +37,15 @@ func (r *replica) isCirculating(m membership, e evidence) bool {
 	return e.hasMissedColdStart && m.Epoch > r.membership.Epoch && r.lacksTerm(e.history.FindWitnessTerm(m))
 }
 
+// requestFirstHandReport asks the members of m, which this replica has refused to take from a relay. The relay may wait for
+// this replica, and a member that has m in its log sends it only once. A reply may be another relay, so the requests are paced.
+func (r *replica) requestFirstHandReport(m membership) {
+	if now := r.config.Runtime.Now(); m.Epoch > r.membership.Epoch && now >= r.nextReportRequestTime {
+		r.nextReportRequestTime = now + r.config.HeartbeatInterval
+		r.requestMembership(m.Replicas...)
+	}
+}
+
 // describeHearsay returns nil unless the log lacks the membership's entry or a reported cold start.
 func (r *replica) describeHearsay() (*recovery.Hearsay, error) {
 	hearsay := &recovery.Hearsay{ColdStartTerm: r.getMissedColdStartTerm()}

@@ -51,6 +51,9 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
 	isDisputed := r.rejectDisputedReport(e)
 	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.isCirculating(m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+		if e.isRelayed {
+			r.requestFirstHandReport(m)
+		}
 		return false
 	}
 	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())

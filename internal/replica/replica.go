@@ -73,6 +73,8 @@ type replica struct {
 	reportedHistory recovery.History
 	// reportedColdStartTerm is the term of the last cold start in any history that a peer has reported, or zero.
 	reportedColdStartTerm uint64
+	// nextReportRequestTime is the earliest time at which requestFirstHandReport asks again.
+	nextReportRequestTime time.Duration
 	// reportedCommit is the newest entry of the log that a peer's history has shown to be committed.
 	reportedCommit entryID
 	// disputedTerm is the last term of a history that rejectDisputedReport has rejected, or zero.
