@@ -12,3 +12,18 @@ that had two intact voters and a leader. It forced a second group of the child f
 **Cost.** A larger survey in that command.
 
 **Test.** `TestAcceptedLossOfAParentKeepsItsIntactChild` in `internal/recovery`, which fails without the fix.
+
+## The child's store is on a silent server
+
+**Found by** a second reading of that fix, and shown on simulated servers.
+
+**Symptom.** Two voters were declared lost, and the third was from before the split. The child's only store was on a learner that was down, and that the command did not name.
+The command created the child again from the parent's old rows, without its later commits.
+
+**Cause.** Only the child's voters had to answer before it counted as lost.
+
+**Fix.** Its learners and pending members must answer or be named too, and so must every server of the directory, whose descriptor of the child may be obsolete.
+
+**Cost.** A command that has to create a child again must name every dead server.
+
+**Test.** `TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent` in `internal/replica`, which fails without the fix.

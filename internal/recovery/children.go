@@ -54,8 +54,11 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 		if child.Range.End, keys.End = keys.End, child.Range.Start; child.Range.End == keys.End || g.survey.mayHaveStore(child.ID) {
 			continue
 		}
-		if silent := newGroup(child.ID, g.survey, g.authority, false).silent; len(silent) > 0 {
-			return keys, nil, g.newSilenceError(keyspace.ListAddresses(silent))
+		// A learner may have the child's store, and so may a server that it has added since its last report to the directory.
+		childGroup := newGroup(child.ID, g.survey, g.authority, false)
+		if silent := slices.Concat(keyspace.ListAddresses(childGroup.silent), childGroup.listSilentMembers(), g.listUnsurveyedServers()); len(silent) > 0 {
+			slices.Sort(silent)
+			return keys, nil, g.newSilenceError(slices.Compact(silent))
 		}
 		lost = append(lost, child)
 	}

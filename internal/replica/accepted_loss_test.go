@@ -102,3 +102,36 @@ func TestAcceptedLossKeepsTheCommitsOfALearner(t *testing.T) {
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 }
+
+// Only node 3 has a store of the child. The directory lists it as a learner, or does not know that it has been added.
+func TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent(t *testing.T) {
+	for name, isListed := range map[string]bool{"a listed learner": true, "an unlisted member": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{nodeCount: 5})
+			silent := c.nodes[3]
+			c.writeMany(positionCount)
+			c.waitForConvergence()
+			c.loseQuorumAndCommit(func() {
+				c.splitShard(4, 4)
+				c.listInDirectory(4)
+				c.changeMemberAt(4, AddLearner, silent)
+				if isListed {
+					c.listInDirectory(4)
+				}
+				c.write(4)
+				c.RunFor(time.Second)
+				silent.Kill()
+			})
+			getForceCount := watchPath("recovery_membership_forced")
+			progress, err := c.tryDeclareLost(true, c.nodes[:2]...)
+			require.Zero(t, getForceCount())
+			require.ErrorIs(t, err, recovery.ErrIncomplete)
+			require.ErrorContains(t, progress.Results[0].Err, string(silent.Address()))
+
+			silent.start()
+			_, err = c.tryDeclareLost(true, c.nodes[:2]...)
+			require.NoError(t, err)
+			c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 4, 4, 4, 4})
+		})
+	}
+}
