@@ -1,9 +1,12 @@
 package recoverymodel
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 )
+
+var firstWalkSeed = flag.Uint64("seed", 0, "start the walks at this `seed`")
 
 // outcome is the result of a search.
 type outcome struct {
@@ -148,14 +151,14 @@ func (w *walker) takeRandomStep(steps []step) (taken step, isFound bool) {
 	}
 }
 
-// searchRandomly runs the walks with the seeds from 0 to walkCount-1, or until maxStateCount states.
+// searchRandomly runs the walks with walkCount seeds from firstWalkSeed on, or until maxStateCount states.
 func (m *model) searchRandomly(maxStateCount int) (result outcome) {
 	start, entryCount := m.state, len(m.entries)
 	var steps []step
 	for seed := 0; seed < m.walkCount && result.stateCount < maxStateCount; seed++ {
 		m.state, result.trace = start, result.trace[:0]
 		m.truncateEntries(entryCount)
-		w := walker{model: m, random: rand.New(rand.NewPCG(uint64(seed), 0))}
+		w := walker{model: m, random: rand.New(rand.NewPCG(*firstWalkSeed+uint64(seed), 0))}
 		for kind := range w.factors {
 			w.factors[kind] = 0.1 + 1.5*w.random.Float64()
 		}
