@@ -275,7 +275,7 @@ func (g *group) explainNoSurvivor() error {
 	if len(damaged) > 0 {
 		return fmt.Errorf("%w: those at %v are damaged", ErrNoSurvivor, damaged)
 	}
-	return ErrNoSurvivor
+	return cmp.Or(g.checkRetiredStores(), ErrNoSurvivor)
 }
 
 // isComplete reports whether the log of source has every commit that is known to

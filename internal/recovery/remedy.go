@@ -27,6 +27,8 @@ func GetRemedy(err error) string {
 		return "bring back the declared servers, or stop them for good and give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrOnlySplitRows):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, or give up the shard's commits since its split with `jorvik node declare-lost --accept-loss`"
+	case errors.Is(err, ErrOnlyRetiredStores):
+		return "no file has been deleted, but no server opens a retired store again: bring back the disk of a missing voter, or restore a backup into a new cluster"
 	case errors.Is(err, ErrNoSurvivor):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, bring back a disk that has the shard, or restore a backup into a new cluster"
 	case errors.Is(err, ErrNoSpareServer):

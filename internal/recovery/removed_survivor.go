@@ -1,10 +1,36 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
+
+// ErrOnlyRetiredStores is an ErrNoSurvivor of a group whose damaged replicas have all recorded their removal. No server opens their stores again.
+var ErrOnlyRetiredStores = fmt.Errorf("%w, and the damaged ones have been removed", ErrNoSurvivor)
+
+// checkRetiredStores returns an ErrOnlyRetiredStores if removed replicas have left logs, and no other has files that a repair could make usable.
+func (g *group) checkRetiredStores() error {
+	var absent []keyspace.Replica
+	for _, replica := range g.known.Replicas {
+		_, report := g.findReport(replica)
+		if report != nil && (report.Condition != ConditionIntact || report.canSurvive()) {
+			return nil
+		}
+		if report == nil && !replica.IsLearner {
+			absent = append(absent, replica)
+		}
+	}
+	isRepairable := func(server ServerReport) bool {
+		report := server.findReplica(g.shard)
+		return report != nil && report.Condition == ConditionDamaged
+	}
+	if len(g.listRetainedLogs()) == 0 || slices.ContainsFunc(g.survey.Servers, isRepairable) {
+		return nil
+	}
+	return fmt.Errorf("%w; the voters that replaced them are missing at %v", ErrOnlyRetiredStores, keyspace.ListAddresses(absent))
+}
 
 // listRemovedReplicas returns the damaged and repaired replicas that the known membership has removed, and that have not heard of it.
 // It returns nil unless one of them has a store and no member has any data, as when the disk with the only copy of a forced entry is erased.

@@ -69,3 +69,34 @@ func TestAcceptedLossContinuesFromARemovedReplica(t *testing.T) {
 		})
 	}
 }
+
+// Both damaged replicas have recorded their removal when the survivor's disk is erased.
+func TestRemedyForRetiredStoresIsTheSurvivorsDisk(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	survivor := c.nodes[1]
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	c.nodes[0].recordDamage()
+	c.removeByUnreplicatedMembership(c.nodes[2])
+	c.RunFor(time.Second)
+	require.NotZero(t, c.nodes[0].host.tombstones[firstShard].id)
+	image := survivor.copyDisk()
+	survivor.eraseDisk()
+	c.Intercept(nil)
+	for _, n := range c.nodes {
+		n.Kill()
+		n.start()
+	}
+	c.RunFor(10 * time.Second)
+	progress, err := c.tryDeclareLost(true)
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	for _, err := range []error{progress.Results[0].Err, c.nodes[0].host.CheckReadiness()} {
+		require.ErrorIs(t, err, recovery.ErrOnlyRetiredStores)
+		require.ErrorContains(t, err, "missing at [node-1]")
+		require.NotContains(t, recovery.GetRemedy(err), "repair")
+	}
+
+	survivor.restoreDisk(image)
+	survivor.start()
+	c.writeMany(positionCount)
+}
