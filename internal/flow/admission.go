@@ -11,6 +11,8 @@ const (
 	stallTimeout = 2 * time.Second
 	// maxQueuedKeys bounds the queues of each Priority together.
 	maxQueuedKeys = 5 << 16
+	// keyQueueShare leaves room for the transactions that avoid the contended keys.
+	keyQueueShare = maxQueuedKeys * 7 / 8
 	// PollInterval is the longest time between calls of Poll while anything is queued.
 	PollInterval = 10 * time.Millisecond
 )
@@ -72,14 +74,18 @@ func (a *Admission) GetQueuedCount() int { return a.queuedCount }
 
 // Submit starts, queues or refuses a transaction on keyCount keys.
 func (a *Admission) Submit(now time.Duration, transaction Transaction, keyCount int, priority Priority) {
-	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(now, transaction, priority))
+	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(now, transaction, priority, false))
 }
 
 // findQueue returns an ID without a window if the transaction can start.
-func findQueue(now time.Duration, transaction Transaction, priority Priority) queueID {
+func findQueue(now time.Duration, transaction Transaction, priority Priority, hasQueuedAtKey bool) queueID {
 	window := transaction.FindClosedWindow(priority)
-	if window != nil && priority == PriorityHigh && window.GetState(now, priority) == StateStalled {
-		// The backlog of a failover must not delay the transactions after it.
+	switch {
+	case window == nil || priority == PriorityLow:
+	case window.MayExhaust:
+		priority = PriorityHigh
+	case hasQueuedAtKey || window.GetState(now, priority) == StateStalled:
+		// The backlog of a failover, or of a key that has sold out, must not delay the transactions after it.
 		priority = priorityDeferred
 	}
 	return queueID{window, priority, window != nil && window.isSuspect && transaction.IsSheddable()}
@@ -91,8 +97,8 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 		return
 	}
 	state := id.window.GetState(now, id.priority)
-	if state == StateOverloaded || a.queuedKeyCounts[id.priority] >= maxQueuedKeys {
-		id.refuse(dispatched, state)
+	if keyCount := a.queuedKeyCounts[id.priority]; state == StateOverloaded || keyCount >= maxQueuedKeys || id.window.MayExhaust && keyCount >= keyQueueShare {
+		id.refuse(now, dispatched, state)
 		return
 	}
 	target := a.queueByID[id]
@@ -108,8 +114,8 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 	a.queuedCount++
 }
 
-func (id queueID) refuse(refused entry, state State) {
-	if id.priority == PriorityHigh && state == StateFull {
+func (id queueID) refuse(now time.Duration, refused entry, state State) {
+	if id.priority == PriorityHigh && state == StateFull && now >= id.window.rejectsUntil {
 		id.window.isOverloaded = true
 	}
 	refused.Refuse(state)
@@ -131,16 +137,17 @@ func (a *Admission) Poll(now time.Duration) {
 func (a *Admission) pollQueue(now time.Duration, q *queue) {
 	for q.entries.count > 0 {
 		first, state := q.entries.getFirst(), q.window.GetState(now, q.priority)
-		if now-first.submittedAt > a.getTimeout(q.priority, state) || q.isSheddable && q.window.IsInOutage(now, first.submittedAt) {
+		isLate := now-first.submittedAt > a.getTimeout(now, q.window, q.priority, state) && (!q.window.MayExhaust || !first.HasFailed())
+		if isLate || q.isSheddable && q.window.IsInOutage(now, first.submittedAt) {
 			a.removeFirst(q)
-			q.refuse(first, state)
+			q.refuse(now, first, state)
 			continue
 		}
 		// A suspect window may stand for a missing route, which only a new search finds.
 		if state != StateOpen && !q.window.isSuspect && !first.HasFailed() {
 			return
 		}
-		next := findQueue(now, first.Transaction, q.priority)
+		next := findQueue(now, first.Transaction, q.priority, q.window.MayExhaust)
 		if next == q.queueID {
 			return
 		}
@@ -154,8 +161,14 @@ func (a *Admission) removeFirst(q *queue) {
 	a.queuedCount--
 }
 
-func (a *Admission) getTimeout(priority Priority, state State) time.Duration {
+func (a *Admission) getTimeout(now time.Duration, window *Window, priority Priority, state State) time.Duration {
+	// The next burst of a key's rejections answers its queue too.
+	awaitsRejections := window.MayExhaust && priority == PriorityHigh
 	switch {
+	case awaitsRejections && now < window.rejectsUntil:
+		return GetKeyWaitTimeout(a.Timeout)
+	case awaitsRejections:
+		return KeyHorizon
 	case state == StateStalled:
 		return stallTimeout
 	case priority == PriorityHigh || state == StateOverloaded:

@@ -54,6 +54,7 @@ type request struct {
 	window                     *Window
 	now                        *time.Duration
 	startedCount, refusedCount int
+	hasFailed                  bool
 }
 
 func (r *request) FindClosedWindow(priority Priority) *Window {
@@ -65,7 +66,7 @@ func (r *request) FindClosedWindow(priority Priority) *Window {
 
 func (*request) IsSheddable() bool { return false }
 
-func (*request) HasFailed() bool { return false }
+func (r *request) HasFailed() bool { return r.hasFailed }
 
 func (r *request) Start() {
 	r.window.Acquire()
@@ -233,4 +234,31 @@ func BenchmarkSubmit(b *testing.B) {
 		admission.Submit(now, submitted, 1, PriorityHigh)
 		submitted.window.Release(now, true)
 	}
+}
+
+func TestQueueThatAKeyReleasesDoesNotOverloadAShard(t *testing.T) {
+	var now time.Duration
+	admission, key, shard := Admission{Timeout: TransactionTimeout}, &Window{MayExhaust: true}, &Window{Floor: 16}
+	key.RecordStart(time.Hour)
+	queued := &request{window: key, now: &now}
+	for range 100 {
+		admission.Submit(now, queued, 1, PriorityHigh)
+	}
+	now, queued.window, queued.hasFailed = 3*burstTimeout/2, shard, true
+	admission.Poll(now)
+	admission.Poll(now)
+	unrelated := &request{window: shard, now: &now}
+	admission.Submit(now, unrelated, 1, PriorityHigh)
+	require.Zero(t, queued.refusedCount+unrelated.refusedCount, "refused transactions")
+	shard.Release(now, true)
+	admission.Poll(now)
+	require.Equal(t, 1, unrelated.startedCount, "the unrelated transaction passes the key's backlog")
+}
+
+func TestRejectionsLetOnlyALimitedNumberOfWaitersReachAKey(t *testing.T) {
+	key := Window{Floor: KeyFloor, Horizon: KeyHorizon, MayExhaust: true}
+	for range 100_000 {
+		key.RecordRejection(0)
+	}
+	require.InDelta(t, KeyFloor+maxRejectionCredit, key.getLimit(0), rejectionCredit)
 }

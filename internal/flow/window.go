@@ -23,11 +23,16 @@ const (
 	// KeyFloor counts the waiters of one key, and the transactions that follow them.
 	KeyFloor = 64
 	// KeyHorizon outlasts the pause between the bursts in which a sold-out key answers its waiters.
-	// That is two deferrals of its increments if the first ends before the key has sold out.
 	KeyHorizon = 2 * time.Second
-	// KeyRejectionBonus lets the window of a key reach its demand within a few such bursts.
-	// A key that only grants, one waiter at a time, keeps a short queue.
-	KeyRejectionBonus = 3
+	// rejectionCredit lets the window of a key reach a small demand within a few such bursts. Beyond maxRejectionCredit
+	// only its sales count: more waiters would get no unit, and their checks and resends would slow those that do.
+	rejectionCredit    = 5
+	maxRejectionCredit = 2048
+	// rejectionMemory is how long the next burst is expected, and outlasts two of the longest deferrals.
+	rejectionMemory = 6 * time.Second
+	// maxKeyStartInterval keeps a recent waiter at a key that may sell out. The rejections
+	// of older ones would answer none of the transactions that have queued since.
+	maxKeyStartInterval = 50 * time.Millisecond
 
 	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
 	// call weighs as much as it has keys. More would hold memory that calls of other shards need.
@@ -57,7 +62,7 @@ const (
 	PriorityHigh Priority = iota
 	// PriorityLow may fill half, so it never makes PriorityHigh queue.
 	PriorityLow
-	// priorityDeferred is PriorityHigh after a wait in StateStalled. It may fill half,
+	// priorityDeferred is PriorityHigh after a wait in StateStalled or at a MayExhaust key. It may fill half,
 	// and unlike PriorityLow does not outwait an overload.
 	priorityDeferred
 	priorityCount
@@ -69,7 +74,13 @@ const (
 type Window struct {
 	Floor int
 	// Horizon, unless zero, replaces the constant.
-	Horizon      time.Duration
+	Horizon time.Duration
+	// MayExhaust marks a key whose rejection of one waiter also rejects the transactions that were queued before it started.
+	MayExhaust bool
+	// rejectsUntil is rejectionMemory after the last rejection of such a key.
+	rejectsUntil time.Duration
+	// nextStartAt is when a MayExhaust key admits a transaction beyond its limit.
+	nextStartAt  time.Duration
 	isSuspect    bool
 	suspectedAt  time.Duration
 	isOverloaded bool
@@ -96,11 +107,17 @@ func (w *Window) Release(now time.Duration, isAnswered bool) {
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
 }
 
-// RaiseLimit has the effect of count further answers.
-func (w *Window) RaiseLimit(now time.Duration, count int) {
-	w.getLimit(now) // The decay so far must not apply to count.
-	w.answeredCount += count
+// RecordRejection raises the limit of a MayExhaust key for a transaction that it does not count as answered.
+func (w *Window) RecordRejection(now time.Duration) {
+	w.getLimit(now) // The decay so far must not apply to this.
+	w.rejectsUntil, w.isOverloaded = now+rejectionMemory, false
+	if w.answeredCount < maxRejectionCredit {
+		w.answeredCount += rejectionCredit
+	}
 }
+
+// RecordStart notes that a transaction has passed the window of a key.
+func (w *Window) RecordStart(now time.Duration) { w.nextStartAt = now + maxKeyStartInterval }
 
 // RecordLatency takes the latency of an answer that waited for no lock. The floors
 // of many loops can add up to any backlog, so a late answer cuts the floor to what is
@@ -137,6 +154,8 @@ func (w *Window) GetState(now time.Duration, priority Priority) State {
 	case w.isSuspect && now-w.suspectedAt >= MaxLatency:
 		return StateStalled
 	case !w.isSuspect && w.openCount < w.getLimit(now)>>min(priority, PriorityLow):
+		return StateOpen
+	case w.MayExhaust && now >= w.nextStartAt:
 		return StateOpen
 	case w.isOverloaded && priority != PriorityLow:
 		return StateOverloaded

@@ -16,7 +16,7 @@ const (
 type Lock struct {
 	Mutation
 	StartTS keyspace.Timestamp
-	// Priority is the start_ts of the transaction's first attempt; lower is older.
+	// Priority is the start_ts of the transaction's first attempt, or more for a cart; lower is older.
 	Priority keyspace.Timestamp
 	// RetryCount is the number of earlier attempts. Each doubles the lock's
 	// minimum timeout.

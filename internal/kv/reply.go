@@ -10,6 +10,8 @@ type Reply struct {
 	Status Status
 	// HasWaited is set if the command waited for a lock.
 	HasWaited bool
+	// WasResent is set by the router, and is not encoded. Another copy of the command may still reach the shard.
+	WasResent bool
 	CommitTS  keyspace.Timestamp
 	Value     []byte
 }

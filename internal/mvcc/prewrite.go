@@ -136,9 +136,14 @@ func mustYield(row *Row, command *kv.Command) bool {
 		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
 }
 
+// isOlder is a total order, so that of two attempts with equal priorities one yields.
+func isOlder(a, b *kv.Lock) bool {
+	return a.Priority < b.Priority || a.Priority == b.Priority && a.StartTS < b.StartTS
+}
+
 func hasOlderLock(row *Row, request *kv.Lock) bool {
 	lock := row.locks.first
-	for lock != nil && lock.Priority >= request.Priority {
+	for lock != nil && !isOlder(&lock.Lock, request) {
 		lock = lock.NextInRow()
 	}
 	return lock != nil
@@ -152,7 +157,7 @@ func fitsBesideOlderLocks(row *Row, request *kv.Lock) bool {
 	}
 	var older reservation
 	for lock := row.locks.first; lock != nil; lock = lock.NextInRow() {
-		if lock.Priority < request.Priority {
+		if isOlder(&lock.Lock, request) {
 			older.add(&lock.Mutation)
 		}
 	}

@@ -99,7 +99,7 @@ func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
 				flushWait.Observe((r.now - queued.sentAt).Seconds())
 			}
 			queued.decidesAnswer = queued.window != nil && !command.Op.IsBackground() || command.Op == kv.OpFence
-			queued.sentTo, queued.sentAt, queued.wasSent = target, r.now, true
+			queued.sentTo, queued.sentAt, queued.wasSent, queued.wasResent = target, r.now, true, queued.wasSent
 			prefetch.Bytes(command.Key)
 			prefetch.Bytes(command.Primary)
 			count++

@@ -25,6 +25,7 @@ type request struct {
 	// listedCount is the number of further commands in a commitList, which window counts too.
 	listedCount                   int32
 	wasSent, isWaiting, isSampled bool
+	wasResent                     bool
 	// decidesAnswer marks a sent write whose reply a client's answer depends on.
 	decidesAnswer bool
 	// expiresOnSilence is set by ExpireOnSilence.

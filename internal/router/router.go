@@ -149,10 +149,9 @@ func (r *Router) finish(finished *request, reply kv.Reply) {
 	if finished.isSampled {
 		prewriteDuration.Observe((r.now - finished.sentAt).Seconds())
 	}
-	if finished.isWaiting && reply.Status == kv.StatusOutOfBounds {
-		finished.window.RaiseLimit(r.now, flow.KeyRejectionBonus)
-	}
-	r.remove(finished, reply.Status != kv.StatusTimeout)
+	isUnsold := finished.isWaiting && finished.window.MayExhaust && reply.Status != kv.StatusOK
+	reply.WasResent = finished.wasResent
+	r.remove(finished, reply.Status != kv.StatusTimeout && !isUnsold)
 	handler.HandleReply(tag, reply)
 }
 

@@ -62,7 +62,7 @@ func (r *Router) handleWaitNotice(waiter *request) {
 		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
 		r.contendedKeys[string(command.Key)] = key
 	}
-	key.noticedAt = r.now
+	key.noticedAt, key.window.MayExhaust = r.now, key.window.MayExhaust || command.MayExhaust
 	r.moveToWindow(waiter, &key.window, !waiter.isWaiting)
 	waiter.isWaiting = true
 }

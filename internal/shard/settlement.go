@@ -31,6 +31,8 @@ type settlement struct {
 	timeout           lockTimeout
 	settlingCount     int
 	reportedLockCount int
+	// orphanForgottenAt is lifetimeMemory after the last settlement.
+	orphanForgottenAt time.Duration
 
 	isBlockerTimerSet, isSweepTimerSet bool
 }
@@ -114,7 +116,7 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	if lock.IsFastPrimary() && lock.Sequence > l.appliedLockSequence {
 		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
 	}
-	lock.IsSettling = true
+	lock.IsSettling, l.orphanForgottenAt = true, l.now+lifetimeMemory
 	l.settlingCount++
 	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
 	done := func(commitTS keyspace.Timestamp, err error) {

@@ -16,15 +16,13 @@ import (
 // for a lock timeout.
 const waiterTimeout = flow.WaiterTimeout
 
-// maxIncrementDeferral lets returned units sell despite orphaned locks, and a hold expire within 2 s.
-const maxIncrementDeferral = time.Second
-
 // waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
 type waitQueues struct {
 	queues     []*waitQueue
 	queueByRow map[*mvcc.Row]*waitQueue
 	// settledQueues have had a lock settle since their waiters were evaluated.
-	settledQueues []*waitQueue
+	settledQueues     []*waitQueue
+	joinsPeriodsUntil time.Duration
 }
 
 type waitQueue struct {
@@ -32,20 +30,25 @@ type waitQueue struct {
 	// waiters are in priority order. A fence has priority zero, so it goes first.
 	waiters   []*request
 	isSettled bool
+	// rolledBack holds the start_ts of the rollbacks since the waiters were evaluated.
+	rolledBack map[keyspace.Timestamp]bool
 	// deferralStart is the last time at which no increment was deferred.
 	deferralStart time.Duration
+	// newestStartTS is the highest of all waiters so far, and tells the current deferral period.
+	newestStartTS keyspace.Timestamp
 }
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue := l.queueByRow[row]
 	if queue == nil {
 		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}
-		exemptOverdueIncrements(row, r.Priority)
+		l.exemptEarlierPeriods(row, r.StartTS)
 		if l.queueByRow == nil {
 			l.queueByRow = map[*mvcc.Row]*waitQueue{}
 		}
 		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
 	}
+	queue.newestStartTS = max(queue.newestStartTS, r.StartTS)
 	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, kv.Reply{Status: kv.StatusOK})
 	added := new(*r)
 	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
@@ -88,38 +91,15 @@ func (l *leader) updateDeferral(queue *waitQueue) {
 	}
 }
 
-// limitDeferral grants all deferred increments once one of them is overdue. If each passed
-// by itself, one would always be locked, and no waiter could be rejected.
-func (l *leader) limitDeferral(queue *waitQueue) {
-	row, newestPriority := queue.row, queue.waiters[len(queue.waiters)-1].Priority
-	index := slices.IndexFunc(queue.waiters, func(w *request) bool { return row.IsDeferring(&w.Lock) })
-	exemptOverdueIncrements(row, newestPriority)
-	switch {
-	case index < 0:
-		queue.deferralStart = l.now
-	case queue.waiters[index].Priority <= row.ExemptPriority || l.now-queue.deferralStart >= maxIncrementDeferral:
-		row.ExemptPriority, queue.deferralStart = newestPriority, l.now
-		l.scheduleEvaluation(queue)
-	}
-}
-
-// exemptOverdueIncrements goes by the age of a transaction, so a cart waits maxIncrementDeferral in all and not for each item.
-func exemptOverdueIncrements(row *mvcc.Row, newestPriority keyspace.Timestamp) {
-	const maxAge = keyspace.Timestamp(maxIncrementDeferral/time.Millisecond) << keyspace.LogicalBits
-	row.ExemptPriority = max(row.ExemptPriority, newestPriority-min(newestPriority, maxAge))
-}
-
-// removePrewrites drops the queued prewrites of an attempt that was rolled back.
+// removePrewrites drops the queued prewrites of an attempt that was rolled back, before any waiter is
+// evaluated. A pass over the queue for each of a burst of rollbacks would block the shard for seconds.
 func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
 	queue := l.queueByRow[row]
-	defer l.updateDeferral(queue)
-	queue.removeWaiters(func(w *request) bool {
-		if !w.Op.IsPrewrite() || w.StartTS != startTS {
-			return false
-		}
-		l.reply(w, kv.Reply{Status: kv.StatusRolledBack})
-		return true
-	})
+	if queue.rolledBack == nil {
+		queue.rolledBack = map[keyspace.Timestamp]bool{}
+	}
+	queue.rolledBack[startTS] = true
+	l.scheduleEvaluation(queue)
 }
 
 // markSettled notes that a lock on row has settled. Waiters go ahead of the rest
@@ -152,6 +132,10 @@ func (l *leader) wakeWaiters() {
 // evaluateWaiters evaluates every waiter, so one that fits passes one that does not.
 func (l *leader) evaluateWaiters(queue *waitQueue) {
 	queue.removeWaiters(func(w *request) bool {
+		if w.Op.IsPrewrite() && queue.rolledBack[w.StartTS] {
+			l.reply(w, kv.Reply{Status: kv.StatusRolledBack})
+			return true
+		}
 		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
 		if reply.Status != mvcc.MustWait {
 			reply.HasWaited = true
@@ -159,6 +143,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 		}
 		return reply.Status != mvcc.MustWait
 	})
+	queue.rolledBack = nil
 	l.updateDeferral(queue)
 }
 

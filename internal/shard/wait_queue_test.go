@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -12,10 +13,10 @@ func replaceOp(op kv.Op, command kv.Command) kv.Command {
 	return command
 }
 
-func TestIncrementWaitsOneSecondBehindAStaleLock(t *testing.T) {
+func TestIncrementWaitsOnePeriodBehindAStaleLock(t *testing.T) {
 	h := newHarness(t, 1)
 	increment := h.send(newDecrement(10, 1), newDecrement(20, 1), newIncrement(30))
-	h.RunFor(980 * time.Millisecond)
+	h.RunFor(1280 * time.Millisecond)
 	h.waitForResolution(10)
 	h.requireNoReply(increment)
 	h.RunFor(20 * time.Millisecond)
@@ -32,18 +33,35 @@ func TestOrphanedLockAdmitsNoIncrementBeforeTheRejections(t *testing.T) {
 	h.requireStatus(kv.StatusOK, increment)
 }
 
-func TestOverdueIncrementIsGrantedTogetherWithTheYoungerOnes(t *testing.T) {
+func TestIncrementsOfOnePeriodAreGrantedTogetherAtItsEnd(t *testing.T) {
+	const period keyspace.Timestamp = 1300 << keyspace.LogicalBits
 	h := newHarness(t, 1)
-	h.send(newDecrement(getTimestampAt(-2*time.Millisecond), 1), newDecrement(getTimestampAt(-time.Millisecond), 1))
-	oldest, younger := h.send(newIncrement(getTimestampAt(0))), h.send(newIncrement(getTimestampAt(900*time.Millisecond)))
+	h.send(newDecrement(period-2, 1), newDecrement(period-1, 1))
+	oldest, youngest := h.send(newIncrement(period+1)), h.send(newIncrement(2*period-1))
 	h.RunFor(deferralTime)
-	h.requireNoReply(oldest, younger)
-	h.send(newDecrement(getTimestampAt(time.Second), 1))
+	h.requireNoReply(oldest, youngest)
+	next := h.send(newIncrement(2*period + 1))
 	h.requireStatus(kv.StatusOK, oldest)
-	h.requireStatus(kv.StatusOK, younger)
-	next := h.send(newIncrement(getTimestampAt(1001 * time.Millisecond)))
+	h.requireStatus(kv.StatusOK, youngest)
+	h.requireStatus(kv.StatusOK, h.send(newIncrement(2*period-2)))
+	h.send(newDecrement(3*period-1, 1))
 	h.RunFor(deferralTime)
 	h.requireNoReply(next)
+}
+
+func TestOneOfTwoEqualPrioritiesYields(t *testing.T) {
+	h, younger := newHarness(t, 1), replaceOp(kv.OpPrewrite, newDecrement(20, 1))
+	younger.Priority = 10
+	h.send(newDecrement(10, 1))
+	h.requireStatus(kv.StatusBlocked, h.send(younger))
+}
+
+func TestRollbackRemovesAWaiterBeforeItsBatchFreesAUnit(t *testing.T) {
+	h := newHarness(t, 1)
+	removed, next := h.send(newDecrement(10, 1), newDecrement(20, 1)), h.send(newDecrement(30, 1))
+	h.send(newRollback(stockKey, 20), newRollback(stockKey, 10))
+	h.requireStatus(kv.StatusRolledBack, removed)
+	h.requireStatus(kv.StatusOK, next)
 }
 
 func TestDeferredIncrementKeepsNoOtherLock(t *testing.T) {

@@ -122,9 +122,12 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 		}
 	}
 	t.keyWindow = nil
-	hasFailed := t.HasFailed()
+	if t.HasFailed() {
+		examineWindow(w.router.GetShardWindow(t.positions[0])) // Only the fence remains.
+		return closed
+	}
 	for i, position := range t.positions {
-		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && t.Mutations[i].Kind != kv.SetGate && !hasFailed {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && t.Mutations[i].Kind != kv.SetGate {
 			t.keyWindow = window
 			examineWindow(window)
 		}
@@ -151,6 +154,11 @@ func (t *transaction) Start() {
 	w.starts.Add(w.now, 1)
 	if t.keyWindow != nil {
 		t.keyWindow.Acquire()
+		for i := range t.Mutations {
+			if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil {
+				window.RecordStart(w.now)
+			}
+		}
 	}
 	t.start()
 	if t.hasReservations = t.first.state == stateAwaitingStartTS; t.hasReservations {
@@ -191,13 +199,18 @@ func (t *transaction) getWaitDeadline() time.Duration {
 	return min(t.worker.now+flow.GetKeyWaitTimeout(t.worker.config.Timeout), t.getDeadline())
 }
 
-func (w *worker) recordFinish(t *transaction, isAnswered bool) {
+func (w *worker) recordFinish(t *transaction, result Result) {
 	w.activeCount--
 	t.releaseReservations()
 	if !t.Class.isBulk() {
 		w.scans.RecordTransaction(w.now, w.now-t.submittedAt)
 	}
-	if t.keyWindow != nil {
-		t.keyWindow.Release(w.now, isAnswered)
+	if t.keyWindow == nil {
+		return
 	}
+	isUnsold := t.keyWindow.MayExhaust && result.Status == kv.StatusFenced
+	if isUnsold {
+		t.keyWindow.RecordRejection(w.now)
+	}
+	t.keyWindow.Release(w.now, result.Err == nil && !isUnsold)
 }

@@ -13,6 +13,9 @@ import (
 // allocation of its own.
 const inlineKeyCount = 5
 
+// priorityPerKey is one second, which is about as long as waiters accumulate.
+const priorityPerKey = 1000 << keyspace.LogicalBits
+
 // noKey is an absent mutation index.
 const noKey = -1
 
@@ -24,7 +27,7 @@ type transaction struct {
 	// waitDeadline, unless zero, ends the wait for a first key. A retry within that wait keeps it.
 	waitDeadline time.Duration
 	heldWindows
-	// priority is the start_ts of the first attempt.
+	// priority is computed from the start_ts of the first attempt.
 	priority    keyspace.Timestamp
 	fence       []byte
 	isFinished  bool
@@ -44,11 +47,23 @@ func (t *transaction) initialize(request Transaction) {
 
 func (t *transaction) getDeadline() time.Duration { return t.submittedAt + t.worker.config.Timeout }
 
+// computePriority ranks a transaction behind those with fewer MayExhaust keys. A large cart that is granted
+// one scarce unit usually yields it at another key, so the last units would pass through all such carts unsold.
+func (t *transaction) computePriority(startTS keyspace.Timestamp) keyspace.Timestamp {
+	var keyCount keyspace.Timestamp
+	for i := range t.Mutations {
+		if t.Mutations[i].MayExhaust {
+			keyCount++
+		}
+	}
+	return startTS + (max(keyCount, 1)-1)*priorityPerKey
+}
+
 // finish reports the first result. Later ones come from attempts that settle their locks.
 func (t *transaction) finish(result Result) {
 	if !t.isFinished {
 		t.isFinished = true
-		t.worker.recordFinish(t, result.Err == nil)
+		t.worker.recordFinish(t, result)
 		t.Handler.Finish(result)
 	}
 }
@@ -143,7 +158,7 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 	a.startTS, a.startedAt = startTS, a.worker.now
 	a.releaseReservations()
 	if a.priority == 0 {
-		a.priority = startTS
+		a.priority = a.computePriority(startTS)
 	}
 	if a.firstKey == noKey {
 		a.joinBatch()
@@ -174,6 +189,10 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 		return
 	}
 	a.keys[index] = 0
+	if reply.WasResent && index > 0 {
+		// Without a rollback, a copy that has crossed this reply would wait, and become an orphaned lock.
+		a.keys[index] = keyLocked
+	}
 	switch reply.Status {
 	case kv.StatusTimeout:
 		a.keys[index] = keyLocked

@@ -72,3 +72,21 @@ func TestLateReplyRejectsNoTransactionThatFollowsARestock(t *testing.T) {
 		})
 	}
 }
+
+func TestResentPrewriteThatCrossesItsRejectionLeavesNoLock(t *testing.T) {
+	s := newScript(t, 0)
+	rejection := s.holdReplies(counterTable, 1)
+	order := submitTransaction(s.gateway, "order", takeScarceUnit)
+	rejection.waitForMessage()
+	resend := s.holdMessages(0, func(message simenv.Message) bool {
+		return message.From == scriptedAddress && (containsOp(message, kv.OpPrewrite) || containsOp(message, kv.OpRollbackSecondary))
+	})
+	resend.waitForMessage()
+	rejection.release()
+	require.Equal(t, kv.StatusFenced, order.Status)
+	s.adjustStock("restock", 1)
+	resend.release()
+	counts := s.countCommands()
+	s.adjustStock("sale", -1)
+	require.Zero(t, counts[kv.OpRollbackPrimary], "status requests for an orphaned lock")
+}

@@ -65,8 +65,9 @@ func (o *overload) runUnpaidSale(test unpaidSale) (int, time.Duration) {
 
 func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
 	for name, test := range map[string]unpaidSale{
-		"carts":    {20, 10, 1000, 100, 2 * time.Millisecond},
-		"one item": {1, 1, 3000, 300, 12 * time.Millisecond},
+		"carts":                  {20, 10, 1000, 100, 2 * time.Millisecond},
+		"one item":               {1, 1, 3000, 300, 12 * time.Millisecond},
+		"one item, slow network": {1, 1, 8000, 600, 16 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOverload(t, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(test) })
@@ -88,18 +89,26 @@ func TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{1, 1, 8000, 600, 20 * time.Millisecond}) })
 }
 
-// This test passes while the bug exists: on a slow network, carts keep returned units contended for seconds.
-func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
+func TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
+	for _, maxDelay := range []time.Duration{12 * time.Millisecond, 20 * time.Millisecond} {
+		t.Run(maxDelay.String(), func(t *testing.T) {
+			runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{20, 10, 3000, 300, maxDelay}) })
+		})
+	}
+}
+
+func TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, _ := o.runUnpaidSale(unpaidSale{20, 10, 3000, 300, 20 * time.Millisecond})
-		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
+		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 30 * time.Millisecond})
+		require.Zero(t, refusedCount, "refused orders")
+		require.Less(t, longestDelay, 3*time.Second, "longest delay of an expiry")
 	})
 }
 
-// This test passes while the bug exists: on a slow network, orphaned locks outlast the deferral of increments.
+// This test passes while the bug exists: returned units and their orphaned locks take longer to sell than an order waits.
 func TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 30 * time.Millisecond})
+		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 50 * time.Millisecond})
 		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
 	})
 }
