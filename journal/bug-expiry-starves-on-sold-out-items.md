@@ -27,10 +27,29 @@ At 5,000 carts/s and a round trip of 6 ms, 9% to 26% of the orders were still re
 clear difference. [Sharing each sold-out reply](bug-orphaned-locks-refuse-sold-out-item.md) ended that, because a cart is now rejected when any of its items runs out
 (`TestCartsAreAnsweredWhileReturnedUnitsSellSlowly`).
 
-**What remains.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused: 1% to 10% of
+**What remained.** Orders wait until the returned units are sold. If contended carts sell them no faster than they return, the excess is refused: 1% to 10% of
 3,000 simulated carts/s at a round trip of about 18 ms. With real processes on a machine at four times its cores, holds were at most 1.6 s late, but 23% of 10,000 carts/s
-took over 5 s. `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` shows it. In that trace the latest hold expires after 2.05 s.
+took over 5 s. In that trace the latest hold expired after 2.05 s.
 
-**Cost.** A retried decrement on a contended counter examines up to 1,024 locks.
+**Second round.** A trace of one row's locks and waiters showed two causes.
+
+- Each row timed its own deferral, and a cart's increments need all their rows. So they reached every row at the times of all the others, and one was nearly
+  always locked. Now all rows share periods of timestamps (`shard/deferral.go`).
+- The oldest waiters were the largest carts. Each took a last unit for four round trips and yielded it at another item: 25 units took 1.2 s to sell.
+  Each further item now lowers a cart's priority by 1 s.
+
+Neither suffices alone, which is why common times had failed before. Refusals of 15,000 simulated carts:
+
+| Longest one-way delay | Before | Periods only | Priority only | Both |
+|---|---|---|---|---|
+| 12 ms, seeds 1 and 2 | | 1,426; 5,103 | | 0; 0 |
+| 20 ms, seeds 1 and 2 | 2,085 (seed 1) | 0; 0 | 903; 12 | 0; 0 |
+| 30 ms, seeds 1 and 2 | | 2,515; 2,109 | | 391; 155 |
+
+The last three columns include some of the changes for [orphaned locks](bug-orphaned-locks-refuse-sold-out-item.md), which also has what remains.
+A window of 2,000 waiters made it worse (8,733 at 20 ms). `TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork` has the first two rows.
+
+**Cost.** A retried decrement on a contended counter examines up to 1,024 locks. An increment waits up to 1.3 s. Large carts lose last units to later small ones,
+and their priority takes 9 more bytes in each lock.
 
 **Tests.** `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered` in `test/sim`, `internal/shard/wait_queue_test.go`, and `TestYieldsDoNotLengthenTheLockTimeout`.

@@ -55,14 +55,41 @@ Three further changes were tried at 20 ms, and none is included, because each co
 | Both | 0% to 59%, and under 4% in three runs |
 | Both, with a deferral of 1.3 s and an age limit of 1.65 s | 33% and 36% in two runs, and under 0.2% in four |
 
-**What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
-increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: about 32 round trips.
-If that exceeds the deferral's second, the orders are refused so that holds still expire. At a round trip of 45 ms it takes 1.75 s, and no deferral can keep
-both promises (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`). A saturated machine lengthens the attempts in the same way.
+**Third round.** Traces of the row and of each refusal showed causes that no timer could cure.
 
-**Cost.** Behind a lock that cannot settle, a restock waits 1 s instead of one lock timeout. More orders wait at the shard instead of being refused.
-For 6 s after slow commits, an orphan on an otherwise idle shard waits for their longer timeout.
+| Cause | Fix |
+|---|---|
+| A waiter is resent every second. A copy that crossed its rejection queued again, was the oldest, got a returned unit and held it for a lock timeout. Hundreds did so in turn, and more with each longer round trip. | A rollback follows a failed prewrite that was resent. |
+| While a key's window was full no order started, so a sell-out rejected none that had queued since the last start. | One starts at least every 50 ms. |
+| The key's queue refused after 1 s, which is less than one sale, and then refused at once. | It waits 2 s, and 3 s after recent rejections, which also end its overload. |
+| Orders that left that queue were too old for a shard's queue. They were refused there and marked the shard as overloaded, for unrelated orders too. | They queue like the backlog of a failover, and only for the shard of their fence. |
+| Rejections grew the window to the whole demand. With real processes 29,000 waiters were checked and resent, each rollback scanned them all, and the cluster stalled for seconds. | Rejections admit about 1,000 waiters for each loop. One pass serves all rollbacks of a task. |
+| A sale takes a number of round trips, and the deferral had a fixed length. | Two periods are joined when the lock timeout shows that one is too short. |
+
+Refusals in 40,000 simulated orders, for seeds 1 to 4:
+
+| Longest one-way delay | Before | After | Longest expiry delay |
+|---|---|---|---|
+| 16 ms | 1,278; 0; 0; 0 | none in 30 seeds | under 2 s |
+| 30 ms | 28,538; 28,555; 9,912 | 0; 0; 0; 0 | 2.5 s |
+| 40 ms | | 462; 2,040; 5,345; 560 | 3.3 s |
+| 20 ms, and 500 restocks a second | | 7,840; 0; 0; 29,419 | 1.7 s |
+
+| Tried without gain | Result |
+|---|---|
+| 65% of the lock timeout | Live attempts were rolled back, and one seed of three refused 23,000. |
+| A longer memory for S9, so that waiters need no new `start_ts` | No clear difference. |
+| A deferral of 2.5 lock timeouts, timed by each row | Carts were refused, and their holds expired over 2 s late. |
+
+**What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
+increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: 32 to 45 round trips.
+No rule can keep both that and an expiry within 2 s at every round trip. Orders are refused if the cycles fail for 3 s (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`).
+With steady restocks that begins at a round trip of 30 ms, where a cycle just exceeds one period. Joining periods earlier would make the holds of carts late.
+
+**Cost.** Behind a lock that cannot settle, a restock waits 1.3 s instead of one lock timeout. With joined periods it waits up to 2.6 s, and holds can expire over 2 s late.
+Orders wait for seconds instead of being refused. For 6 s after slow commits, an orphan on an otherwise idle shard waits for their longer timeout.
 
 **Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.
-`TestIncrementWaitsOneSecondBehindAStaleLock` replaces a test that required the faulty rule.
+`TestIncrementWaitsOnePeriodBehindAStaleLock` replaces a test that required the faulty rule.
 `TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork`, `TestLockTimeoutOutlastsTheWaitForAnOrphanedLock` and `internal/txn/shared_failure_test.go` cover the second round.
+`TestResentPrewriteThatCrossesItsRejectionLeavesNoLock`, `TestQueueThatAKeyReleasesDoesNotOverloadAShard` and `TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod` cover the third.

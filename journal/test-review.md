@@ -31,8 +31,8 @@ Changes that only add assertions or follow a signature are not listed.
 | Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
 | A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |
 | Two sales of returned units allow 2% of refusals (8951bbe) | Was looser. Both require none again. |
-| A sale of one item with delays of up to 16 ms and 30 seeds became one with 20 ms and seed 1 (8951bbe) | Looser, and kept. The former case fails: seed 1 refuses 1,278 of 40,000 orders, and the other 29 none. That is the known issue of orphaned locks. |
-| `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` has a slower network, and no limit on the expiry delay | Looser, and kept. Its former trace is a regression test with that limit. The new one takes 2.05 s, which the known issue now says. |
+| A sale of one item with delays of up to 16 ms and 30 seeds became one with 20 ms and seed 1 (8951bbe) | Was looser: seed 1 of the former case refused 1,278 of 40,000 orders. It is [restored, and passes](bug-orphaned-locks-refuse-sold-out-item.md). |
+| `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` has a slower network, and no limit on the expiry delay | Was looser. Both traces are now regression tests with that limit. |
 | `TestLockTimeoutFollowsHealthyLifetimes` adds a sample before the timeout falls | As strict for the changed rule. Another test bounds the time without samples on both sides. |
 | The mutation of a key's horizon runs the trace on a slow network (c6b92a2) | As strict. The mutation fails that trace, with 6,354 refusals. |
 | `TestAcceptedLossCopiesARetainedLog` and `TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave` restart a voter | Was looser: the same assertions, but no test ran the former faults. Those now must recover every commit without an operator. |
