@@ -14,7 +14,6 @@ The message for two lost voters preceded the comparison of histories.
 - No recovery proceeds if two or more intact replicas lack a cold start, and every quorum of their newest memberships includes one of them.
   A recovery without a majority checks the server's other shards too, because only the copy may have split that shard off.
 - A replica without a leader creates no child of a split from after a cold start that it lacks.
-- A wait for another shard's history names that shard, instead of commits that do not contradict each other.
 
 **Tried and narrowed.** Each of these first blocked a recovery that is promised, and now does not:
 
@@ -31,4 +30,4 @@ So a copy is not recognized if it began with `--accept-loss`, unless the recover
 Version 3's membership messages have one more byte, and survey reports two more fields.
 
 **Tests.** `TestDeclarationBesideACopyOverrulesNoIntactReplica` in `internal/replica` fails without the fix. `TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits` shows the cost,
-and `TestDeclaredServersThatReturnBlockNoRecovery` the third case. `TestWaitForAnotherShardSaysSo` is in `internal/recovery`. The model has `run_copy_and_command` and `ignores_missed_cold_start`.
+and `TestDeclaredServersThatReturnBlockNoRecovery` the third case. The model has `run_copy_and_command` and `ignores_missed_cold_start`.

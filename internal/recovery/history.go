@@ -159,15 +159,5 @@ func (g *group) compareServers(a, b *ServerReport) error {
 			return fmt.Errorf("%w: in shard %d, the commits at %s contradict those at %s", ErrDiverged, report.Membership.ID, a.Address, b.Address)
 		}
 	}
-	if second.hasDisputedTerm(first) {
-		a, b = b, a
-	} else if !first.hasDisputedTerm(second) {
-		return nil
-	}
-	return fmt.Errorf("%w: %s has commits that %s lacks, and its /readyz names a shard in which it has another history or no witness", ErrDiverged, a.Address, b.Address)
-}
-
-// hasDisputedTerm reports whether r is disputed, and has committed in a term that the log of other lacks.
-func (r *ReplicaReport) hasDisputedTerm(other *ReplicaReport) bool {
-	return r.IsDisputed && other.Log.GetLast().Term < r.History.GetLast().Term
+	return cmp.Or(first.checkDispute(a.Address, second), second.checkDispute(b.Address, first))
 }

@@ -46,10 +46,10 @@ func TestDamagedLogWithAColdStartIsCopiedBesideAnOldCopy(t *testing.T) {
 func TestWaitForAnotherShardSaysSo(t *testing.T) {
 	idle := newState(dataShardID, replicaA, replicaB, replicaC)
 	survey := &Survey{Servers: []ServerReport{newColdStartReport(replicaA, idle), newServerReport(replicaB, ConditionIntact, idle), newColdStartReport(replicaC, idle)}}
-	survey.Servers[0].Replicas[0].IsDisputed = true
+	survey.Servers[0].Replicas[0].Dispute = &Dispute{Shard: 7, Reason: "d has none of them", LacksWitness: true}
 	_, err := NewPlan(dataShardID, survey, Authority{})
-	require.ErrorIs(t, err, ErrDiverged)
-	require.ErrorContains(t, err, "a has commits that b lacks, and its /readyz names a shard")
+	require.ErrorIs(t, err, ErrNoWitness)
+	require.EqualError(t, err, "a shares no later commits while its shard 7 waits: d has none of them")
 
 	for i, history := range []History{buildHistory(1, 3), buildHistory(1, 4)} {
 		busy := ReplicaReport{Condition: ConditionIntact, State: newState(keyspace.MetaShardID), History: history}

@@ -113,8 +113,8 @@ type ReplicaReport struct {
 	Hearsay *Hearsay `json:",omitzero"`
 	// FormerMembers holds the servers outside Membership that may show it to come from a copy that has run (S28). A survey asks them too.
 	FormerMembers []keyspace.Address `json:",omitzero"`
-	// IsDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from a peer's.
-	IsDisputed bool `json:",omitzero"`
+	// Dispute is nil unless the replica has yet to rejoin, on a server that has another history of some shard, or no witness.
+	Dispute *Dispute `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
 	// HasRejoined is Rejoin.HasRejoined.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -10,8 +11,21 @@ import (
 // isDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from
 // a peer's, or has no witness (S28). The disk may be a copy that has run, whose commits look like later ones in a shard that has been idle.
 func (r *replica) isDisputed() bool {
-	return r.rejoin.Stage == recovery.StageWaiting &&
-		(r.checkWitness() != nil || r.hasOtherReplica(func(state publishedState) bool { return state.divergence != nil }))
+	return r.rejoin.Stage == recovery.StageWaiting && r.describeDispute() != nil
+}
+
+// describeDispute returns the first shard of this server that would make r disputed, or nil.
+func (r *replica) describeDispute() *recovery.Dispute {
+	shard, err := r.shard, r.checkWitness()
+	for _, other := range r.host.listReplicas() {
+		if err == nil && other != r {
+			shard, err = other.shard, other.getPublishedState().divergence
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	return &recovery.Dispute{Shard: shard, Reason: err.Error(), LacksWitness: errors.Is(err, recovery.ErrNoWitness)}
 }
 
 func (r *replica) hasOtherReplica(matches func(publishedState) bool) bool {
@@ -54,7 +68,7 @@ func (r *replica) rejectDisputedReport(e evidence) bool {
 	r.disputedTerm = term
 	isTaken := func(entry entryID) bool { return entry.Term > ownLast.Term && e.history.Contains(entry) }
 	if isTaken(r.membership.Entry) && r.membership.Epoch > r.registration.membership.Epoch || isTaken(r.rejoin.MissingCommit) {
-		r.dropReportedMembership("its source has another history of another shard")
+		r.dropReportedMembership("its source has another history of some shard, or no witness")
 	}
 	return true
 }

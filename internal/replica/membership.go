@@ -105,7 +105,11 @@ func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e evidenc
 // dropReportedMembership returns to the membership on the disk, as a restart would. What a peer has
 // reported since belongs to another history, or may.
 func (r *replica) dropReportedMembership(reason string) {
-	r.logger.Warn("dropping a reported membership", "reason", reason, "epoch", r.membership.Epoch)
+	// A disputed and an undisputed peer may report the same membership in turn.
+	if r.droppedEpoch != r.membership.Epoch {
+		r.droppedEpoch = r.membership.Epoch
+		r.logger.Warn("dropping a reported membership", "reason", reason, "epoch", r.membership.Epoch)
+	}
 	if r.membership = r.registration.membership; r.isInitialized() {
 		r.membership = r.appliedMembership
 	}

@@ -75,6 +75,8 @@ type replica struct {
 	reportedColdStartTerm uint64
 	// nextReportRequestTime is the earliest time at which requestFirstHandReport asks again.
 	nextReportRequestTime time.Duration
+	// droppedEpoch is the last that dropReportedMembership has logged.
+	droppedEpoch uint64
 	// reportedCommit is the newest entry of the log that a peer's history has shown to be committed.
 	reportedCommit entryID
 	// disputedTerm is the last term of a history that rejectDisputedReport has rejected, or zero.

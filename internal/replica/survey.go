@@ -150,7 +150,9 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
 	attached := r.getEvidence()
-	report.History, report.IsDisputed, report.HasRejoined = attached.history, attached.isDisputed, r.rejoin.HasRejoined()
+	if report.History, report.HasRejoined = attached.history, r.rejoin.HasRejoined(); attached.isDisputed {
+		report.Dispute = r.describeDispute()
+	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
 	report.MayBeRemoved = r.registration.mayBeRemoved
 	if r.stop != nil {
