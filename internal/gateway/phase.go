@@ -100,6 +100,14 @@ func (p *phaseGuard) completeState(ctx context.Context, timestamp uint64) error 
 	return nil
 }
 
+// repairBand returns the oracle of a restored cluster to its band if freshTS is outside it. An accepted loss can
+// set the metadata group back to before the restore. After a failure, the next probe tries again.
+func (p *phaseGuard) repairBand(freshTS keyspace.Timestamp) {
+	if state := p.openState.Load(); state != nil && !state.Band.Contains(freshTS) {
+		p.orders.Metadata.SetTimestampBand(state.Band, func(error) {})
+	}
+}
+
 // getSnapshotTS returns zero for a message without that field.
 func getSnapshotTS(message any) uint64 {
 	if snapshot, hasField := message.(interface{ GetSnapshotTs() uint64 }); hasField {

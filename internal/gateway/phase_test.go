@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/txn"
 )
@@ -41,4 +42,23 @@ func TestRestoredClusterRefusesLaterTimestampsOfItsSource(t *testing.T) {
 		}
 		source = f
 	}
+}
+
+// After `declare-lost --accept-loss`, the metadata group may continue from before the restore. No
+// request clears the band, so the test sets another.
+func TestRestoredClusterRegainsItsTimestampBand(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(10, 100)
+	backup := source.readBackup(&jorvikv1.BackupRequest{})
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})
+	band := keyspace.Timestamp(f.getFreshTS()).GetBand()
+
+	changed := make(chan error, 1)
+	f.gateway.metadata.SetTimestampBand(band%3+1, func(err error) { changed <- err })
+	require.NoError(t, <-changed)
+	waitUntil(t, func() bool {
+		response, err := f.ReadSnapshot(f.ctx, &jorvikv1.ReadSnapshotRequest{ItemIds: []string{"lamp"}})
+		return err == nil && keyspace.Timestamp(response.SnapshotTs).GetBand() == band
+	})
 }

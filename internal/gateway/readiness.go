@@ -62,5 +62,8 @@ func (g *Gateway) sendProbe() error {
 		// After a failure, the first call with an earlier timestamp tries again.
 		go func() { _ = g.phase.completeState(g.draining, 1) }()
 	}
+	if err == nil {
+		g.phase.repairBand(fresh.SnapshotTS)
+	}
 	return err
 }
