@@ -71,7 +71,7 @@ func TestEndFileCoversTheEntriesThatOpenReturns(t *testing.T) {
 	require.Positive(t, recoveredCount)
 }
 
-// A log of release 838b2c3 has no END file. With free files at hand, nothing else syncs the directory.
+// Open creates the file for a log without groups, as for one of an earlier version. With free files at hand, nothing else syncs the directory.
 func TestNewEndFileSurvivesAPowerLoss(t *testing.T) {
 	for seed := range uint64(powerLossCount) {
 		n := newTestNode(t, seed)
@@ -186,6 +186,7 @@ func TestNoCallbackRunsUntilTheEndFileIsSynced(t *testing.T) {
 	n.simulator.RunFor(2 * time.Millisecond)
 	require.ErrorIs(t, n.log.GetHealth().Err, syscall.EIO)
 	require.Equal(t, 4*time.Millisecond, n.log.GetHealth().PendingAge)
+	require.Greater(t, n.log.GetHealth().StallDuration, 3*time.Millisecond, "the frames of the retries are no progress")
 	require.Empty(t, completed)
 
 	n.faults.isUnwritable = nil

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/loop"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
@@ -40,7 +41,7 @@ func newTestNode(t *testing.T, seed uint64) *testNode {
 func (n *testNode) open() (err error) {
 	process := n.host.Start()
 	n.log, err = Open(Config{
-		Runtime: process, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory, Owner: n.owner,
+		Runtime: delayedRuntime{process, &n.faults}, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory, Owner: n.owner,
 		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: 8 << 10, ReplayCacheSize: n.replayCacheSize, RetryInterval: time.Millisecond,
 	})
 	return err
@@ -173,7 +174,18 @@ type diskFaults struct {
 	unreadable                             []fileRange
 	// isUnwritable may be nil. It also applies to deletions.
 	isUnwritable func(path string) bool
+	// duringSync may be nil. It can add to syncTime, because the simulator's clock stands still within a task.
+	duringSync func()
+	syncTime   time.Duration
 }
+
+// delayedRuntime adds the time that fsyncs have taken to the clock.
+type delayedRuntime struct {
+	loop.Runtime
+	faults *diskFaults
+}
+
+func (r delayedRuntime) Now() time.Duration { return r.Runtime.Now() + r.faults.syncTime }
 
 func (f *diskFaults) rejectsWrite(path string) bool {
 	return f.isUnwritable != nil && f.isUnwritable(path)
@@ -242,6 +254,9 @@ func (f *faultyFile) ReadAt(data []byte, offset int64) (int, error) {
 
 func (f *faultyFile) SyncData() error {
 	f.faults.syncCount++
+	if f.faults.duringSync != nil {
+		f.faults.duringSync()
+	}
 	if f.faults.failureCount == 0 {
 		return f.File.SyncData()
 	}

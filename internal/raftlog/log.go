@@ -96,6 +96,8 @@ type Log struct {
 	writing                     batch
 	lastSyncAt, lastSyncLatency time.Duration
 	lastError                   error
+	// lastProgressAt is the end of the last fsync. Those of a round's retries count once the round has succeeded.
+	lastProgressAt time.Duration
 	// summaryDueAt is the time from which a frame ends with a summary.
 	summaryDueAt time.Duration
 	// groupListError is constant after Open. See CheckGroupList.
@@ -113,7 +115,7 @@ func Open(config Config) (*Log, error) {
 	config.CacheSize = cmp.Or(config.CacheSize, 64<<20)
 	config.RetryInterval = cmp.Or(config.RetryInterval, 100*time.Millisecond)
 
-	l := &Log{config: config, lastSyncAt: config.Runtime.Now()}
+	l := &Log{config: config, lastSyncAt: config.Runtime.Now(), lastProgressAt: config.Runtime.Now()}
 	l.writer.targetSize = l.getMinSegmentSize()
 	l.pending.buffer = resetFrameBuffer(nil)
 	if err := l.recover(); err != nil {
@@ -195,6 +197,9 @@ func (l *Log) OpenGroup(id GroupID) *Group {
 type Health struct {
 	// PendingAge is how long the oldest write that needs an fsync has waited.
 	PendingAge time.Duration
+	// StallDuration is the part of PendingAge in which no fsync has finished. A write
+	// waits for up to four: two of the round in progress, and two of its own.
+	StallDuration time.Duration
 	// PendingBytes is the size of the records that are not durable. The log does
 	// not bound it: its users stop appending when it is large.
 	PendingBytes int64
@@ -213,6 +218,7 @@ func (l *Log) GetHealth() Health {
 	} else if l.pending.needsSync {
 		health.PendingAge = max(0, now-l.pending.waitingSince)
 	}
+	health.StallDuration = min(health.PendingAge, max(0, now-l.lastProgressAt))
 	return health
 }
 

@@ -72,6 +72,28 @@ func TestRoundHasTwoSyncsOrNone(t *testing.T) {
 	require.EqualValues(t, 1, n.log.OpenGroup(newGroupID(1)).HardState().GetCommit())
 }
 
+func TestStallIsMeasuredFromTheLastFinishedSync(t *testing.T) {
+	const syncLatency = 400 * time.Millisecond
+	n, id := newNodeWithEntries(t, 1), newGroupID(1)
+	n.simulator.RunFor(time.Second)
+	var samples []Health
+	n.faults.duringSync = func() {
+		if len(samples) == 0 {
+			n.log.OpenGroup(id).Append(newEntryWrite(3, 10), nil)
+		}
+		n.faults.syncTime += syncLatency
+		samples = append(samples, n.log.GetHealth())
+	}
+	n.log.OpenGroup(id).Append(newEntryWrite(2, 10), nil)
+	n.simulator.RunFor(100 * time.Millisecond)
+	require.Len(t, samples, 4)
+	require.GreaterOrEqual(t, samples[3].PendingAge, 4*syncLatency)
+	for _, sample := range samples {
+		require.GreaterOrEqual(t, sample.StallDuration, syncLatency)
+		require.Less(t, sample.StallDuration, syncLatency+100*time.Millisecond)
+	}
+}
+
 func TestFullDiskDelaysWritesUntilSpaceReturns(t *testing.T) {
 	n, id := newTestNode(t, 1), newGroupID(1)
 	n.host.SetDiskFull(true)
@@ -83,6 +105,7 @@ func TestFullDiskDelaysWritesUntilSpaceReturns(t *testing.T) {
 	require.False(t, isDone)
 	require.ErrorIs(t, health.Err, syscall.ENOSPC)
 	require.Equal(t, time.Second, health.PendingAge)
+	require.Equal(t, time.Second, health.StallDuration)
 	require.Greater(t, health.PendingBytes, int64(50000))
 
 	n.host.SetDiskFull(false)

@@ -10,7 +10,7 @@ import (
 var (
 	syncDuration = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name:    "jorvik_raftlog_sync_duration_seconds",
-		Help:    "Time to write and fsync one frame of the Raft log.",
+		Help:    "Time to write and fsync one frame of the Raft log, or its END file.",
 		Buckets: metrics.LatencyBuckets,
 	})
 	writtenBytes = metrics.Server.NewCounter(prometheus.CounterOpts{

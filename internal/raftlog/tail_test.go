@@ -59,7 +59,7 @@ func TestEmptyNewestSegmentIsALostEnd(t *testing.T) {
 	}
 }
 
-func TestDamagedEndFileIsIgnored(t *testing.T) {
+func TestFlippedBitInOneCopyOfEndIsIgnored(t *testing.T) {
 	for offset := range int64(len(logEnd{}.encode(0))) {
 		n := newNodeWithEntries(t, 3)
 		n.host.Kill()

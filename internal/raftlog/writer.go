@@ -94,11 +94,16 @@ func (l *Log) writeRound(forceSync bool) ([]func(), error) {
 		l.abortRound(r, err)
 		return nil, err
 	}
-	syncDuration.Observe((l.config.Runtime.Now() - startedAt).Seconds())
+	frameSyncedAt := l.config.Runtime.Now()
+	syncDuration.Observe((frameSyncedAt - startedAt).Seconds())
 	writtenBytes.Add(float64(alignUp(int64(len(r.buffer)))))
-	l.registerFrame(r, target)
+	l.registerFrame(r, target, frameSyncedAt)
+	writesEnd := l.writer.endFile.isDirty
 	err = l.saveEnd()
 	now := l.config.Runtime.Now()
+	if writesEnd && err == nil {
+		syncDuration.Observe((now - frameSyncedAt).Seconds())
+	}
 	if r.startsSegment && l.isRunning() {
 		l.maintainSegments(now)
 	}
@@ -194,8 +199,11 @@ func (l *Log) appendFrame(target *segment, buffer []byte) error {
 }
 
 // registerFrame adds the synced frame of r to target.
-func (l *Log) registerFrame(r round, target *segment) {
+func (l *Log) registerFrame(r round, target *segment, now time.Duration) {
 	l.mutex.Lock()
+	if l.lastError == nil {
+		l.lastProgressAt = now
+	}
 	target.addFrame(r.start, alignUp(int64(len(r.buffer))))
 	if r.startsSegment {
 		l.appendSegment(target)
@@ -215,7 +223,7 @@ func (l *Log) finishRound(now time.Duration) {
 	l.mutex.Lock()
 	hasRecovered := l.lastError != nil
 	l.lastSyncLatency = now - l.writing.waitingSince
-	l.writing, l.lastSyncAt, l.lastError = batch{}, now, nil
+	l.writing, l.lastSyncAt, l.lastProgressAt, l.lastError = batch{}, now, now, nil
 	l.mutex.Unlock()
 
 	l.writer.errorSeries = writeErrorSeries{}

@@ -33,7 +33,7 @@ func (h *Host) checkDisk() {
 	h.log.Probe(5 * h.config.DiskStallTimeout)
 	health := h.log.GetHealth()
 	h.isLogBacklogged.Store(health.PendingBytes > 2*int64(h.config.MaxUncommittedBytes))
-	h.isLogStalled.Store(health.PendingAge > h.config.DiskStallTimeout)
+	h.isLogStalled.Store(health.StallDuration > h.config.DiskStallTimeout)
 	// A disk that a leader has found slow stays so while most samples agree.
 	slowTicks := h.slowDiskTicks.Load()
 	if slowTicks > 0 && health.PendingAge <= h.config.getRetryInterval() {
@@ -41,7 +41,7 @@ func (h *Host) checkDisk() {
 	} else if slowTicks > 0 && slowTicks < maxSlowDiskTicks {
 		h.slowDiskTicks.Add(1)
 	}
-	hasFault := health.Err != nil || health.PendingAge > h.config.DiskStallTimeout || slowTicks > 0 ||
+	hasFault := health.Err != nil || health.StallDuration > h.config.DiskStallTimeout || slowTicks > 0 ||
 		h.tickCount.Load() < h.storeFailureEndTick.Load()
 	h.hasFailedSnapshot.Store(slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot))
 	if h.hasDiskFault.Swap(hasFault) == hasFault {

@@ -59,7 +59,7 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	// FailureTimeout is the silence after which a peer counts as failed. Default 900 ms.
 	FailureTimeout time.Duration
-	// DiskStallTimeout is the write latency at which a node gives up leadership. Default 1 s.
+	// DiskStallTimeout is the time without a finished fsync of the log after which a node gives up leadership. Default 1 s.
 	DiskStallTimeout time.Duration
 	// ChangeTimeout bounds ApplyChange, and a snapshot or a recovery that makes no progress. Default 10 s.
 	ChangeTimeout time.Duration
