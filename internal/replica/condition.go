@@ -74,10 +74,11 @@ func (r *replica) lacksFailedSnapshot() bool {
 // on the local disk, so a disk that trails the followers' delays every reply. The
 // comparison is with them, so nothing changes hands when all disks are slow.
 func (r *replica) checkDiskLag() {
-	l := r.leadership
-	if l.durableIndex >= min(l.pastCommits[1], r.commitIndex) {
-		l.diskLag = max(l.diskLag-r.config.getRetryInterval(), 0)
-	} else if l.diskLag += r.config.getRetryInterval(); l.diskLag >= r.config.DiskStallTimeout {
+	l, interval := r.leadership, r.config.getRetryInterval()
+	l.commitLatency.update(l.lastIndex, r.commitIndex, interval)
+	if l.durableIndex >= min(l.pastCommits[1], r.commitIndex) || l.commitLatency.explainsWait(r.host.log.GetHealth().PendingAge, interval) {
+		l.diskLag = max(l.diskLag-interval, 0)
+	} else if l.diskLag += interval; l.diskLag >= r.config.DiskStallTimeout {
 		pathSlowDisk.Record()
 		l.diskLag = 0
 		r.host.slowDiskTicks.Store(maxSlowDiskTicks)

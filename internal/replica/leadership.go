@@ -22,7 +22,8 @@ type leadership struct {
 	// durableIndex is the last entry on this node's disk.
 	durableIndex uint64
 	// diskLag grows while the followers commit entries well before that disk has them, and shrinks otherwise.
-	diskLag time.Duration
+	diskLag       time.Duration
+	commitLatency commitLatency
 	// urgentIndex is the last entry whose commit the followers must learn at once.
 	urgentIndex uint64
 	startTick   int64
