@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,7 @@ var (
 // expiryQueue holds the keys of orders by the time at which they are tried.
 type expiryQueue struct {
 	// slots is sorted by dueAt.
-	slots       []*expirySlot
-	queuedBytes int
+	slots []*expirySlot
 	// The holds of an unavailable shard accumulate in retries, so those have their own limits.
 	firstTries, retries expiryUsage
 	nextBatchAt         time.Duration
@@ -57,6 +57,8 @@ type expiryUsage struct {
 	// openKeyCount excludes those whose transaction has finished.
 	openKeyCount     atomic.Int64
 	retainedKeyCount int
+	// queuedBytes counts the keys that are in no batch yet.
+	queuedBytes int
 }
 
 func (u *expiryUsage) hasRoom(batchSize int) bool {
@@ -84,7 +86,7 @@ func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, u
 	}
 	slot := q.slots[index]
 	slot.keys, slot.minExpiry = wire.AppendBytes(slot.keys, key), min(slot.minExpiry, minExpiry)
-	q.queuedBytes += len(key)
+	usage.queuedBytes += len(key)
 }
 
 // expireDueOrders starts the batches that the rate allows, and repeats itself while a key is due before the next tick.
@@ -141,7 +143,7 @@ func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
 	b, reader := &expiryBatch{shardExpiry: e, slot: slot}, wire.NewReader(slot.keys)
 	for reader.Len() > 0 && len(b.keys) < maxKeyCount {
 		key := reader.Bytes()
-		b.keys, e.queuedBytes = append(b.keys, key), e.queuedBytes-len(key)
+		b.keys, slot.usage.queuedBytes = append(b.keys, key), slot.usage.queuedBytes-len(key)
 	}
 	slot.keys = reader.Rest()
 	slot.openBatchCount++
@@ -203,7 +205,11 @@ func (o *orderExpiry) Finish(result txn.Result) {
 func (o *orderExpiry) enqueueRetry() {
 	pathExpiryRetried.Record()
 	b := o.batch
-	b.enqueue(o.key, b.slot.minExpiry, b.now+expiryRetryDelay, &b.retries)
+	if b.retries.queuedBytes < maxRetryKeyBytes/2 { // The other half lets the reload advance.
+		b.enqueue(o.key, b.slot.minExpiry, b.now+expiryRetryDelay, &b.retries)
+	} else {
+		b.minDroppedExpiry = min(cmp.Or(b.minDroppedExpiry, math.MaxUint64), b.slot.minExpiry)
+	}
 }
 
 func (b *expiryBatch) finish() {

@@ -24,8 +24,10 @@ const (
 	// every later deadline too, so the lead grows to loadLeadFactor times the last one's duration.
 	minLoadLead, maxLoadLead = 5 * time.Second, time.Minute
 	loadLeadFactor           = 4
-	// maxQueuedKeyBytes bounds a shard's queue. It holds about 1.5 million UUIDs.
+	// maxQueuedKeyBytes bounds a shard's first tries. It holds about 1.5 million UUIDs.
 	maxQueuedKeyBytes = 32 << 20
+	// maxRetryKeyBytes bounds its retries, which accumulate while a shard that they need is down.
+	maxRetryKeyBytes = 8 << 20
 )
 
 var (
@@ -53,6 +55,9 @@ type shardExpiry struct {
 	nextExpiry   keyspace.Timestamp
 	follow, load expiryScan
 	loadDuration time.Duration
+	// minDroppedExpiry, unless zero, is a lower bound on the expiries of the retries that found no room. The next reload finds them.
+	minDroppedExpiry keyspace.Timestamp
+	reload           expiryScan
 
 	cursorSentAt time.Duration
 	expiryQueue
@@ -105,6 +110,8 @@ func (e *shardExpiry) tick() {
 		}
 		e.scanPage(&e.follow)
 		e.scanPage(&e.load)
+		e.startReload()
+		e.scanPage(&e.reload)
 		e.expireDueOrders()
 		e.sendCursor()
 	}))
@@ -121,7 +128,7 @@ func (e *shardExpiry) moveHorizon() {
 	if e.load.start != nil || e.horizon.Time().Sub(e.now.Time()) >= lead {
 		return
 	}
-	if e.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
+	if e.firstTries.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
 		return // A load would soon lower the horizon again.
 	}
 	e.horizon = keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
@@ -147,9 +154,21 @@ func (e *shardExpiry) startFollowing() {
 	}}
 }
 
+// startReload covers every order that has been tried, which may be just before it was due.
+func (e *shardExpiry) startReload() {
+	if e.reload.start == nil && e.minDroppedExpiry != 0 {
+		filter := kv.ScanFilter{ExpiresAfter: e.minDroppedExpiry - 1, ExpiresBy: e.estimateTimestamp(maxEstimatedTime)}
+		e.reload, e.minDroppedExpiry = expiryScan{filter: filter, start: e.keys.Start.Key(), onFinish: func() {}}, 0
+	}
+}
+
 // scanPage continues a pass. The next tick repeats it after a failure, or if the queue is full.
 func (e *shardExpiry) scanPage(scan *expiryScan) {
-	if scan.start == nil || scan.isWaiting || e.queuedBytes >= maxQueuedKeyBytes {
+	usage, maxBytes := &e.firstTries, maxQueuedKeyBytes
+	if scan == &e.reload {
+		usage, maxBytes = &e.retries, maxRetryKeyBytes
+	}
+	if scan.start == nil || scan.isWaiting || usage.queuedBytes >= maxBytes {
 		return
 	}
 	scan.isWaiting = true
@@ -160,17 +179,17 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		}
 		for _, row := range page.Rows {
 			expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
-			if expiry <= e.horizon { // It may have been lowered since the request.
-				e.enqueue(row.Key, expiry, max(expiry, e.now), &e.firstTries)
+			if expiry <= e.horizon || scan == &e.reload { // The horizon may have been lowered since the request.
+				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
 			}
 		}
 		e.lowerHorizon()
 		if len(page.Rows) > 0 && scan == &e.load {
 			pathExpiryLoaded.Record()
-		} else if len(page.Rows) > 0 {
+		} else if len(page.Rows) > 0 && scan == &e.follow {
 			pathExpiryFollowed.Record()
 		}
-		if page.NextExpiry != 0 {
+		if page.NextExpiry != 0 && scan != &e.reload {
 			e.nextExpiry = min(e.nextExpiry, page.NextExpiry)
 		}
 		if scan.start = bytes.Clone(page.Resume); scan.start == nil {
@@ -183,13 +202,13 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 // lowerHorizon drops the latest deadlines from a full queue, so that the scans go on to find
 // earlier ones. A later load finds them again. Only orders that are due keep the queue full.
 func (e *shardExpiry) lowerHorizon() {
-	for e.queuedBytes >= maxQueuedKeyBytes {
+	for e.firstTries.queuedBytes >= maxQueuedKeyBytes {
 		last := e.slots[len(e.slots)-1]
 		if last.minExpiry <= e.now {
 			return
 		}
 		for keys := wire.NewReader(last.keys); keys.Len() > 0; {
-			e.queuedBytes -= len(keys.Bytes())
+			last.usage.queuedBytes -= len(keys.Bytes())
 		}
 		e.slots = slices.Delete(e.slots, len(e.slots)-1, len(e.slots))
 		e.horizon, e.nextExpiry = min(e.horizon, last.minExpiry-1), min(e.nextExpiry, last.minExpiry)
@@ -204,6 +223,12 @@ func (e *shardExpiry) sendCursor() {
 	cursor := min(e.followedTS, e.loadedHorizon)
 	for _, slot := range e.slots {
 		cursor = min(cursor, slot.minExpiry-1)
+	}
+	if e.minDroppedExpiry != 0 {
+		cursor = min(cursor, e.minDroppedExpiry-1)
+	}
+	if e.reload.start != nil {
+		cursor = min(cursor, e.reload.filter.ExpiresAfter)
 	}
 	if now := e.Runtime.Now(); cursor != 0 && (e.cursorSentAt == 0 || now-e.cursorSentAt >= expiryCursorInterval) {
 		e.cursorSentAt = now

@@ -215,3 +215,58 @@ func TestAdjustmentsAndAvailabilityLockTheirPrimaryFirst(t *testing.T) {
 		require.True(t, transaction.LocksPrimaryFirst)
 	}
 }
+
+// outageStore fails every read of the orders before firstHealthyKey until endsAt.
+type outageStore struct {
+	heldOrderStore
+	firstHealthyKey []byte
+	endsAt          time.Duration
+}
+
+func (o outageStore) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	if o.Now() < o.endsAt && slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Compare(key, o.firstHealthyKey) < 0 }) {
+		o.After(time.Millisecond, func() { done(txn.ReadResult{Err: ErrOverloaded}) })
+	} else {
+		o.heldOrderStore.Read(snapshotTS, keys, done)
+	}
+}
+
+// Scan omits the orders that have been read, as it would once they had expired.
+func (o outageStore) Scan(request txn.ScanRequest, done func(txn.ReadResult)) {
+	o.heldOrderStore.Scan(request, func(page txn.ReadResult) {
+		page.Rows = slices.DeleteFunc(page.Rows, func(row kv.Row) bool {
+			_, isExpired := o.delays[string(row.Key)]
+			return isExpired
+		})
+		done(page)
+	})
+}
+
+func TestRetriesThatExceedTheQueueDelayNoOtherHold(t *testing.T) {
+	const keySize, outage = 4 << 10, 30 * time.Second
+	const failingCount = 2 * maxQueuedKeyBytes / keySize
+	store := outageStore{heldOrderStore: heldOrderStore{clockStore: newPromptStore(), delays: map[string]time.Duration{}}}
+	placedAt := store.GetTrueTime()
+	for index := range failingCount + 1 {
+		request, key := newRequest("", 1), append(fmt.Appendf(TableOrder.Range().Start.Key(), "%08d", index), make([]byte, keySize)...)
+		if request.HoldTimeoutMs = uint32(1000 + index%1000); index == failingCount {
+			request.HoldTimeoutMs, store.firstHealthyKey = 20_000, key
+		}
+		store.rows = append(store.rows, kv.Row{Key: key, Value: appendHeldRecord(nil, request), CommitTS: keyspace.NewTimestamp(placedAt)})
+	}
+	store.endsAt = store.Now() + outage
+	store.service.Coordinator = store
+	e := &expirer{Service: store.service, isOpen: true, shards: map[keyspace.Range]*shardExpiry{}}
+	var cursor keyspace.Timestamp
+	e.setCursor = func(_ keyspace.Range, raised keyspace.Timestamp, _ func(error)) {
+		cursor = raised
+		require.True(t, len(store.delays) > failingCount || cursor.Time().Before(placedAt.Add(time.Second)), "cursor %v has passed a held order", cursor.Time())
+	}
+	e.SetPending(TableOrder.Range(), true)
+	store.RunFor(outage - time.Second)
+	require.Equal(t, 1, len(store.delays), "holds that expired in the outage")
+	require.Less(t, store.delays[string(store.firstHealthyKey)], 2*time.Second)
+	store.RunFor(15 * time.Second)
+	require.Equal(t, failingCount+1, len(store.delays), "holds that expired in all")
+	require.True(t, cursor.Time().After(placedAt.Add(outage)), "cursor %v", cursor.Time())
+}

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/jorvik-market/jorvik/internal/flow"
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -12,8 +10,8 @@ import (
 const (
 	maxRunningKeyCount = 2048
 	maxPartKeyCount    = 512
-	// scanKeyCount of the largest orders are about a full page.
-	scanKeyCount = 256
+	// A full page is about 256 of the largest orders.
+	maxRunningScanCount = 8
 )
 
 // readQueue holds the reads that have passed the barrier. From then on the applied
@@ -21,6 +19,9 @@ const (
 type readQueue struct {
 	queuedReads     []read
 	runningKeyCount int
+	// Scans have their own queue and limit, because one can take as long as thousands of key reads.
+	queuedScans      []read
+	runningScanCount int
 	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
 	runningRows map[rowID]runningRow
 }
@@ -41,36 +42,49 @@ type rowReceiver struct {
 	rowIndex int
 }
 
-// executeReads takes over reads. The router repeats those that find the queue full.
+// executeReads takes over reads. The router repeats those that find their queue full.
 func (l *leader) executeReads(reads []read) {
+	keyReads := reads[:0]
+	for i := range reads {
+		if reads[i].Op != kv.OpScan {
+			keyReads = append(keyReads, reads[i])
+		} else if len(l.queuedScans) <= flow.MaxQueuedLoads {
+			l.queuedScans = append(l.queuedScans, reads[i])
+		}
+	}
 	if len(l.queuedReads) == 0 {
-		l.queuedReads = reads
+		l.queuedReads = keyReads
 	} else if len(l.queuedReads) <= flow.MaxQueuedLoads {
-		l.queuedReads = append(l.queuedReads, reads...)
+		l.queuedReads = append(l.queuedReads, keyReads...)
 	}
 	l.startQueuedReads()
 }
 
 func (l *leader) startQueuedReads() {
 	for len(l.queuedReads) > 0 && l.runningKeyCount < maxRunningKeyCount {
-		if l.now-l.queuedReads[0].receivedAt > waiterTimeout {
-			// If its caller still waits, the router has sent it again.
-			l.queuedReads[0], l.queuedReads = read{}, l.queuedReads[1:]
-			continue
-		}
-		part := l.queuedReads[:min(len(l.queuedReads), maxPartKeyCount)]
-		if scanIndex := slices.IndexFunc(part, func(r read) bool { return r.Op == kv.OpScan }); scanIndex >= 0 {
-			part = part[:max(scanIndex, 1)]
-		}
-		if l.queuedReads = l.queuedReads[len(part):]; len(l.queuedReads) == 0 {
-			l.queuedReads = nil // An empty slice would keep the requests' messages.
-		}
-		if part[0].Op == kv.OpScan {
-			l.executeScan(&part[0])
-		} else {
+		if part := l.takeReads(&l.queuedReads, maxPartKeyCount); len(part) > 0 {
 			l.executeKeyReads(part)
 		}
 	}
+	for len(l.queuedScans) > 0 && l.runningScanCount < maxRunningScanCount {
+		if part := l.takeReads(&l.queuedScans, 1); len(part) > 0 {
+			l.executeScan(&part[0])
+		}
+	}
+}
+
+// takeReads drops the expired reads at the head of queue, and removes and returns up to maxCount others.
+func (l *leader) takeReads(queue *[]read, maxCount int) []read {
+	reads := *queue
+	for len(reads) > 0 && l.now-reads[0].receivedAt > waiterTimeout {
+		// If its caller still waits, the router has sent it again.
+		reads[0], reads = read{}, reads[1:]
+	}
+	part := reads[:min(len(reads), maxCount)]
+	if *queue = reads[len(part):]; len(*queue) == 0 {
+		*queue = nil // An empty slice would keep the requests' messages.
+	}
+	return part
 }
 
 func (l *leader) executeKeyReads(reads []read) {
@@ -94,7 +108,7 @@ func (l *leader) executeKeyReads(reads []read) {
 	l.runRead(func() (err error) {
 		rows, err = reader.Read(snapshots)
 		return err
-	}, func(replies *outbox) (keyCount int) {
+	}, func(replies *outbox) {
 		for i, key := range keys {
 			delete(l.runningRows, rowID{string(key), snapshots[i]})
 		}
@@ -103,29 +117,28 @@ func (l *leader) executeKeyReads(reads []read) {
 			encoded = rows[receiver.rowIndex].Append(encoded[:0])
 			l.addReadReply(replies, receiver.read, kv.Reply{Value: encoded})
 		}
-		return len(receivers)
+		l.runningKeyCount -= len(receivers)
 	})
 }
 
 func (l *leader) executeScan(r *read) {
 	scanner := l.machine.NewScanner()
 	var reply kv.Reply
-	l.runningKeyCount += scanKeyCount
+	l.runningScanCount++
 	l.runRead(func() error {
 		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
 		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
 		return err
-	}, func(replies *outbox) (keyCount int) {
+	}, func(replies *outbox) {
 		l.addReadReply(replies, r, reply)
-		return scanKeyCount
+		l.runningScanCount--
 	})
 }
 
-// runRead subtracts the result of addReplies from runningKeyCount.
-func (l *leader) runRead(work func() error, addReplies func(*outbox) (keyCount int)) {
+func (l *leader) runRead(work func() error, addReplies func(*outbox)) {
 	l.readInBackground(work, func() {
 		var replies outbox
-		l.runningKeyCount -= addReplies(&replies)
+		addReplies(&replies)
 		replies.send(l)
 		l.startQueuedReads()
 	})

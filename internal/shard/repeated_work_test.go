@@ -61,3 +61,14 @@ func TestReadThatIsNoLongerRepeatedIsDropped(t *testing.T) {
 	h.requireStock(100, recent)
 	h.requireNoReply(abandoned)
 }
+
+func TestKeyReadPassesQueuedScans(t *testing.T) {
+	const scanCount = 200
+	h := newHarness(t, 100)
+	h.deliverBatch(append(slices.Repeat([]kv.Command{newPushingScan(5, 6)}, scanCount), newStockRead(5))...)
+	formerCount := len(h.replies)
+	require.True(t, h.RunUntil(func() bool { return h.replies[h.lastID].Status != 0 }, time.Second))
+	require.Less(t, len(h.replies)-formerCount, scanCount/10, "scans that were answered before the read")
+	h.requireStock(100, h.lastID)
+	h.requireStatus(kv.StatusOK, h.lastID-1)
+}
