@@ -14,7 +14,17 @@ At 250,000 expiries a second beside as many orders, three alternating runs on a 
 In the last of those the host withheld 77 s of CPU, against 1 s in the other two and up to 16 s before.
 
 **What remains.** A shard has at most 80 ms of its rate open, and expiries fill only half of a shard's window. Slower transactions therefore lower the rate
-(`TestKnownBugSlowExpiriesFallBehindThePromisedRate`).
+(`TestKnownBugSlowExpiriesFallBehindThePromisedRate`). The window binds first: half of its 150 ms sustains no latency above 75 ms, and that trace has about 80 ms.
+
+| Tried | Longest delay |
+|---|---|
+| No change | 2.7 s |
+| 320 ms or 1.28 s of the rate open | 3.0 s, 3.1 s |
+| 1.28 s, and the whole window | 1.0 s |
+| A window of 600 ms, with 80 ms or 1.28 s open | 1.7 s, 1.5 s |
+
+None is included. With the whole window a wave of expiries would make orders queue, and a longer window lengthens every backlog beyond the silence that marks
+a failed leader. A window that follows the latency needs the latency without a backlog, which a gateway cannot observe during an overload.
 
 **Cost.** One unfinished transaction retains its batch, so a shard may retain 128 batches instead of 8: 1.28 s of its expiries, at about 1 KB each (calculated).
 Increments reach a sold-out item steadily instead of every 200 ms.
