@@ -15,15 +15,19 @@ that had two intact voters and a leader. It forced a second group of the child f
 
 ## The child's store is on a silent server
 
-**Found by** a second reading of that fix, and shown on simulated servers.
+**Found by** a second reading of that fix, and shown on simulated servers. An independent check then showed a second form on real processes.
 
 **Symptom.** Two voters were declared lost, and the third was from before the split. The child's only store was on a learner that was down, and that the command did not name.
 The command created the child again from the parent's old rows, without its later commits.
+In the second form the same command had also rolled the directory back, so nothing listed the children. The parents took their keys back, and 60 of 60 orders were gone.
 
-**Cause.** Only the child's voters had to answer before it counted as lost.
+**Cause.** Only the child's voters had to answer before it counted as lost, and no further server for a child that nothing listed.
 
-**Fix.** Its learners and pending members must answer or be named too, and so must every server of the directory, whose descriptor of the child may be obsolete.
+**Fix.** Every server of the directory must answer or be named before any shard but the metadata group gives up commits. So must a lost child's learners and pending members.
+A first attempt required that only for a known child, which left the second form.
 
-**Cost.** A command that has to create a child again must name every dead server.
+**Cost.** A command that accepts a loss must name every dead server.
+
+**Limit.** A server that has joined after the directory's last remaining entry, and that no survey hears of, is not awaited.
 
 **Test.** `TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent` in `internal/replica`, which fails without the fix.

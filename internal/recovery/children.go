@@ -50,21 +50,20 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 	if g.survey.Directory == nil {
 		return keys, nil, ErrNeedsDirectory
 	}
+	// Any server may have a child. The directory lags, and this command may have made it give up commits too.
+	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
+		return keys, nil, g.newSilenceError(addresses)
+	}
 	for _, child := range g.survey.listChildren(keys) {
 		if child.Range.End, keys.End = keys.End, child.Range.Start; child.Range.End == keys.End || g.survey.mayHaveStore(child.ID) {
 			continue
 		}
-		// A learner may have the child's store, and so may a server that it has added since its last report to the directory.
 		childGroup := newGroup(child.ID, g.survey, g.authority, false)
-		if silent := slices.Concat(keyspace.ListAddresses(childGroup.silent), childGroup.listSilentMembers(), g.listUnsurveyedServers()); len(silent) > 0 {
+		if silent := slices.Concat(keyspace.ListAddresses(childGroup.silent), childGroup.listSilentMembers()); len(silent) > 0 {
 			slices.Sort(silent)
 			return keys, nil, g.newSilenceError(slices.Compact(silent))
 		}
 		lost = append(lost, child)
-	}
-	// A split has committed whose child nobody reports. It may run on a silent server.
-	if addresses := g.listUnsurveyedServers(); g.survey.findNewestDescriptor(g.known.ID).Range.End < keys.End && len(addresses) > 0 {
-		return keys, nil, g.newSilenceError(addresses)
 	}
 	return keys, lost, nil
 }

@@ -103,9 +103,11 @@ func TestAcceptedLossKeepsTheCommitsOfALearner(t *testing.T) {
 	c.waitForConvergence()
 }
 
-// Only node 3 has a store of the child. The directory lists it as a learner, or does not know that it has been added.
+// Only node 3 has a store of the child. The directory lists it as a learner, or does not know that it has been added, or does not know the child.
 func TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent(t *testing.T) {
-	for name, isListed := range map[string]bool{"a listed learner": true, "an unlisted member": false} {
+	for name, test := range map[string]struct{ listsChild, listsLearner bool }{
+		"a listed learner": {true, true}, "an unlisted member": {listsChild: true}, "an unlisted child": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			silent := c.nodes[3]
@@ -113,14 +115,21 @@ func TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent(t *testing.T) {
 			c.waitForConvergence()
 			c.loseQuorumAndCommit(func() {
 				c.splitShard(4, 4)
-				c.listInDirectory(4)
+				if test.listsChild {
+					c.listInDirectory(4)
+				}
 				c.changeMemberAt(4, AddLearner, silent)
-				if isListed {
+				if test.listsLearner {
 					c.listInDirectory(4)
 				}
 				c.write(4)
 				c.RunFor(time.Second)
 				silent.Kill()
+				if !test.listsChild {
+					// Node 2 must not hear of the split.
+					c.nodes[0].Kill()
+					c.nodes[1].Kill()
+				}
 			})
 			getForceCount := watchPath("recovery_membership_forced")
 			progress, err := c.tryDeclareLost(true, c.nodes[:2]...)
