@@ -24,10 +24,12 @@ In the second form the same command had also rolled the directory back, so nothi
 **Cause.** Only the child's voters had to answer before it counted as lost, and no further server for a child that nothing listed.
 
 **Fix.** Every server of the directory must answer or be named before any shard but the metadata group gives up commits. So must a lost child's learners and pending members.
-A first attempt required that only for a known child, which left the second form.
+The metadata group awaits every address that the survey has asked.
+A first attempt required that only for a known child, which left the second form. A second exempted the metadata group, which stopped with another history when the server returned.
 
 **Cost.** A command that accepts a loss must name every dead server.
 
-**Limit.** A server that has joined after the directory's last remaining entry, and that no survey hears of, is not awaited.
+**Limit.** The metadata group does not await a server that no membership and no empty server's `--join` lists.
 
 **Test.** `TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent` in `internal/replica`, which fails without the fix.
+`TestAcceptedLossOfTheDirectoryAwaitsEveryServerThatIsNotNamed` in `internal/recovery` covers the metadata group.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -45,7 +46,11 @@ func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
 // lost holds the children that have no store, in descending order. The parent retains all that precedes them.
 func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost []keyspace.Descriptor, err error) {
 	if g.known.ID == keyspace.MetaShardID {
-		return keys, nil, nil
+		// A silent server may have a later directory, which would then contradict this one.
+		if addresses := g.listFailedServers(); len(addresses) > 0 {
+			err = g.newSilenceError(addresses)
+		}
+		return keys, nil, err
 	}
 	if g.survey.Directory == nil {
 		return keys, nil, ErrNeedsDirectory
@@ -83,4 +88,11 @@ func (f *ForceRequest) restoreChildren(lost []keyspace.Descriptor, survivor Memb
 		f.Membership.Epoch++
 		f.Membership.Entry.Index++
 	}
+}
+
+// listFailedServers returns the addresses whose survey has failed, except those that the operator has named.
+func (g *group) listFailedServers() []keyspace.Address {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.survey.Failures)), func(address keyspace.Address) bool {
+		return slices.Contains(g.authority.NamedSeeds, address)
+	})
 }

@@ -87,7 +87,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		server := survey.findServer(address)
 		if server != nil {
 			identities = slices.DeleteFunc(identities, func(id keyspace.NodeID) bool { return id == server.NodeID })
-		} else if len(identities) > 0 || survey.isSilentSeed(address) {
+		} else if len(identities) > 0 || survey.Failures[address] != nil {
 			// A later survey covers fewer groups, and may lack the one that knows the identity.
 			d.run.Authority.NamedSeeds = append(d.run.Authority.NamedSeeds, address)
 		}

@@ -77,3 +77,22 @@ func TestDirectoryResolvesOnlyAddressesThatHaveNeverAnswered(t *testing.T) {
 	declaration.resolveRemainingAddresses(&Survey{Servers: []ServerReport{survivor}, Directory: directory})
 	require.Equal(t, []keyspace.NodeID{replicaB.NodeID, replicaD.NodeID}, declaration.run.Authority.Named)
 }
+
+// Only another shard's obsolete membership lists the silent server, which may have become a voter of the metadata group.
+func TestAcceptedLossOfTheDirectoryAwaitsEveryServerThatIsNotNamed(t *testing.T) {
+	survivor := newServerReport(replicaA, ConditionIntact, newState(keyspace.MetaShardID, replicaA, replicaB, replicaC))
+	obsolete, current := newState(dataShardID, replicaA, replicaD), newState(dataShardID, replicaA, replicaE)
+	current.Membership.Epoch++
+	survivor.Replicas = append(survivor.Replicas, newServerReport(replicaA, ConditionLost, obsolete).Replicas...)
+	survey := &Survey{
+		Servers:  []ServerReport{survivor, newErasedReport(replicaB), newErasedReport(replicaC), newServerReport(replicaE, ConditionIntact, current)},
+		Failures: map[keyspace.Address]error{replicaD.Address: ErrSilentServers},
+	}
+	declaration := Declaration{Addresses: []keyspace.Address{replicaD.Address}, run: Run{Authority: Authority{IsOperator: true, AcceptsLoss: true}}}
+	_, err := NewPlan(keyspace.MetaShardID, survey, declaration.run.Authority)
+	require.Equal(t, &SilenceError{Addresses: declaration.Addresses, Cause: ErrSilentServers}, err)
+
+	require.NoError(t, declaration.resolveAddresses(survey))
+	_, err = NewPlan(keyspace.MetaShardID, survey, declaration.run.Authority)
+	require.NoError(t, err)
+}
