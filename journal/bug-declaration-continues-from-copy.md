@@ -27,6 +27,7 @@ The message for two lost voters preceded the comparison of histories.
 So a copy is not recognized if it began with `--accept-loss`, unless the recovery lacks a majority, or if only one intact replica answers.
 
 **Cost.** After a restart, an old copy beside a lagging or removed replica has the same disks. A recovery then waits until one of the two has stopped.
+The long model shows that as a second command for R5, so its operator names the old copy if the command reports no witness (`TestCommandBesideAnOldCopyAndALaggingVoterMustNameTheOldCopy`).
 Version 3's membership messages have one more byte, and survey reports two more fields.
 
 **Tests.** `TestDeclarationBesideACopyOverrulesNoIntactReplica` in `internal/replica` fails without the fix. `TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits` shows the cost,

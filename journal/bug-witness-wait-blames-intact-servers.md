@@ -13,3 +13,7 @@ A missing witness has its own remedy, which says that the server with the commit
 **Cost.** None.
 
 **Tests.** `TestEveryServerNamesTheVoterThatIsNoWitness` in `internal/replica`, which fails without the fix, and `TestWaitForAnotherShardSaysSo` in `internal/recovery`.
+
+**What remains.** The wait itself, also in the disputed server's other shards that have a lagging voter (`TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator`).
+The disks are those of a cluster in which that server runs on a copy that has run. Sparing the shards in which it has a witness was considered and not built: with a second server on the copy,
+the missing witness elsewhere is all that protects them.

@@ -64,8 +64,9 @@ func (r *replica) sendRejoinRequests(members []keyspace.Replica) {
 
 // receiveRejoinRequest also responds while this replica waits for responses itself.
 func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRequest) {
-	if r.phase == phaseStopped {
-		// The sender may be the survivor, whose membership ends the stop.
+	if r.phase == phaseStopped || r.phase == phaseLoading && r.hasFailed {
+		// The sender may be the survivor, whose membership ends the stop. A store that does not open may
+		// never do so, and the sender's other shards wait until it has heard from this replica (S28).
 		r.host.send(sender, r.newMessage(kindMembershipRequest, sender.ID, 0))
 		return
 	}

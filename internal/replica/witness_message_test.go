@@ -11,10 +11,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
 
-// Node 1 is an old copy, and has no replica of the idle shard. Node 3 lags there, and has none of the first shard.
-func TestEveryServerNamesTheVoterThatIsNoWitness(t *testing.T) {
+// startBesideOldCopyWithoutWitness starts node 1 on an old copy. It has no replica of the idle shard.
+// Node 3 has missed the last cold start there, and node 2 in the first shard.
+func startBesideOldCopyWithoutWitness(t *testing.T) *cluster {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
-	current, restored := c.nodes[0], c.nodes[1]
+	restored := c.nodes[1]
 	c.splitShard(idlePosition, idleShard)
 	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
 	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
@@ -38,13 +39,26 @@ func TestEveryServerNamesTheVoterThatIsNoWitness(t *testing.T) {
 		n.start()
 	}
 	c.RunFor(15 * time.Second)
+	return c
+}
+
+func TestEveryServerNamesTheVoterThatIsNoWitness(t *testing.T) {
+	c := startBesideOldCopyWithoutWitness(t)
 	for _, n := range c.nodes {
 		err := n.host.CheckReadiness()
 		require.ErrorIs(t, err, recovery.ErrNoWitness, "%s", n.Address())
-		require.ErrorContains(t, err, string(current.Address())+" has commits since a restart of all voters, and [node-1] have none of them")
+		require.ErrorContains(t, err, "node-0 has commits since a restart of all voters, and [node-1] have none of them")
 		require.ErrorContains(t, err, "only copy of confirmed orders")
 	}
-	restored.eraseDisk()
-	restored.start()
+}
+
+// This test passes while the limit exists. The disks are those of a cluster whose node 0 runs on a copy. The machines require every commit.
+func TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator(t *testing.T) {
+	c := startBesideOldCopyWithoutWitness(t)
+	for _, position := range []keyspace.Position{0, idlePosition} {
+		require.False(t, c.tryWrite(position, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
+	}
+	c.nodes[1].eraseDisk()
+	c.nodes[1].start()
 	c.writeMany(positionCount)
 }

@@ -2,6 +2,9 @@ package recoverymodel
 
 import (
 	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
@@ -57,4 +60,33 @@ func (m *model) dropReportsOf(g *group, source int) {
 			m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
 		}
 	}
+}
+
+// findOldCopies returns the servers whose replica of g has been restored from a copy, and has not caught up.
+func (m *model) findOldCopies(g *group) (servers serverSet) {
+	for i := range m.serverCount {
+		if m.servers[i].isRestored && g.faults[i].isOld {
+			servers |= makeSet(i)
+		}
+	}
+	return servers
+}
+
+// C lags and D is an old copy, and they are half of the voters. Their disks and B's are those of a cluster whose B runs on a copy.
+func TestCommandBesideAnOldCopyAndALaggingVoterMustNameTheOldCopy(t *testing.T) {
+	c := weakenedCase{"command_beside_old_copy_and_lagging_voter", noWeakening, fiveVoterWalks.addColdStarts(), safety | reachability}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	g, running := &m.groups[parentGroup], serverB|serverC|serverD
+	r := m.newRun(g, running, true, m.getServers()&^running)
+	_, err := m.planRun(&r, true)
+	require.ErrorIs(t, err, recovery.ErrNoWitness)
+	require.Equal(t, serverD, m.findOldCopies(g))
 }
