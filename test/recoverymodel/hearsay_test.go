@@ -2,6 +2,7 @@ package recoverymodel
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,12 @@ func (m *model) isCirculating(g *group, i int, sender replicaView) bool {
 	r := &g.replicas[i]
 	return m.get(sender.known).epoch > m.get(r.known).epoch && r.last != 0 && m.findMissedColdStart(r.last, sender.known) != 0 &&
 		sender.condition.HasLog() && m.findMissedColdStart(sender.last, sender.known) != 0
+}
+
+// keepsStore reports a removal by a copy that has run, which no leader confirms (S28). The replica's log stays in every survey.
+func (m *model) keepsStore(g *group, i int, membership entryID) bool {
+	return m.copyEntry != 0 && m.hasEntry(membership, m.copyEntry) && !m.hasMember(g, membership, i) &&
+		!slices.ContainsFunc(g.replicas[:], func(r replica) bool { return r.role == roleLeader })
 }
 
 func (m *model) learnFromPeer(g *group, i, j int) bool {

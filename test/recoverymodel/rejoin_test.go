@@ -111,7 +111,7 @@ func (m *model) learnMembership(g *group, i int, membership entryID) bool {
 	r := &g.replicas[i]
 	isNewer := m.get(membership).epoch > m.get(r.known).epoch
 	isNewCommit := membership > r.commit && m.hasEntry(r.last, membership) && r.role >= roleWaiting && r.role != roleLeader
-	if r.role == roleAbsent || r.role == roleStopped || !isNewer && !isNewCommit || m.weakening == ignoresNewerMembership {
+	if r.role == roleAbsent || r.role == roleStopped || !isNewer && !isNewCommit || m.weakening == ignoresNewerMembership || m.keepsStore(g, i, membership) {
 		return false
 	}
 	if m.observeMembership(g, i, membership); r.role < roleWaiting || r.role == roleLeader {
