@@ -11,6 +11,8 @@ Changes that only add assertions or follow a signature are not listed.
 | The simulated operator erases an old copy (955598e, c4bcdf2) | Was looser: it erased any faulty disk. It now erases only an old copy. None of 1,000 new seeds needed it. The operator of `TestRandomFaults` already required one. |
 | That operator also erases a whole data directory that a fault has replaced with its earlier state (ad4746f) | Looser, and kept. The disk is an old copy, so the product must wait for a witness just the same. Every commit is still required, and a test covers the false cold start that this case had shown. |
 | The two known-bug tests of a stopped copy restart two servers in turn, instead of all together (0f79529) | Stricter. They also forbid the advice to accept a loss. |
+| The model's operator also names the old copy if the command finds no witness | A new wait, because the disks are those of a copy that has run. Every commit is still required, and a recorded trace requires the refusal. |
+| The model keeps a replica that only a copy's membership has removed | As the product does. It applies to the two cases with such a copy. |
 | The simulated operator counts a rejoining voter as a second failure (seed 27016893) | Looser, and kept. The servers waited like this in 838b2c3, whose manual did not list the case. A script requires the command and every commit. The product cannot avoid the wait: an old copy that has acknowledged the missing entries looks the same. Another script allows no command if the third voter has them. |
 | The simulated operator declares a dead learner (d851c10) | As strict. It needs a documented wait, and a command that names the learner. |
 | Operators accept a loss for a voter that skipped a split, and four kinds of automatic recovery now need a command | As strict. The tests require the wait, its message, and every commit afterwards. Since 8d28d20 that voter must also have restarted. |
