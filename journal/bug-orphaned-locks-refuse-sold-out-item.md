@@ -75,6 +75,10 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4:
 | 40 ms | | 462; 2,040; 5,345; 560 | 3.3 s |
 | 20 ms, and 500 restocks a second | | 7,840; 0; 0; 29,419 | 1.7 s |
 
+With real processes at a round trip of 20 ms, on a machine at four times its cores, three simultaneous pairs of runs refused 89% to 91% before, and 4%, 22% and 78% after.
+One pair at 12 ms refused 95% and 84%. At six times its cores, three pairs at 20 ms refused 94% to 96% before and 72% to 84% after, and one at 3 ms 84% and 98%.
+An idle machine was not measured.
+
 | Tried without gain | Result |
 |---|---|
 | 65% of the lock timeout | Live attempts were rolled back, and one seed of three refused 23,000. |
@@ -84,7 +88,7 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4:
 **What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
 increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: 32 to 45 round trips.
 No rule can keep both that and an expiry within 2 s at every round trip. Orders are refused if the cycles fail for 3 s (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`).
-With steady restocks that begins at a round trip of 30 ms, where a cycle just exceeds one period. Joining periods earlier would make the holds of carts late.
+With steady restocks that begins at a round trip of 30 ms, where a cycle just exceeds one period. At 45 ms two periods serve most seeds. Joining periods earlier would make the holds of carts late.
 
 **Cost.** Behind a lock that cannot settle, a restock waits 1.3 s instead of one lock timeout. With joined periods it waits up to 2.6 s, and holds can expire over 2 s late.
 Orders wait for seconds instead of being refused. For 6 s after slow commits, an orphan on an otherwise idle shard waits for their longer timeout.
@@ -92,4 +96,5 @@ Orders wait for seconds instead of being refused. For 6 s after slow commits, an
 **Tests.** `TestOrphanedLockAdmitsNoIncrementBeforeTheRejections`, and `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered`.
 `TestIncrementWaitsOnePeriodBehindAStaleLock` replaces a test that required the faulty rule.
 `TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork`, `TestLockTimeoutOutlastsTheWaitForAnOrphanedLock` and `internal/txn/shared_failure_test.go` cover the second round.
-`TestResentPrewriteThatCrossesItsRejectionLeavesNoLock`, `TestQueueThatAKeyReleasesDoesNotOverloadAShard` and `TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod` cover the third.
+`TestResentPrewriteThatCrossesItsRejectionLeavesNoLock`, `TestQueueThatAKeyReleasesDoesNotOverloadAShard`,
+`TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork` and `TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod` cover the third.

@@ -15,6 +15,7 @@ const (
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
 	slowCartsTrace  = "test/sim/TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork"
 	orphansTrace    = "test/sim/TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod"
+	restocksTrace   = "test/sim/TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork"
 	lateReplyTest   = "internal/txn/TestLateReplyRejectsNoTransactionThatFollowsARestock"
 	inboxTest       = "internal/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
 	scanTest        = "internal/flow/TestScanLimitFollowsTheLatencyOfTransactions"
@@ -52,15 +53,15 @@ var flowRules = []struct {
 	{"restocks pass the waiters", contentionTrace, edit{"txn/admission.go", " && !t.Mutations[i].IsIncrement()", ""}},
 	{"restocks do not starve waiters", "internal/txn/TestOverlappingRestocksDoNotStarveContenders", edit{"mvcc/prewrite.go", "r.DefersIncrements &&", "false &&"}},
 	{"restocks pass a stale lock", "internal/shard/TestIncrementWaitsOnePeriodBehindAStaleLock", edit{"shard/settlement.go", "l.limitDeferral(queue)", ""}},
-	{"a key's window outlasts a deferral", "test/sim/TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork", edit{"router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
+	{"a key's window outlasts a deferral", restocksTrace, edit{"router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
 	{"a resent prewrite is rolled back", "internal/txn/TestResentPrewriteThatCrossesItsRejectionLeavesNoLock", edit{"txn/attempt.go", "reply.WasResent &&", "false &&"}},
 	{"small carts go first", slowCartsTrace, edit{"txn/attempt.go", "priorityPerKey = 1000", "priorityPerKey = 0"}},
 	{"rows share their periods", slowCartsTrace, edit{"shard/deferral.go", "startTS-startTS%period", "startTS-min(startTS, period)"}},
-	{"a slow sale gets two periods", orphansTrace, edit{"shard/deferral.go", "return 2 * deferralPeriod", "return deferralPeriod"}},
+	{"a slow sale gets two periods", restocksTrace, edit{"shard/deferral.go", "return 2 * deferralPeriod", "return deferralPeriod"}},
 	{"a key keeps a recent waiter", orphansTrace, edit{"flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},
 	{"a key's backlog yields", "internal/flow/TestQueueThatAKeyReleasesDoesNotOverloadAShard", edit{"flow/admission.go", "hasQueuedAtKey || ", ""}},
 	{"the lock timeout outlasts an orphan", "internal/shard/TestLockTimeoutOutlastsTheWaitForAnOrphanedLock", edit{"shard/lock_timeout.go", "2 * maxLockTimeout", "2 * lifetimeWindow"}},
-	{"a failure is shared", "test/sim/TestCartsAreAnsweredWhileReturnedUnitsSellSlowly", edit{"txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
+	{"a failure is shared", restocksTrace, edit{"txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
 	{"a prewrite's failure is dated by its send", lateReplyTest, edit{"txn/attempt.go", "&a.Mutations[index], a.startedAt", "&a.Mutations[index], a.worker.now"}},
 	{"a check's failure is dated by its send", lateReplyTest, edit{"txn/attempt_checks.go", "&a.Mutations[index], a.checkedAt", "&a.Mutations[index], a.worker.now"}},
 	{"a wait ends early", contentionTrace, edit{"flow/admission.go", "return timeout / 4", "return timeout"}},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,6 +104,24 @@ func TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod(t *testing.T)
 		require.Zero(t, refusedCount, "refused orders")
 		require.Less(t, longestDelay, 3*time.Second, "longest delay of an expiry")
 	})
+}
+
+func TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork(t *testing.T) {
+	const restockCount, restockInterval = 2500, 2 * time.Millisecond
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runOverloadWithSeed(t, seed, 3, 1, time.Microsecond, func(o *overload) {
+				for index := range restockCount {
+					o.After(2*time.Second+time.Duration(index)*restockInterval, func() {
+						restock := &jorvikv1.AdjustStockRequest{RequestId: formatID("r", index), ItemId: formatID("scarce", 0), Delta: 1}
+						o.gateways[0].service.AdjustStock(restock, func(_ *jorvikv1.AdjustStockResponse, err error) { require.NoError(o.t, err) })
+					})
+				}
+				refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 100, 30 * time.Millisecond})
+				require.Zero(o.t, refusedCount, "refused orders")
+			})
+		})
+	}
 }
 
 // This test passes while the bug exists: returned units and their orphaned locks take longer to sell than an order waits.
