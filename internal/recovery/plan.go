@@ -347,6 +347,10 @@ func (g *group) addSpare(next *Membership, survivor Member) error {
 		if !slices.Contains(keyspace.ListAddresses(g.required), server.Address) {
 			penalty += 4
 		}
+		// Only heartbeats show that a link works.
+		if !slices.Contains(g.survey.findServer(survivor.Address).Peers, server.Address) {
+			penalty++
+		}
 		// These are the faults of placement.Node.FindFault. The metadata group stays on its voters' servers despite them (checkSurvey).
 		isFaulty := server.HasDiskFault || slices.Contains(server.SilentPeers, survivor.Address) ||
 			slices.Contains(g.survey.findServer(survivor.Address).SilentPeers, server.Address)

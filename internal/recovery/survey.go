@@ -145,8 +145,8 @@ type ServerReport struct {
 	// heard of. It is at least that at which its disk joined.
 	MetadataEpoch uint64
 	HasDiskFault  bool
-	// SilentPeers share a group with the server, and their heartbeats do not reach it.
-	SilentPeers []keyspace.Address `json:",omitzero"`
+	// Peers share a group with the server. SilentPeers are those whose heartbeats do not reach it.
+	Peers, SilentPeers []keyspace.Address `json:",omitzero"`
 	// HeldRanges is the argument of ClassifyAbsence.
 	HeldRanges []HeldRange
 	// UnsplitRanges had no child when this process started.

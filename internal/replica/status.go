@@ -190,10 +190,17 @@ func (h *Host) GetReplicas() []Status {
 }
 
 // ListSilentPeers returns the sorted addresses of the local groups' members from which no heartbeat arrives.
-func (h *Host) ListSilentPeers() (addresses []keyspace.Address) {
+func (h *Host) ListSilentPeers() []keyspace.Address {
+	return h.listPeers(func(member keyspace.Replica) bool {
+		return h.getPeerStatus(member).silentTicks > h.countTicks(h.config.FailureTimeout)
+	})
+}
+
+// listPeers returns the sorted addresses of the local groups' other members for which isSelected is true.
+func (h *Host) listPeers(isSelected func(keyspace.Replica) bool) (addresses []keyspace.Address) {
 	for _, r := range h.listReplicas() {
 		for _, member := range r.getPublishedState().membership.Replicas {
-			if member.ID != r.id && h.getPeerStatus(member).silentTicks > h.countTicks(h.config.FailureTimeout) {
+			if member.ID != r.id && isSelected(member) {
 				addresses = append(addresses, member.Address)
 			}
 		}

@@ -43,14 +43,15 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 	isSelected := func(shard keyspace.ShardID) bool {
 		return len(request.Shards) == 0 || slices.Contains(request.Shards, shard)
 	}
-	silentPeers := h.ListSilentPeers() // It takes the mutex itself.
+	// These take the mutex themselves.
+	peers, silentPeers := h.listPeers(func(keyspace.Replica) bool { return true }), h.ListSilentPeers()
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if h.isClosed {
 		return
 	}
 	server := recovery.ServerReport{
-		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation, SilentPeers: silentPeers,
+		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation, Peers: peers, SilentPeers: silentPeers,
 		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(), UnsplitRanges: h.listUnsplitRanges(),
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {

@@ -28,7 +28,7 @@ var (
 
 // operator acts only in the cases that docs/recovery.md lists, which it tells from the
 // injected faults. Every other recovery must be automatic. The only losses that it accepts are those
-// of a forced entry and of a voter that was never created, so the checker still requires every commit.
+// of a forced entry, of a voter that was never created and beside a repaired survivor, so the checker still requires every commit.
 type operator struct {
 	*injector
 	commandCount, runningCount int
@@ -78,6 +78,8 @@ func (o *operator) superviseShards() {
 	case !o.isActive && o.lacksOnlyUncreatedVoters():
 		pathSkippedSplitAccepted.Record()
 		o.runCommands(lost, true, func() {})
+	case !o.isActive && len(lost) > 0 && o.hasOnlyRepairedSurvivors():
+		o.runCommands(lost, true, func() {})
 	case len(lost) > 0:
 		o.declareLost(lost, func() {})
 	}
@@ -94,6 +96,15 @@ func (o *operator) lacksOnlyForcedEntries() bool {
 	})
 }
 
+// hasOnlyRepairedSurvivors reports whether the last command has left some shards without a leader,
+// and each of them only because a declared voter may have removed a replica whose store was corrupt.
+func (o *operator) hasOnlyRepairedSurvivors() bool {
+	return len(o.lastResults) > 0 && !slices.ContainsFunc(o.lastResults, func(result recovery.Result) bool {
+		return !errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) ||
+			!o.findServer(result.Plan.Survivor.Address).hasCorruptReplica(o.replicaMonitor.shards[result.Shard])
+	})
+}
+
 // listServersToDeclare returns the servers that an unavailable shard may wait for, and says that it does.
 func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server) {
 	for _, s := range o.removedServers {
@@ -103,7 +114,7 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 	}
 	// The declaration of a voter may in turn need that of a learner, committed or pending, which the command then names.
 	for _, s := range o.removedServers {
-		isMember := shard.addresses[s.Address()] || shard.pendingAddresses[s.Address()]
+		isMember := shard.addresses[s.Address()] || shard.pendingEpochs[s.Address()] > shard.newest.Epoch
 		if len(servers) > 0 && !slices.Contains(servers, s) && isMember && slices.Contains(o.silentAddresses, s.Address()) {
 			servers = append(servers, s)
 		}
@@ -112,7 +123,7 @@ func (o *operator) listServersToDeclare(shard *shardHistory) (servers []*server)
 }
 
 // recordPendingDepartures notes a server that is gone while another voter's demotion or removal is uncommitted.
-// It also updates shard.pendingAddresses.
+// It also updates shard.pendingEpochs.
 func (o *operator) recordPendingDepartures(shard *shardHistory) {
 	recordDeparture := func(pending keyspace.Descriptor) {
 		for _, gone := range o.removedServers {
@@ -129,7 +140,7 @@ func (o *operator) recordPendingDepartures(shard *shardHistory) {
 			for _, pending := range report.Pending {
 				recordDeparture(pending)
 				for _, member := range pending.Replicas {
-					shard.pendingAddresses[member.Address] = true
+					shard.pendingEpochs[member.Address] = max(shard.pendingEpochs[member.Address], pending.Epoch)
 				}
 			}
 		})

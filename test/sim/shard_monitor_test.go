@@ -15,8 +15,8 @@ type shardHistory struct {
 	parent *shardHistory
 	// addresses holds the present and former members, those of the ancestors too.
 	addresses map[keyspace.Address]bool
-	// pendingAddresses holds the members of the uncommitted descriptors that the operator has seen in a log.
-	pendingAddresses map[keyspace.Address]bool
+	// pendingEpochs holds, for each member, the newest uncommitted descriptor's epoch that the operator has seen in a log.
+	pendingEpochs map[keyspace.Address]uint64
 	// openedReplicas holds the replicas that have had a store.
 	openedReplicas map[keyspace.ReplicaID]bool
 	// leader is the machine that serves in leaderTerm, the newest in which one has, or nil.
@@ -34,7 +34,7 @@ func (m *replicaMonitor) observeDescriptor(descriptor keyspace.Descriptor) *shar
 	shard := m.shards[descriptor.ID]
 	if shard == nil {
 		shard = &shardHistory{
-			addresses: make(map[keyspace.Address]bool), pendingAddresses: make(map[keyspace.Address]bool),
+			addresses: make(map[keyspace.Address]bool), pendingEpochs: make(map[keyspace.Address]uint64),
 			openedReplicas: make(map[keyspace.ReplicaID]bool), confirmTime: m.Now(),
 		}
 		// The first replica of a child opens before any replica of its parent gives up the range.
