@@ -42,6 +42,7 @@ func TestAcceptedLossBesideARepairedSurvivorKeepsEveryCommit(t *testing.T) {
 			}
 		}
 		f.loseServer(intact)
+		f.RunFor(100 * time.Millisecond) // The stops are synced.
 		for _, s := range f.servers {
 			s.Kill()
 			for _, store := range listStores(s.Disk()) {

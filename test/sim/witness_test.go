@@ -39,6 +39,9 @@ func (o *operator) eraseOldCopy() {
 				o.witnessedAt = o.Now()
 				s.Kill()
 				s.replaceDisk(simenv.NewDisk())
+				// returnReplacedDisk takes the last disk, and the one that the old copy has replaced is newer.
+				last := len(s.replacedDisks) - 1
+				s.replacedDisks = slices.Concat(s.replacedDisks[last:], s.replacedDisks[:last])
 				o.startServer(s)
 				return
 			}
