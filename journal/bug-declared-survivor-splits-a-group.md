@@ -25,3 +25,10 @@ two disks are faulty, and one of them can be left with another history. The mode
 
 **Test.** `TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves`, `TestDeclarationBesideRepairedStoresNeedsAcceptedLoss` and `TestNamedVoterNeedsASurvivorThatEveryMemberMustAsk`.
 The model's scenarios `dropped_voter`, `dropped_damaged_voters` and `leaving_voter` are exhaustive, and each fails without the rule. The counterexample `forgets_planned_removal` has the walk's 40 steps.
+
+## Faults of the model that further walks found
+
+- The check of R4 compared a replica's token with a surveyed one across a restart. The model's tokens repeat then, and a server's do not. It now compares the process too.
+- A replica adopted any higher epoch, also that of a declared survivor whose commits contradict its own. Servers refuse such a membership (S28), and the model now does.
+
+`TestOverlappingCommandsKeepTheRules` replays both.

@@ -16,6 +16,12 @@ func (m *model) getHistory(commit, known entryID) recovery.History {
 	return recovery.History{Log: m.get(commit).log}
 }
 
+// refusesMembership reports whether server i's intact replica has commits that contradict membership (S28).
+func (m *model) refusesMembership(g *group, i int, membership entryID) bool {
+	r := &g.replicas[i]
+	return r.isIntact() && !r.disk.isRetired && m.getHistory(r.commit, r.commit).Compare(m.getHistory(membership, membership)) == recovery.RelationDiverged
+}
+
 // hasDivergedReplicas reports whether S28 would make two replicas of g refuse each other.
 func (m *model) hasDivergedReplicas(g *group) bool {
 	for i := range m.serverCount {

@@ -121,7 +121,9 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 	kept := cmp.Or(m.findRewrittenEntry(r, plan), log.last)
 	for _, member := range plan.Members {
 		i := getServer(member.Address)
-		isReportMissing := g.replicas[i].token == r.views[i].replica.token && !m.hasEntry(kept, g.replicas[i].reportedCommit)
+		// Unlike a server's random tokens, the model's repeat after a restart.
+		isStillStopped := g.replicas[i].token == r.views[i].replica.token && m.servers[i].restartCount == r.views[i].restartCount
+		isReportMissing := isStillStopped && !m.hasEntry(kept, g.replicas[i].reportedCommit)
 		if !r.acceptsLoss && (isReportMissing || !m.hasEntry(kept, r.views[i].replica.commit)) {
 			m.violated |= propertyR4
 		}

@@ -62,3 +62,16 @@ func TestCommandContinuesFromARemovedReplica(t *testing.T) {
 	require.True(t, m.commitAll(m.getServers(), nil))
 	require.Zero(t, m.findViolations())
 }
+
+// Walks from seed 100000 on found these steps. In the first, D is stopped again after a restart, with the token that an earlier run
+// has surveyed. In the second, A has forced a membership when it is declared lost, and B must refuse that although its epoch is higher.
+func TestOverlappingCommandsKeepTheRules(t *testing.T) {
+	for _, c := range []weakenedCase{
+		{"token_of_a_later_process", noWeakening, fourVoterWalks, safety},
+		{"declared_survivor_has_a_higher_epoch", noWeakening, fourDamageWalks, damageSafety},
+	} {
+		taken, violated := c.replayTrace(noWeakening, c.loadTrace(t))
+		require.Greater(t, len(taken), 38, "%s: the steps of both runs must be enabled", c.name)
+		require.Zero(t, violated, c.name)
+	}
+}

@@ -114,6 +114,9 @@ func (m *model) learnMembership(g *group, i int, membership entryID) bool {
 	if r.role == roleAbsent || r.role == roleStopped || !isNewer && !isNewCommit || m.weakening == ignoresNewerMembership || m.keepsStore(g, i, membership) {
 		return false
 	}
+	if m.refusesMembership(g, i, membership) {
+		return false
+	}
 	if m.observeMembership(g, i, membership); r.role < roleWaiting || r.role == roleLeader {
 		return true
 	}
@@ -150,7 +153,7 @@ func (m *model) drawSequence(g *group, i int) (sequence uint64) {
 func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 	g, i, j := &m.groups[message.group], int(message.to), int(message.from)
 	r := &g.replicas[i]
-	if m.isCirculating(g, i, message.view) {
+	if m.isCirculating(g, i, message.view) || m.refusesMembership(g, i, message.view.known) {
 		return
 	}
 	if m.learnMembership(g, i, message.view.known); r.role < roleWaiting {
