@@ -50,6 +50,7 @@ The last three columns include some of the changes for [orphaned locks](bug-orph
 A window of 2,000 waiters made it worse (8,733 at 20 ms). `TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork` has the first two rows.
 
 **Cost.** A retried decrement on a contended counter examines up to 1,024 locks. An increment waits up to 1.3 s. Large carts lose last units to later small ones,
-and their priority takes 9 more bytes in each lock.
+and their priority takes 9 more bytes in each lock. On a saturated machine the holds of carts expire later, probably because periods are joined. In two simultaneous pairs of runs
+at three times its cores, up to 1% were over 2 s late before (at most 2.6 s), and 17% to 19% after (at most 4.1 s). 13% to 72% more orders took over 5 s.
 
 **Tests.** `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered` in `test/sim`, `internal/shard/wait_queue_test.go`, and `TestYieldsDoNotLengthenTheLockTimeout`.

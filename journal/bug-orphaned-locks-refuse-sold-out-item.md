@@ -77,7 +77,7 @@ Refusals in 40,000 simulated orders, for seeds 1 to 4:
 
 With real processes at a round trip of 20 ms, on a machine at four times its cores, three simultaneous pairs of runs refused 89% to 91% before, and 4%, 22% and 78% after.
 One pair at 12 ms refused 95% and 84%. At six times its cores, three pairs at 20 ms refused 94% to 96% before and 72% to 84% after, and one at 3 ms 84% and 98%.
-An idle machine was not measured.
+At three times its cores and 3 ms, three pairs refused 72% to 91% before and none after; a further run alone refused 43%. An idle machine was not measured.
 
 | Tried without gain | Result |
 |---|---|
