@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -197,9 +196,7 @@ func (g *group) explainUnreportedShard() error {
 	if g.survey.Directory != nil {
 		addresses = g.listUnsurveyedServers()
 	} else {
-		addresses = slices.DeleteFunc(slices.Sorted(maps.Keys(g.survey.Failures)), func(address keyspace.Address) bool {
-			return slices.Contains(g.authority.NamedSeeds, address)
-		})
+		addresses = g.listFailedServers()
 	}
 	if len(addresses) > 0 {
 		return g.newSilenceError(addresses)
