@@ -119,13 +119,14 @@ func (g *gateway) monitorHealth() {
 			g.silentSince.Store(nil)
 		}
 		if !g.isAvailable.Load() || g.isSlow.Load() || (!hasResponded && g.requestCount.Load() > 0) {
-			g.checkHealth(g.client.config.FailoverTimeout - 2*interval)
+			g.checkHealth()
 		}
 	}
 }
 
-func (g *gateway) checkHealth(timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(g.client.lifetime, timeout)
+// checkHealth leaves two of monitorHealth's intervals of FailoverTimeout for noticing the silence.
+func (g *gateway) checkHealth() {
+	ctx, cancel := context.WithTimeout(g.client.lifetime, g.client.config.FailoverTimeout/4*3)
 	defer cancel()
 	var header metadata.MD
 	startTime := time.Now()

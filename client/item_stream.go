@@ -17,37 +17,70 @@ type itemStream struct {
 	gateway *gateway
 	request *jorvikv1.WatchItemsRequest
 
-	call       jorvikv1.CatalogService_WatchItemsClient
-	cancelCall context.CancelFunc
+	call *itemCall
 	// previous is a copy of the last response, which the consumer may modify.
 	previous *jorvikv1.WatchItemsResponse
 }
 
-func (s *itemStream) open() (err error) {
+// itemCall is one WatchItems call. err is valid once responses is closed.
+type itemCall struct {
+	responses chan *jorvikv1.WatchItemsResponse
+	err       error
+	cancel    context.CancelFunc
+}
+
+func (s *itemStream) startCall() *itemCall {
 	ctx, cancel := context.WithCancel(s.ctx)
-	s.cancelCall = cancel
-	s.call, err = jorvikv1.NewCatalogServiceClient(s.gateway.connection).WatchItems(ctx, s.request)
-	return err
+	call := &itemCall{responses: make(chan *jorvikv1.WatchItemsResponse), cancel: cancel}
+	go func() {
+		defer close(call.responses)
+		stream, err := jorvikv1.NewCatalogServiceClient(s.gateway.connection).WatchItems(ctx, s.request)
+		for err == nil {
+			var response *jorvikv1.WatchItemsResponse
+			if response, err = stream.Recv(); err == nil {
+				select {
+				case call.responses <- response:
+				case <-ctx.Done(): // The next Recv reports it.
+				}
+			}
+		}
+		call.err = err
+	}()
+	return call
 }
 
 // receiveChange returns the next response whose items differ from the previous response's.
 func (s *itemStream) receiveChange() (*jorvikv1.WatchItemsResponse, error) {
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
 	for {
-		timer := time.AfterFunc(maxFeedSilence, s.cancelCall)
-		response, err := s.call.Recv()
-		// A call that has never responded is a failure, which counts toward Config.Timeout.
-		if hasTimedOut := !timer.Stop(); hasTimedOut && s.previous != nil {
-			if err = s.open(); err == nil {
-				continue
+		var response *jorvikv1.WatchItemsResponse
+		select {
+		case response = <-s.call.responses:
+			if response == nil {
+				return nil, s.call.err
 			}
+		case <-time.After(maxFeedSilence):
+			response = s.replaceCall()
 		}
-		if err != nil {
-			return nil, err
-		}
-		if s.previous == nil || !slices.EqualFunc(s.previous.Items, response.Items, isEqual) {
+		if response != nil && (s.previous == nil || !slices.EqualFunc(s.previous.Items, response.Items, isEqual)) {
 			s.previous = proto.CloneOf(response)
 			return response, nil
 		}
 	}
+}
+
+// replaceCall returns the first response of a new call, which then replaces the current one. It keeps
+// the current call if that responds first, or if the new one fails, as at a gateway's limit on streams.
+func (s *itemStream) replaceCall() (response *jorvikv1.WatchItemsResponse) {
+	other := s.startCall()
+	select {
+	case response = <-s.call.responses:
+	case response = <-other.responses:
+		if response != nil {
+			s.call, other = other, s.call
+		}
+	case <-time.After(maxFeedSilence):
+	}
+	other.cancel()
+	return response
 }

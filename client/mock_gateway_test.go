@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -38,6 +39,7 @@ type mockGateway struct {
 	address      string
 	server       *grpc.Server
 	isPaused     atomic.Bool // Connections stay open, and no request gets a response.
+	isUnready    atomic.Bool // Health checks give UNAVAILABLE.
 	orderCount   atomic.Int64
 	messageCount atomic.Int64
 }
@@ -50,6 +52,9 @@ func startGateway(t testing.TB, gateway *mockGateway) *mockGateway {
 			if gateway.isPaused.Load() {
 				<-ctx.Done()
 				return nil, ctx.Err()
+			}
+			if _, isCheck := request.(*grpc_health_v1.HealthCheckRequest); isCheck && gateway.isUnready.Load() {
+				return nil, status.Error(codes.Unavailable, "no gateway is ready")
 			}
 			return handler(ctx, request)
 		}))

@@ -15,9 +15,6 @@ import (
 const (
 	maxBatchOrderCount = 2048
 	maxBatchBytes      = 1 << 20
-	// A stream without an outcome for maxStreamStall is replaced, because a load balancer
-	// keeps it on a gateway that has become unready or is paused.
-	maxStreamStall = trialPause
 )
 
 // orderSender batches the orders of one gateway onto a stream, which it opens on demand.
@@ -82,7 +79,7 @@ func (s *orderSender) sendQueuedOrders() {
 			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
 		}
-		if isOpen && stream.getStallDuration(time.Now()) > maxStreamStall {
+		if isOpen && stream.needsReplacement() {
 			_ = stream.stream.CloseSend()
 			s.retireStream(stream)
 			isOpen = false
@@ -144,8 +141,7 @@ func (s *orderSender) expireOrders(now time.Time) {
 	orders := s.removeQueuedOrders(func(order *pendingOrder) bool { return now.After(order.deadline) })
 	for _, stream := range s.listStreams() {
 		orders = append(orders, stream.removeExpiredOrders(now)...)
-		// A paused gateway neither ends a stream nor unblocks its send. The margin excludes a send that is about to start.
-		if stream.getOldestWait() == 0 && stream.getStallDuration(now) > 2*maxStreamStall {
+		if stream.isAbandoned(now) {
 			stream.cancel()
 		}
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -35,8 +34,7 @@ type orderStream struct {
 	batches      []*sentBatch // In sequence order.
 	nextSequence uint64
 	closeCause   error
-	// stalledSince is the time of the last outcome if orders still wait, or else of the first send after it, or zero.
-	stalledSince time.Time
+	stall        streamStall
 }
 
 // sentBatch is the orders of one message. Lookups and deadlines are per batch, so an order needs
@@ -117,7 +115,7 @@ func (s *orderStream) addBatch(batch *sentBatch) error {
 		batch.firstSequence = s.nextSequence
 		s.nextSequence += uint64(len(batch.orders))
 		s.batches = append(s.batches, batch)
-		s.stalledSince = cmp.Or(s.stalledSince, batch.sentAt)
+		s.stall.recordSend(batch.sentAt)
 	}
 	return s.closeCause
 }
@@ -164,19 +162,8 @@ func (s *orderStream) removeAnsweredOrders(results []*jorvikv1.PlaceOrderResult,
 	}
 	s.gateway.latencies.add(totalLatency, outcomeCount, removedCount-outcomeCount)
 	s.releaseOrders(removedCount)
-	if outcomeCount > 0 {
-		if s.stalledSince = now; len(s.batches) == 0 {
-			s.stalledSince = time.Time{}
-		}
-	}
+	s.stall.recordResults(now, results, len(s.batches) > 0)
 	return orders
-}
-
-// getStallDuration returns for how long the stream's orders have had no outcome.
-func (s *orderStream) getStallDuration(now time.Time) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return now.Sub(cmp.Or(s.stalledSince, now))
 }
 
 func (s *orderStream) removeOrder(sequence uint64) (*pendingOrder, *sentBatch) {
@@ -214,6 +201,7 @@ func (s *orderStream) removeExpiredOrders(now time.Time) (expired []*pendingOrde
 		}
 	}
 	s.releaseOrders(len(expired))
+	s.stall.hasExpiredOrders = s.stall.hasExpiredOrders || len(expired) > 0
 	return expired
 }
 

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -29,10 +31,13 @@ func (g *balancedGateways) WatchOrders(_ *jorvikv1.WatchOrdersRequest, stream jo
 	return stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: 7})
 }
 
-// WatchItems reports 2 units on the first two streams, and 1 on later ones. Each stream then stays silent.
+// WatchItems reports 2 units on the first two streams, refuses the third, and reports 1 on later ones. Each stream then stays silent.
 func (g *balancedGateways) WatchItems(_ *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {
 	item := &jorvikv1.Item{ItemId: "lamp", Stock: 2}
-	if g.streamCount.Add(1) > 2 {
+	switch streamNumber := g.streamCount.Add(1); {
+	case streamNumber == 3:
+		return status.Error(codes.ResourceExhausted, "the gateway has too many streams")
+	case streamNumber > 3:
 		item.Stock = 1
 	}
 	if err := stream.Send(&jorvikv1.WatchItemsResponse{Items: []*jorvikv1.Item{item}}); err != nil {
@@ -65,7 +70,7 @@ func TestWatchLeavesAPausedGatewayBehindABalancer(t *testing.T) {
 
 func TestSilentItemWatchIsReopenedAndYieldsOnlyChanges(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	config := client.Config{Addresses: []string{startBalancedGateways(t)}, DisableRetries: true}
 	var unitCounts []int64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -57,13 +58,49 @@ func TestStreamWithoutOutcomesIsReplaced(t *testing.T) {
 
 func TestIdleStreamIsKept(t *testing.T) {
 	t.Parallel()
+	for _, lastCode := range []codes.Code{codes.OK, codes.InvalidArgument, codes.ResourceExhausted} {
+		t.Run(lastCode.String(), func(t *testing.T) {
+			t.Parallel()
+			var streamCount atomic.Int64
+			nextCode := newScript(lastCode, codes.OK)
+			store := newClient(t, client.Config{DisableRetries: true}, startGateway(t, &mockGateway{
+				authorize: func(context.Context) error {
+					streamCount.Add(1)
+					return nil
+				},
+				answerOrder: func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
+					if code := nextCode(); code != codes.OK {
+						return newFailure(code), nil
+					}
+					return newCommit(order), nil
+				},
+			}))
+			require.Equal(t, lastCode, status.Code(startOrders(store, 1)()[0].Err))
+			time.Sleep(15 * time.Second)
+			requireAllCommitted(t, startOrders(store, 10)())
+			require.EqualValues(t, 1, streamCount.Load())
+		})
+	}
+}
+
+// A load balancer without a ready gateway fails every new call.
+func TestRefusingStreamIsKeptWhileNoGatewayIsReady(t *testing.T) {
+	t.Parallel()
 	var streamCount atomic.Int64
-	store := newClient(t, client.Config{}, startGateway(t, &mockGateway{authorize: func(context.Context) error {
-		streamCount.Add(1)
-		return nil
-	}}))
-	requireAllCommitted(t, startOrders(store, 10)())
-	time.Sleep(8 * time.Second)
-	requireAllCommitted(t, startOrders(store, 10)())
-	require.EqualValues(t, 1, streamCount.Load())
+	balancer := &mockGateway{
+		authorize: func(context.Context) error {
+			if streamCount.Add(1) > 1 {
+				return status.Error(codes.Unavailable, "503")
+			}
+			return nil
+		},
+		answerOrder: func(*jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
+			return newFailure(codes.ResourceExhausted), nil
+		},
+	}
+	balancer.isUnready.Store(true)
+	store := newClient(t, client.Config{DisableRetries: true}, startGateway(t, balancer))
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		require.Equal(t, client.StatusRefused, startOrders(store, 1)()[0].Status)
+	}
 }

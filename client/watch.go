@@ -52,7 +52,8 @@ func (c *Client) WatchItems(ctx context.Context, itemIDs []string) iter.Seq2[*jo
 	return func(yield func(*jorvikv1.WatchItemsResponse, error) bool) {
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchItemsResponse, error), error) {
 			stream := &itemStream{ctx: ctx, gateway: g, request: &jorvikv1.WatchItemsRequest{ItemIds: itemIDs}}
-			return stream.receiveChange, stream.open()
+			stream.call = stream.startCall()
+			return stream.receiveChange, nil
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchItemsResponse) bool { return yield(response, nil) }); err != nil {
 			yield(nil, err)

@@ -6,10 +6,13 @@
 
 **Cause.** The order stream stayed open, and health checks reached the other gateway.
 
-**Fix.** The client replaces a stream that has had no outcome for 7 s. Its orders keep waiting there, so a shard's outage causes no resend. A stalled stream without orders is cancelled after 14 s, which also ends a blocked send.
+**Fix.** The client replaces a stream that has had no answer for 7 s, if a health check then succeeds. Its orders keep waiting there, so a shard's outage causes no resend. A silent stream whose orders have all expired is cancelled after 14 s, which also ends a blocked send.
+
+**The first attempt** had two regressions, which an independent check found. It counted an invalid order and the idle time after it as a stall, and so gave up a stream at a gateway's limit on streams.
+And it replaced the stream without a health check, so a total outage behind HAProxy made every order unknown instead of refused.
 
 **Rejected.** A `draining` notice from an unready gateway would miss a paused one. HAProxy's `on-marked-down shutdown-sessions` would also end the calls of a gateway that drains.
 
-**Cost.** During an outage, one new stream every 7 s. A balancer that forwards TCP keeps the new stream on the same connection, so the manual states that limit.
+**Cost.** While all of a client's orders wait for one shard, one new stream every 7 s, which a gateway at its limit can refuse. A balancer that forwards TCP keeps the new stream on the same connection, so the manual states that limit.
 
-**Test.** `TestStreamWithoutOutcomesIsReplaced` and `TestIdleStreamIsKept`.
+**Test.** `TestStreamWithoutOutcomesIsReplaced`, `TestIdleStreamIsKept` and `TestRefusingStreamIsKeptWhileNoGatewayIsReady`.
