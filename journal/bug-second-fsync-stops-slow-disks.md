@@ -13,7 +13,7 @@ A leader's lag counts only if its write has waited for more than twice the time 
 The detection of degraded servers still uses the whole wait, because its baseline has doubled too.
 
 **Cost.** Where commits take over 100 ms, a leader's disk must be slower than before to cause a handover. An order still takes twice as long as with one fsync:
-at 400 ms and above, up to two thirds of the orders time out, where `85df1d1` answered all at 400 ms.
+at 400 ms and above, up to two thirds of the orders time out, where `85df1d1` answered all at 400 ms. An independent check on a busy machine saw up to 28% time out at 300 ms.
 
 **Tests.** `TestStallIsMeasuredFromTheLastFinishedSync` in `internal/raftlog` and `TestCommitLatencyExplainsAWaitOfTwoRounds` in `internal/replica`. The simulated disk has no rounds that
 take time, so only real processes with delayed fsyncs have shown the stop.
