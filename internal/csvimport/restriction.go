@@ -28,38 +28,52 @@ var restrictions = []restriction{
 	{[]Schema{Items}, regexp.MustCompile(`^(is|sale)?paused$`), isSet, nil, availabilityRemedy},
 	{[]Schema{Items, Coupons}, regexp.MustCompile(`^(is)?(active|enabled)$`), isFalse, isPermittingFlag, inactiveRemedy},
 	{[]Schema{Items, Coupons}, regexp.MustCompile(`^(is)?(inactive|disabled|revoked|void|voided|expired)$`), isSet, nil, inactiveRemedy},
-	{[]Schema{Items, Coupons}, regexp.MustCompile(`^state$`), restrictingStatusPattern.MatchString, isPermittingStatusOrRegion, inactiveRemedy},
-	{
-		[]Schema{Items, Coupons}, regexp.MustCompile(`^(status|(item|product|sku|sale|coupon|voucher|promo|discount|code)(code)?(status|state))$`),
-		restrictingStatusPattern.MatchString, isPermittingStatus, inactiveRemedy,
-	},
+	// An item's "state" is usually a region or a condition, while a coupon's may say that it is spent.
+	{[]Schema{Items}, stateColumnPattern, restrictingStatusPattern.MatchString, nil, inactiveRemedy},
+	{[]Schema{Coupons}, stateColumnPattern, restrictingStatusPattern.MatchString, isCouponStatusOrRegion, inactiveRemedy},
+	{[]Schema{Items}, statusColumnPattern, restrictingStatusPattern.MatchString, isPermittingItemStatus, inactiveRemedy},
+	{[]Schema{Coupons}, statusColumnPattern, restrictingStatusPattern.MatchString, isPermittingCouponStatus, inactiveRemedy},
 }
 
+const enabledPhrase = `active|activated|enabled|available|live|publish|published|approved|ready|ok|aktiv|actif|activo|ativo|attivo|actief`
+
 var (
-	restrictingStatusPattern = regexp.MustCompile(`(?i)^(paused|closed|inactive|disabled|revoked|void|voided|expired|cancell?ed)$`)
-	// permittingStatusPattern matches the result of joinWords. An item without stock is restricted by that stock.
-	permittingStatusPattern = regexp.MustCompile(`^(enabled|live|published|ok|(on|for) sale|(in|low|out of) stock|sold out|used|refurbished)$`)
+	stateColumnPattern       = regexp.MustCompile(`^state$`)
+	statusColumnPattern      = regexp.MustCompile(`^(status|(item|product|sku|sale|coupon|voucher|promo|discount|code)(code)?(status|state))$`)
+	restrictingStatusPattern = regexp.MustCompile(`(?i)^(paused|closed|inactive|not active|disabled|revoked|void|voided|expired|cancell?ed|` +
+		`deactivated|blocked|suspended|archived|deleted|draft|discontinued|unavailable|on hold|off|false)$`)
 	// regionCodePattern matches a value such as "CA" under "state".
-	regionCodePattern = regexp.MustCompile(`^[A-Z]{2}$`)
+	regionCodePattern = regexp.MustCompile(`^([A-Z]{2}|ACT|NSW|QLD|TAS|VIC)$`)
+)
+
+// These patterns match a cell as normalizePhrase returns it.
+var (
+	enabledCellPattern = regexp.MustCompile(`^(` + enabledPhrase + `)$`)
+	// An item without stock is restricted by that stock.
+	itemStatusPattern = regexp.MustCompile(`^(` + enabledPhrase + `|` + spendablePhrase + `|(on|for)sale|(in|low|outof)stock|soldout|preorder|(on)?backorder|` +
+		`listed|online|visible|current|sellable|clearance|limited|used|likenew|refurbished)+$`)
+	couponStatusPattern = regexp.MustCompile(`^(` + enabledPhrase + `|` + spendablePhrase + `|notyet|created|generated|(un)?assigned|distributed|printed|emailed)+$`)
+	regionNamePattern   = regexp.MustCompile(`^(alabama|alaska|arizona|arkansas|california|colorado|connecticut|delaware|florida|georgia|hawaii|idaho|illinois|` +
+		`indiana|iowa|kansas|kentucky|louisiana|maine|maryland|massachusetts|michigan|minnesota|mississippi|missouri|montana|nebraska|nevada|` +
+		`new(hampshire|jersey|mexico|york)|(north|south)(carolina|dakota)|ohio|oklahoma|oregon|pennsylvania|rhodeisland|tennessee|texas|utah|` +
+		`vermont|(west)?virginia|washington|wisconsin|wyoming|districtofcolumbia)$`)
 )
 
 func isPermittingFlag(cell string) bool {
-	return !isPresent(cell) || isAffirmative(cell) || strings.EqualFold(cell, "active") || strings.EqualFold(cell, "enabled")
+	return !isPresent(cell) || isAffirmative(cell) || enabledCellPattern.MatchString(normalizePhrase(cell))
 }
 
-func isPermittingStatusOrRegion(cell string) bool {
-	return isPermittingStatus(cell) || regionCodePattern.MatchString(cell) && !isFalse(cell)
+func isPermittingItemStatus(cell string) bool {
+	return isPermittingFlag(cell) || itemStatusPattern.MatchString(normalizePhrase(cell))
 }
 
-// isPermittingStatus accepts "Active - not used yet", but not "Expired - not used yet".
-func isPermittingStatus(cell string) bool {
-	if isPermittingFlag(cell) {
-		return true
-	}
-	words := joinWords(cell)
-	remainder := strings.TrimSpace(unredeemedPhrasePattern.ReplaceAllString(words, ""))
-	return words != "" && remainder == "" || unredeemedCellPattern.MatchString(words) ||
-		spendableCellPattern.MatchString(remainder) || permittingStatusPattern.MatchString(remainder)
+// isPermittingCouponStatus accepts "Active - not used yet", but not "Expired - not used yet".
+func isPermittingCouponStatus(cell string) bool {
+	return isPermittingFlag(cell) || couponStatusPattern.MatchString(normalizePhrase(cell))
+}
+
+func isCouponStatusOrRegion(cell string) bool {
+	return isPermittingCouponStatus(cell) || regionCodePattern.MatchString(cell) && !isFalse(cell) || regionNamePattern.MatchString(normalizePhrase(cell))
 }
 
 type restrictionColumn struct {

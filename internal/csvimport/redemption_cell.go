@@ -1,0 +1,165 @@
+package csvimport
+
+import (
+	"regexp"
+	"strings"
+)
+
+// redemptionState is what one cell says about a coupon.
+type redemptionState int
+
+const (
+	// stateUnknown refuses the file, unless another cell of the row is stateRedeemed.
+	stateUnknown redemptionState = iota
+	stateUnredeemed
+	stateRedeemed
+)
+
+// cellClassifier derives stateUnredeemed and stateRedeemed from the whole cell, never from a substring.
+type cellClassifier func(cell string) redemptionState
+
+const (
+	unredeemedPhrase = `un` + redeemedWord + `|(not|never)(yet|been)*` + redeemedWord + `(yet)?`
+	spendablePhrase  = unredeemedPhrase + `|(to|can)be(redeemed|used)|active|available|valid|open|new|issued|sent|unclaimed|redeemable|unlimited|nolimit|∞|` +
+		`(single|multi|multiple|onetime)(use)?|oneuse`
+	usageRulePhrase = `(\d+|one|once)(x|uses?|times?)?per(customer|user|shopper|person|account|household|order|day|week|month|year)`
+)
+
+// These patterns match a cell as normalizePhrase returns it.
+var (
+	unredeemedCellPattern = regexp.MustCompile(`^(never|notyet|` + unredeemedPhrase + `)$`)
+	spendableCellPattern  = regexp.MustCompile(`^(` + spendablePhrase + `)+$`)
+	usageRuleCellPattern  = regexp.MustCompile(`^(` + usageRulePhrase + `)$`)
+	redeemedCellPattern   = regexp.MustCompile(`^((fully|partially|partly|already|is)?` + redeemedWord + `(up)?|full)$`)
+)
+
+// These patterns match an unchanged cell.
+var (
+	// countPattern matches "2", "1,500.50" and "0 of 1". Group 1 is the count without its exponent or limit.
+	countPattern = regexp.MustCompile(`(?i)^(\d+(?:[.,'\pZ]\d{3})*(?:[.,]\d+)?)(?:E[+-]\d+| ?(?:x|times?|uses?)| ?(?:/|of|out of) ?(?:\d+|∞|unlimited))?$`)
+	// timestampPattern matches a date with a numeric or named month, and an optional weekday, time and time zone.
+	timestampPattern = regexp.MustCompile(`^(?i:(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?` +
+		`(\d{1,4}([-/.年月] ?\d{1,4}){2}[日.]?|\d\d?(\.|st|nd|rd|th| de)?[ /-]?\pL{3,}\.?(,| de)?[ /-]?\d{2,4}|` +
+		`(?i:(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*)\.? +\d\d?(st|nd|rd|th)?(,? \d{4})?)` +
+		`((T|,? | at )\d\d?[:.]\d\d[\d:.,]*(\pZ?(?i:[ap]m|uhr)| ?(Z|UTC|[A-Z]{1,3}T)| ?[+-][\d:]+| \d{4})*)?$`)
+	// placeholderDatePattern matches the minimum and maximum dates that some databases write for NULL.
+	placeholderDatePattern = regexp.MustCompile(`^(\d\d?\D\d\d?\D)?(0001|1753|1899|1900|1969|1970|9999)\b`)
+	// amountPattern matches a number or an accounting format's dash for 0, in group 1, with a currency.
+	amountPattern = regexp.MustCompile(`^(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3}|kr\.?)?\pZ*(-?[\d.,'\pZ]*\d|[-–—])\pZ*(?:\p{Sc}|[A-Z]{3}|kr\.?|zł|Kč|Ft|lei|руб\.?|円|元)?$`)
+)
+
+// trimCurrency returns cell unchanged unless it is an amount.
+func trimCurrency(cell string) string {
+	match := amountPattern.FindStringSubmatch(cell)
+	switch {
+	case match == nil || match[1] == cell:
+		return cell
+	case !hasDigit(match[1]):
+		return "0"
+	}
+	return match[1]
+}
+
+// classifyCount returns zeroState or positiveState for a count, and otherwise stateUnknown.
+func classifyCount(cell string, zeroState, positiveState redemptionState) redemptionState {
+	match := countPattern.FindStringSubmatch(cell)
+	switch {
+	case match == nil:
+		return stateUnknown
+	case strings.ContainsAny(match[1], "123456789"):
+		return positiveState
+	}
+	return zeroState
+}
+
+// classifyExportedOrderID is for Jorvik's exports, where "0", "no" and "null" are order IDs.
+func classifyExportedOrderID(cell string) redemptionState {
+	if cell == "" {
+		return stateUnredeemed
+	}
+	return stateRedeemed
+}
+
+// classifyOrderID returns stateUnknown for "NULL", which may be an order ID or a database's empty cell.
+func classifyOrderID(cell string) redemptionState {
+	if cell != "" && !isPresent(cell) {
+		return stateUnknown
+	}
+	return classifyExportedOrderID(cell)
+}
+
+// classifyDetail is for a column such as "redeemed_by", whose values are arbitrary. "Faux" is a name there.
+func classifyDetail(cell string) redemptionState {
+	isName := isLocalizedFalse(cell) && cell != strings.ToUpper(cell)
+	if !isName && isAbsenceOfRedemption(cell) {
+		return stateUnredeemed
+	}
+	return stateRedeemed
+}
+
+func isAbsenceOfRedemption(cell string) bool {
+	return !isSet(cell) || unredeemedCellPattern.MatchString(normalizePhrase(cell))
+}
+
+// classifyRedemption is for a flag, a count or a date of redemptions.
+func classifyRedemption(cell string) redemptionState {
+	switch {
+	case isAbsenceOfRedemption(cell):
+		return stateUnredeemed
+	case isTrue(cell) || redeemedCellPattern.MatchString(normalizePhrase(cell)),
+		timestampPattern.MatchString(cell) && !placeholderDatePattern.MatchString(cell):
+		return stateRedeemed
+	}
+	return classifyCount(cell, stateUnredeemed, stateRedeemed)
+}
+
+// classifyRedeemedFlag is for a column such as "used" or "redeemed_amount". A ledger writes the amount as a debit.
+func classifyRedeemedFlag(cell string) redemptionState {
+	if isAffirmative(cell) {
+		return stateRedeemed
+	}
+	if magnitude, isNegative := strings.CutPrefix(cell, "-"); isNegative && countPattern.MatchString(magnitude) {
+		return classifyRedemption(magnitude)
+	}
+	return classifyRedemption(cell)
+}
+
+// classifyFlagOrDeadline is for "redeemed_before", under which a date is a deadline.
+func classifyFlagOrDeadline(cell string) redemptionState {
+	if timestampPattern.MatchString(cell) {
+		return stateUnredeemed
+	}
+	return classifyRedeemedFlag(cell)
+}
+
+// classifyUsage is for a column such as "usage" or "redemption_status", which may also hold a status or a rule.
+func classifyUsage(cell string) redemptionState {
+	if phrase := normalizePhrase(cell); spendableCellPattern.MatchString(phrase) || usageRuleCellPattern.MatchString(phrase) {
+		return stateUnredeemed
+	}
+	return classifyRedemption(cell)
+}
+
+// classifyRemainder is for a column such as "unused" or "remaining_uses", under which "none" may mean 0.
+func classifyRemainder(cell string) redemptionState {
+	switch {
+	case isFalse(cell):
+		return stateRedeemed
+	case !isPresent(cell) && !strings.EqualFold(cell, "none"), isAffirmative(cell), spendableCellPattern.MatchString(normalizePhrase(cell)):
+		return stateUnredeemed
+	}
+	return classifyCount(cell, stateUnknown, stateUnredeemed)
+}
+
+// classifyGeneralStatus is for a column such as "status" or "email_status". Text that does not mention
+// a redemption is left to checkRestrictionsAreClear.
+func classifyGeneralStatus(cell string) redemptionState {
+	phrase := normalizePhrase(cell)
+	switch {
+	case !redeemedWordPattern.MatchString(joinWords(cell)) || couponStatusPattern.MatchString(phrase):
+		return stateUnredeemed
+	case redeemedCellPattern.MatchString(phrase):
+		return stateRedeemed
+	}
+	return stateUnknown
+}

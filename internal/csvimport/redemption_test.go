@@ -1,0 +1,88 @@
+package csvimport
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// checkCouponCells stages a coupon for each pair of a column name and a cell. Both are separated by "|".
+func checkCouponCells(t *testing.T, expected redemptionState, cellsByNames map[string]string) {
+	t.Helper()
+	for names, cells := range cellsByNames {
+		for name := range strings.SplitSeq(names, "|") {
+			for cell := range strings.SplitSeq(cells, "|") {
+				text := fmt.Sprintf("coupon_code,%s\nA,\"%s\"\n", name, cell)
+				staged, err := Stage(t.Context(), strings.NewReader(text), Coupons)
+				if expected == stateUnknown {
+					assert.ErrorContains(t, err, fmt.Sprintf("line 2: column %q is %q, which does not show", name, cell), text)
+				} else if assert.NoError(t, err, text) {
+					assert.Equal(t, expected == stateRedeemed, staged.HasRedeemedRows, text)
+				}
+				if err == nil {
+					staged.Close()
+				}
+			}
+		}
+	}
+}
+
+func TestStageRefusesPartlyKnownRedemptionCells(t *testing.T) {
+	checkCouponCells(t, stateUnknown, map[string]string{
+		"unused|remaining_uses|unused_balance": "no (order 1234)|redeemed 2027-01-05|expired 2026-12-31|2027-01-05|05.01.2027|1 - revoked|available: 0|never",
+		"redemption_status|usage|uses|used|redeemed_at|status|state": "Expired - not used|Revoked (never used)|revoked per policy|unused: 0|unused ✗|pending|" +
+			"Valid until 2027-12-31|not to be used",
+		"redeemed_at|redemption_date": "0001-01-01T00:00:00Z|1970-01-01 00:00:00|12/30/1899|TBD",
+		"redeemed_amount":             "pending|0 (revoked)",
+		"uses":                        "1 (limit 1)|-1",
+		"usage":                       "Limit reached (1/1)",
+		"last_redemption":             "5 min ago",
+		"redeemed":                    "yes - do not reissue|active",
+		"times_used":                  "1 (0 left)",
+		"status|gift_status":          "used - not refundable|Can no longer be used",
+		"status":                      "sold out",
+		"Used for":                    "Shoes",
+	})
+}
+
+func TestStageReadsUnredeemedCoupons(t *testing.T) {
+	checkCouponCells(t, stateUnredeemed, map[string]string{
+		"uses|usage|times_used|redemptions":   "0/1|0 of 1|0 / ∞|0 times|0E-02",
+		"redemption_date|redeemed_at|used_on": "0000-00-00|0000-00-00 00:00:00|0000-00-00 00:00:00.000000",
+		"used|redeemed":                       "Falsch|Nee|Não|Нет|否",
+		"remaining_uses|uses_left":            "1|2/3|∞|No limit",
+		"status|state":                        "Generated|Assigned|Activated|Active (unused)|NOT_USED",
+		"State":                               "Texas|New York|NSW|CA",
+		"Not used with|Available for redemption at|redemptions_available_in|redemption_channel|redeem_code|redemption_to": "Sale items|no|2027-01-01",
+	})
+}
+
+func TestStageReadsRedeemedCoupons(t *testing.T) {
+	checkCouponCells(t, stateRedeemed, map[string]string{
+		"uses|usage|times_used|customer_usage_count|customer_uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
+		"redeemed_at|redemption_date|used": "2027-01-05T10:00:00.123+01:00|2027-01-05 10:00:00 +0000 UTC|1/5/27 3:04 PM|05.01.2027 10:00|5. Januar 2027|" +
+			"05-JAN-27|Jan 5, 2027 at 3:04 pm|Tue, 05 Jan 2027 10:00:00 GMT|Tue Jan  5 10:00:00 UTC 2027|2027年1月5日|1799143200|46392.5",
+		"unused_balance": "$0.00|$ -",
+		"used|redeemed":  "Sim|Wahr|✔\ufe0f|Redeemed",
+		"redeemed_by|redemption_id|redemption_user|used_in_order":                 "Nie|r-17",
+		"unused|unused_codes|available_for_redemption|remaining_redemption_count": "no|0|Falsch|nie",
+	})
+}
+
+func TestStageReadsItemsThatAreOnSale(t *testing.T) {
+	for name, cells := range map[string]string{
+		"State":  "Texas|NSW|Bavaria",
+		"status": "instock|IN_STOCK|publish|Pre-order|Active (low stock)",
+		"active": "✔\ufe0f|Sim|Si|Wahr|Да|1.00|available",
+	} {
+		for cell := range strings.SplitSeq(cells, "|") {
+			checkFiles(t, []fileCase{{Items, fmt.Sprintf("item_id,stock,%s\nrug,5,%s\n", name, cell), ""}})
+		}
+	}
+	checkFiles(t, []fileCase{
+		{Items, "item_id,stock,state\nrug,5,Discontinued\n", inactiveRemedy},
+		{Items, "item_id,stock,status\nrug,5,active: 0\n", "which does not show"},
+	})
+}
