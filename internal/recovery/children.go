@@ -43,7 +43,7 @@ func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
 
 // divideRange distributes keys, the range of a log that may have lost split entries, so that every key has
 // one shard. Each known child keeps its part. The survivor's store may be the last copy of those rows, so
-// lost holds the children that have no store, in descending order. The parent retains all that precedes them.
+// lost holds the children that no nearer store covers, in descending order. The parent retains all that precedes them.
 func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost []keyspace.Descriptor, err error) {
 	if g.known.ID == keyspace.MetaShardID {
 		// A silent server may have a later directory, which would then contradict this one.
@@ -59,8 +59,15 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
 		return keys, nil, g.newSilenceError(addresses)
 	}
-	for _, child := range g.survey.listChildren(keys) {
+	children := g.survey.listChildren(keys)
+	for i, child := range children {
 		if child.Range.End, keys.End = keys.End, child.Range.Start; child.Range.End == keys.End || g.survey.mayHaveStore(child.ID) {
+			continue
+		}
+		// That shard's own plan creates child again, from newer rows.
+		if slices.ContainsFunc(children[i+1:], func(nearer keyspace.Descriptor) bool {
+			return isSplitFrom(child.Range, g.findSurvivingRange(nearer.ID))
+		}) {
 			continue
 		}
 		childGroup := newGroup(child.ID, g.survey, g.authority, false)
@@ -71,6 +78,17 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 		lost = append(lost, child)
 	}
 	return keys, lost, nil
+}
+
+// findSurvivingRange returns the committed range of the store from which shard would continue after a loss, or zero if it has none.
+func (g *group) findSurvivingRange(shard keyspace.ShardID) keyspace.Range {
+	other := newGroup(shard, g.survey, g.authority, false)
+	survivor, _, isFound := other.chooseSurvivor(slices.Concat(other.members, other.listFallbackReplicas(), other.listRetainedLogs()))
+	if !isFound {
+		// The authority of that shard's plan may name fewer servers (Run.Overruled).
+		survivor, _, _ = other.chooseSurvivor(other.overruled)
+	}
+	return survivor.Report.CommittedRange
 }
 
 // restoreChildren makes the survivor split each lost child off again, with the forced members.
