@@ -29,6 +29,9 @@ type Membership struct {
 
 func (s *Server) getMembership() Membership { return *s.membership.Load() }
 
+// HasJoined reports whether the server belongs to a cluster.
+func (s *Server) HasJoined() bool { return s.getMembership().ClusterID != 0 }
+
 // enqueueIdentityUpdate runs update after the earlier ones have called their finish, so that
 // no two calls of SaveIdentity overlap. It runs on the client's loop.
 func (s *Server) enqueueIdentityUpdate(update func(finish func())) {

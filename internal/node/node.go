@@ -170,7 +170,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
-		Log: memory.Log, WatchPeers: n.monitor.Watch, GetClusterVersion: n.metaClient.GetClusterVersion,
+		Log: memory.Log, WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined, GetClusterVersion: n.metaClient.GetClusterVersion,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {

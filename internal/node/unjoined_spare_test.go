@@ -1,16 +1,18 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
-// This test passes while the limit exists. Placement takes the unregistered voter for a lost one, and cannot remove it.
-func TestKnownBugSpareThatCannotJoinKeepsShardsAtTwoVoters(t *testing.T) {
+// The directory lacks the spare, which a recovery has made one of two voters.
+func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(3)
 		c.servers[2].Kill()
@@ -25,15 +27,41 @@ func TestKnownBugSpareThatCannotJoinKeepsShardsAtTwoVoters(t *testing.T) {
 		c.requireDeclaration("server-1", "server-2")
 		c.requireRows()
 
+		// The spare reports no leadership, so placement can repair a shard only after a handover.
+		c.RunFor(2 * time.Second)
+		for _, status := range c.servers[0].node.Host().GetReplicas() {
+			if status.Descriptor.ID == keyspace.MetaShardID {
+				continue
+			}
+			member := status.Descriptor.Replicas[1]
+			require.EqualValues(t, "server-3", member.Address)
+			change := replica.Change{Kind: replica.TransferLeadership, ShardID: status.Descriptor.ID, Epoch: status.Descriptor.Epoch, NodeID: member.NodeID}
+			c.servers[0].node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
+		}
+		require.True(t, c.RunUntil(func() bool {
+			return slices.ContainsFunc(spare.node.Host().GetReplicas(), func(status replica.Status) bool { return status.IsLeader })
+		}, waitTimeout))
+
 		c.seeds = c.seeds[:1]
 		c.addServers(1)
 		c.RunFor(2 * c.config.DeadNodeDelay)
 		require.ErrorContains(t, spare.node.CheckReady(), "no answer from [never-registered]")
-		require.Len(t, c.getStatus().Meta.ListVoters(), 2, "the limit is gone; update the README")
+		requireVoters := func(expected ...keyspace.Address) {
+			replicas := c.servers[0].node.Host().GetReplicas()
+			require.Greater(t, len(replicas), 1)
+			for _, status := range replicas {
+				require.ElementsMatch(t, expected, keyspace.ListAddresses(status.Descriptor.ListVoters()), "shard %d", status.Descriptor.ID)
+			}
+		}
+		requireVoters("server-0", "server-3", "server-4")
+
+		c.addServers(1)
+		c.RunFor(2 * c.config.DeadNodeDelay)
+		requireVoters("server-0", "server-4", "server-5")
 
 		spare.Kill()
 		c.start(spare)
-		require.True(t, c.RunUntil(func() bool { return len(c.servers[0].node.Host().GetReplicas()[0].Descriptor.ListVoters()) == 3 }, waitTimeout))
+		require.True(t, c.RunUntil(func() bool { return spare.node.CheckReady() == nil }, waitTimeout))
 		c.requireRows()
 	})
 }

@@ -33,6 +33,8 @@ type Config struct {
 	OpenMachine MachineFactory
 	// WatchPeers, if not nil, is told the servers whose health matters now; see Host.SetHealthView.
 	WatchPeers func([]keyspace.Address)
+	// HasJoined, if not nil, reports whether the node belongs to a cluster. Until then it hands over its leaderships.
+	HasJoined func() bool
 	// GetClusterVersion returns a version that every server supports. Default keyspace.LatestClusterVersion.
 	GetClusterVersion func() keyspace.ClusterVersion
 

@@ -40,7 +40,7 @@ func (h *Host) GetLogDelay() time.Duration {
 // It must precede checkApplyBacklog.
 func (h *Host) superviseHealth() {
 	hasFaults := h.healthView.Load().HasFaults()
-	if hasFaults {
+	if hasFaults || h.isUnjoined() {
 		h.notifyReplicas((*replica).checkLeaderHealth)
 	}
 	var addresses []keyspace.Address
@@ -62,6 +62,9 @@ func (h *Host) isDegraded() bool {
 	return h.healthView.Load().IsDegraded(h.config.Network.LocalAddress())
 }
 
+// isUnjoined is true of a recovery's spare that cannot join. It reports no leadership, so placement would skip the shards that it leads.
+func (h *Host) isUnjoined() bool { return h.config.HasJoined != nil && !h.config.HasJoined() }
+
 func (r *replica) isPoorLeader(address keyspace.Address) bool {
 	view := r.host.healthView.Load()
 	return view.HasFaults() && view.IsPoorLeader(address, r.appliedMembership.Replicas)
@@ -70,7 +73,7 @@ func (r *replica) isPoorLeader(address keyspace.Address) bool {
 // shouldHandOver is false in a term's first second. Two servers' views may differ for
 // a while, and each would return the leadership at once.
 func (r *replica) shouldHandOver() bool {
-	return r.isPoorLeader(r.config.Network.LocalAddress()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
+	return (r.isPoorLeader(r.config.Network.LocalAddress()) || r.host.isUnjoined()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
 }
 
 // defersCandidate lets the healthy voters campaign first. An evicted leader that has not heard

@@ -2,6 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -11,6 +14,8 @@ import (
 )
 
 const replicationFactor = 3
+
+var unknownSeedsPattern = regexp.MustCompile(`no answer from \[([^]]*)\], which are not known as its nodes`)
 
 // commitIndexes holds a commit index for each shard.
 type commitIndexes map[keyspace.ShardID]uint64
@@ -106,11 +111,22 @@ func (c *cluster) waitForConvergence() {
 	c.waitUntil("readiness", func() error {
 		for _, each := range c.servers {
 			if err := each.node.CheckReady(); err != nil {
+				c.correctSeeds(each, err)
 				return fmt.Errorf("%s: %w", each.Address(), err)
 			}
 		}
 		return nil
 	})
+}
+
+// correctSeeds restarts s with the present servers as its --join, if readinessErr asks the operator to remove a server that is gone.
+// It follows the check of replication, which must not depend on it.
+func (c *cluster) correctSeeds(s *server, readinessErr error) {
+	match := unknownSeedsPattern.FindStringSubmatch(readinessErr.Error())
+	if match != nil && slices.ContainsFunc(c.removedServers, func(gone *server) bool { return slices.Contains(strings.Fields(match[1]), string(gone.Address())) }) {
+		s.Kill()
+		c.startServer(s)
+	}
 }
 
 func (c *cluster) waitForNoLocks() {

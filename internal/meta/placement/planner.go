@@ -46,7 +46,9 @@ type nodeState struct {
 type shardState struct {
 	Shard
 	voters, learners, lost []member
-	expectedVoterCount     int
+	// unregistered are voters that the directory lacks, such as a recovery's spare that has not joined, and that keep up or cannot be removed.
+	unregistered       []member
+	expectedVoterCount int
 	// voterNodes are the nodes of voters.
 	voterNodes []*Node
 }
@@ -145,7 +147,10 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 	isMoving := shard.IsChanging
 	for _, r := range shard.Replicas {
 		m := member{Replica: r, node: nodesByAddress[r.Address], isLagging: slices.Contains(shard.Lagging, r.ID)}
+		isUnregistered := (m.node == nil || m.node.ID != r.NodeID && m.node.Health < Live) && !slices.Contains(shard.Lost, r.ID)
 		switch {
+		case isUnregistered && !r.IsLearner && (!m.isLagging || len(shard.ListVoters()) < ReplicationFactor):
+			state.unregistered = append(state.unregistered, m)
 		case m.node == nil || m.node.ID != r.NodeID || slices.Contains(shard.Lost, r.ID):
 			state.lost = append(state.lost, m)
 		case r.IsLearner:

@@ -22,6 +22,10 @@ func (p *planner) planRepair(shard *shardState) {
 	isUnderReplicated := len(retained) < shard.expectedVoterCount
 	if isUnderReplicated {
 		spare = p.chooseSpare(shard, retained)
+	} else if len(shard.unregistered) > 0 {
+		// An earlier removal would cost a working copy, and the leader refuses one that leaves a single voter.
+		p.addStep(shard, replica.Remove, shard.unregistered[0].NodeID, shard.unregistered[0].Address)
+		return
 	}
 	if p.planLearners(shard, spare != nil || !isUnderReplicated) {
 		return
