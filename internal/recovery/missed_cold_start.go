@@ -47,20 +47,22 @@ type missedColdStart struct {
 	lagging []keyspace.Replica
 	// sources have it on their disks, and listeners have only heard of it.
 	sources, listeners []keyspace.Address
-	// followsAcceptedLoss reports that an accepted loss has left the lagging replicas before any cold start did.
-	followsAcceptedLoss bool
+	// silent holds the voters that must answer or be named, because the cold start is missed only if they lack it too.
+	silent []keyspace.Address
+	// followsRecovery reports that a forced membership may have left the lagging replicas before any cold start did.
+	followsRecovery bool
 }
 
-// acceptsLossAfter reports whether an accepted loss is the first of h, after term, to skip as many terms as a cold start.
-func (h History) acceptsLossAfter(term uint64) bool {
+// findSkipAfter returns the first number of terms, of at least minSkip, that h skips after term, or zero.
+func (h History) findSkipAfter(term, minSkip uint64) uint64 {
 	previous := h.Start.Term
 	for _, end := range h.TermEnds {
-		if end.Term > term && end.Term-previous >= ColdStartTermSkip {
-			return end.Term-previous >= UnseenTermCount
+		if end.Term > term && end.Term-previous >= minSkip {
+			return end.Term - previous
 		}
 		previous = end.Term
 	}
-	return false
+	return 0
 }
 
 // findMissedColdStart ignores the servers that authority names.
@@ -95,16 +97,48 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 			}
 		}
 	}
-	missed.followsAcceptedLoss = slices.ContainsFunc(holders, func(holder Member) bool { return holder.Report.History.acceptsLossAfter(newestEntry.Term) })
-	// One old copy from a time with two voters must not keep a command from recovering the group (R5).
-	if len(missed.sources) > 0 && len(missed.lagging) < 2 {
-		return missed, false
+	isLagging := func(voter keyspace.Replica) bool {
+		return slices.ContainsFunc(missed.lagging, func(replica keyspace.Replica) bool { return replica.ID == voter.ID && replica.NodeID == voter.NodeID })
 	}
-	// If each quorum of these descriptors has a lagging voter, the group has neither left them nor committed in term.
-	mayHaveTerm := func(voter keyspace.Replica) bool {
-		return !slices.ContainsFunc(missed.lagging, func(replica keyspace.Replica) bool { return replica.ID == voter.ID && replica.NodeID == voter.NodeID })
+	mayLag := func(voter keyspace.Replica) bool {
+		return isLagging(voter) || slices.Contains(missed.silent, voter.Address)
 	}
-	return missed, len(newest) > 0 && !slices.ContainsFunc(newest, func(descriptor keyspace.Descriptor) bool { return descriptor.HasQuorum(mayHaveTerm) })
+	isMissed := func() bool {
+		// If each quorum of these descriptors has a lagging voter, the group has committed nothing in term, unless a recovery has left them.
+		hasOtherQuorum := func(d keyspace.Descriptor) bool {
+			return d.HasQuorum(func(voter keyspace.Replica) bool { return !mayLag(voter) })
+		}
+		// One old copy from a time with two voters must not keep a command from recovering the group (R5).
+		return len(newest) > 0 && !slices.ContainsFunc(newest, hasOtherQuorum) && (len(missed.sources) == 0 || len(missed.lagging)+len(missed.silent) > 1)
+	}
+	if !isMissed() && len(missed.sources) == 1 {
+		missed.silent = s.listSilentVoters(shard, newest, authority)
+	}
+	// A declaration needs no accepted loss to leave half of the voters, and its entry then skips no term.
+	mayBeDeclared := slices.ContainsFunc(newest, func(d keyspace.Descriptor) bool { return !d.HasQuorum(isLagging) })
+	missed.followsRecovery = slices.ContainsFunc(holders, func(holder Member) bool {
+		history := holder.Report.History
+		firstSkip := history.findSkipAfter(newestEntry.Term, 1)
+		return history.findSkipAfter(newestEntry.Term, ColdStartTermSkip) >= UnseenTermCount || mayBeDeclared && firstSkip > 0 && firstSkip < ColdStartTermSkip
+	})
+	return missed, isMissed()
+}
+
+// listSilentVoters returns the voters of descriptors that have not reported their log of shard, and that authority does not name.
+func (s *Survey) listSilentVoters(shard keyspace.ShardID, descriptors []keyspace.Descriptor, authority Authority) (addresses []keyspace.Address) {
+	for _, descriptor := range descriptors {
+		for _, voter := range descriptor.ListVoters() {
+			isSilent := true
+			if server := s.findServer(voter.Address); server != nil {
+				report := server.findReplica(shard)
+				isSilent = report != nil && report.Condition == ConditionUnavailable
+			}
+			if isSilent && !slices.Contains(authority.Named, voter.NodeID) && !slices.Contains(slices.Concat(addresses, authority.NamedSeeds), voter.Address) {
+				addresses = append(addresses, voter.Address)
+			}
+		}
+	}
+	return addresses
 }
 
 // checkColdStarts keeps every recovery, an operator's too, from overruling the intact voters with a copy that has run.
@@ -113,33 +147,52 @@ func (g *group) checkColdStarts() error {
 	// An accepted loss compares the logs of the members only.
 	isPassedOver := func(replica keyspace.Replica) bool { return g.known.HasRemoved(replica.ID) }
 	switch {
-	case isFound && len(missed.sources) > 0 && missed.followsAcceptedLoss && !g.isMajorityMissing():
-		// The declared servers have returned on their former disks.
-		return nil
 	case isFound && len(missed.sources) > 0:
-		return fmt.Errorf("%w: %v have commits since a restart of all voters, and the earlier voters at %v have none of them",
-			ErrNoWitness, missed.sources, keyspace.ListAddresses(missed.lagging))
+		return g.checkSources(g.shard, missed)
 	case isFound && (!g.authority.AcceptsLoss || slices.ContainsFunc(missed.lagging, isPassedOver)):
 		return fmt.Errorf("%w: %v have heard of commits since a restart of all voters, and the intact replicas at %v have none of them",
 			ErrSourceGone, missed.listeners, keyspace.ListAddresses(missed.lagging))
-	case g.isMajorityMissing():
-		return g.checkColdStartsOfOtherShards()
 	default:
-		return nil
+		return g.checkOtherShards()
 	}
 }
 
-// checkColdStartsOfOtherShards finds a shard that only a copy has split off, whose other voters look lost.
-func (g *group) checkColdStartsOfOtherShards() error {
-	for _, m := range g.members {
+// checkSources returns why g must not continue from the sources of a cold start that shard has missed, or nil.
+func (g *group) checkSources(shard keyspace.ShardID, missed missedColdStart) error {
+	switch {
+	case missed.followsRecovery && !g.isMajorityMissing():
+		// The declared servers have returned on their former disks.
+		return nil
+	case len(missed.silent) > 0:
+		return g.newSilenceError(missed.silent)
+	default:
+		return fmt.Errorf("%w: in shard %d, %v have commits since a restart of all voters, and the earlier voters at %v have none of them",
+			ErrNoWitness, shard, missed.sources, keyspace.ListAddresses(missed.lagging))
+	}
+}
+
+// checkOtherShards finds a shard that only a copy has split off. Its other voters look lost, and no log contradicts it.
+func (g *group) checkOtherShards() error {
+	holders := slices.DeleteFunc(slices.Clone(g.members), func(m Member) bool { return m.getLastEntry().Index == 0 })
+	if len(g.missing) == 0 || len(holders) > 1 && !g.isMajorityMissing() {
+		return nil
+	}
+	for _, m := range holders {
+		if m.Report.HasRejoined || m.Report.WasCurrent {
+			continue
+		}
+		if len(holders) == 1 && m.Report.Dispute != nil {
+			return &disputeError{*m.Report.Dispute, m.Address}
+		}
 		for _, report := range g.survey.findServer(m.Address).Replicas {
 			shard := report.Membership.ID
 			if report.HasRejoined || g.survey.HasLeader(shard) {
 				continue
 			}
 			if missed, isFound := g.survey.findMissedColdStart(shard, g.authority); isFound && slices.Contains(missed.sources, m.Address) {
-				return fmt.Errorf("%w: in shard %d, %s has commits since a restart of all voters, and the earlier voters at %v have none of them",
-					ErrNoWitness, shard, m.Address, keyspace.ListAddresses(missed.lagging))
+				if err := g.checkSources(shard, missed); err != nil {
+					return err
+				}
 			}
 		}
 	}

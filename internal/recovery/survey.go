@@ -214,7 +214,8 @@ func (s *Survey) isSilentSeed(address keyspace.Address) bool {
 // isKnownAddress reports whether address has answered, or is in a reported membership, even an obsolete one.
 func (s *Survey) isKnownAddress(address keyspace.Address) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
-		return server.Address == address || slices.Contains(keyspace.ListAddresses(server.listMembers()), address)
+		return server.Address == address || slices.Contains(keyspace.ListAddresses(server.listMembers()), address) ||
+			slices.ContainsFunc(server.Replicas, func(report ReplicaReport) bool { return slices.Contains(report.FormerMembers, address) })
 	})
 }
 

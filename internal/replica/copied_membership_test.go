@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
 
@@ -194,7 +196,9 @@ func TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits(t *testing.T) {
 	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrNoWitness)
 
 	removed.Kill()
-	c.declareLost(dead)
+	progress, _ = c.tryDeclareLost(false, dead)
+	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSilentServers)
+	c.declareLost(dead, removed)
 	c.writeMany(positionCount)
 }
 
@@ -215,4 +219,83 @@ func TestDeclaredServersThatReturnBlockNoRecovery(t *testing.T) {
 		n.start()
 	}
 	c.writeMany(positionCount)
+}
+
+// Node 1 is declared lost as one of two voters, and node 2 as a learner. No loss is accepted, so the forced term skips nothing.
+func TestDeclaredVoterOfTwoThatReturnsBlocksNoRecovery(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	c.changeMember(Demote, c.nodes[2])
+	c.RunFor(time.Second)
+	c.nodes[1].Kill()
+	c.nodes[2].Kill()
+	c.declareLost(c.nodes[1:3]...)
+	c.addVoter(c.nodes[4])
+	c.RunFor(time.Second)
+	c.restartTogether(c.nodes[0], c.nodes[3], c.nodes[4])
+
+	c.nodes[0].Kill()
+	c.nodes[3].Kill()
+	c.nodes[4].eraseDisk()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.writeMany(positionCount)
+}
+
+// The copy has moved node 2's replica, so only node 1's own log lists that voter.
+func TestDeclarationBesideACopyAwaitsALateVoter(t *testing.T) {
+	c, _ := startBesideCopy(t, 2, func(c *cluster) { c.moveReplica(c.nodes[2], c.nodes[3]) })
+	progress, _ := c.tryDeclareLost(false, c.nodes[3:]...)
+	require.Len(t, progress.Results, 1)
+	silence, isSilence := errors.AsType[*recovery.SilenceError](progress.Results[0].Err)
+	require.True(t, isSilence, "%v", progress.Results[0].Err)
+	require.Equal(t, []keyspace.Address{c.nodes[2].Address()}, silence.Addresses)
+	c.requireNoNewValue(5 * time.Second)
+}
+
+// The disks are those of the test above, but node 1 is an old copy, and node 2 has left the cluster and its directory.
+func TestFormerVoterOfAnOldCopyCanBeDeclared(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	current, restored, former, dead := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	c.RunFor(time.Second)
+	old := restored.copyDisk()
+	c.moveReplica(former, dead)
+	c.RunFor(time.Second)
+	former.Kill()
+	c.nodes = []*testNode{current, restored, dead}
+	c.restartTogether(c.nodes...)
+
+	dead.Kill()
+	current.Kill()
+	restored.restartOn(old)
+	current.start()
+	c.RunFor(5 * time.Second)
+	c.declareLost(dead, former)
+	c.writeMany(positionCount)
+}
+
+// Only node 0 has the copy's child, whose other voter looks lost.
+func TestNoRecoveryContinuesAChildOfACopy(t *testing.T) {
+	for name, changeParent := range map[string]func(*cluster){
+		"disputed":   func(*cluster) {},
+		"undisputed": func(c *cluster) { c.addVoter(c.nodes[4]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startBesideCopy(t, 5, func(c *cluster) {
+				c.splitShard(idlePosition, idleShard)
+				c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
+				c.changeMemberAt(idlePosition, Promote, c.nodes[3])
+				c.changeMemberAt(idlePosition, Remove, c.nodes[1])
+				c.changeMemberAt(idlePosition, Remove, c.nodes[2])
+				changeParent(c)
+			})
+			c.nodes[3].Kill()
+			_, err := c.tryDeclareLost(false, c.nodes[3])
+			require.ErrorIs(t, err, recovery.ErrIncomplete)
+			c.requireNoNewValue(5 * time.Second)
+			for _, n := range c.nodes[1:] {
+				require.Zero(t, n.getStatus(idleShard).ReplicaID, "%s has a replica of the copy's child", n.Address())
+			}
+		})
+	}
 }
