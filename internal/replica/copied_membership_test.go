@@ -299,3 +299,33 @@ func TestNoRecoveryContinuesAChildOfACopy(t *testing.T) {
 		})
 	}
 }
+
+// This test passes while the limit exists. The disks are those of a cluster that has accepted the loss of nodes 1 and 2, and then lost node 3's replica.
+func TestKnownBugCopyThatBeganWithAnAcceptedLossOverrulesTheCluster(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.RunFor(time.Second)
+	own, expected := c.copyDisks(), c.history
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.nodes[0].start()
+	c.nodes[3].start()
+	_, err := c.tryDeclareLost(true, c.nodes[1:3]...)
+	require.NoError(t, err)
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+
+	c.nodes[0].Kill()
+	c.nodes[0].isStray = true
+	for i, n := range c.nodes[1:] {
+		n.restoreDisk(own[i+1])
+	}
+	c.history = expected
+	for _, n := range c.nodes[:3] {
+		n.start()
+	}
+	c.RunFor(5 * time.Second)
+	c.declareLost(c.nodes[3])
+	c.RunFor(5 * time.Second)
+	require.NotEqual(t, expected, c.history, "the limit is gone; update README.md and docs/histories.md")
+}
