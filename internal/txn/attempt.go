@@ -13,8 +13,8 @@ import (
 // allocation of its own.
 const inlineKeyCount = 5
 
-// priorityPerKey is one second, which is about as long as waiters accumulate.
-const priorityPerKey = 1000 << keyspace.LogicalBits
+// maxPriorityOffset is two seconds, less than the wait for a key. After that a cart of any size is older than every new order.
+const maxPriorityOffset = 2000 << keyspace.LogicalBits
 
 // noKey is an absent mutation index.
 const noKey = -1
@@ -56,7 +56,7 @@ func (t *transaction) computePriority(startTS keyspace.Timestamp) keyspace.Times
 			keyCount++
 		}
 	}
-	return startTS + (max(keyCount, 1)-1)*priorityPerKey
+	return startTS + maxPriorityOffset - maxPriorityOffset/max(keyCount, 1)
 }
 
 // finish reports the first result. Later ones come from attempts that settle their locks.

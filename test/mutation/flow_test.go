@@ -55,7 +55,7 @@ var flowRules = []struct {
 	{"restocks pass a stale lock", "internal/shard/TestIncrementWaitsOnePeriodBehindAStaleLock", edit{"shard/settlement.go", "l.limitDeferral(queue)", ""}},
 	{"a key's window outlasts a deferral", restocksTrace, edit{"router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
 	{"a resent prewrite is rolled back", "internal/txn/TestResentPrewriteThatCrossesItsRejectionLeavesNoLock", edit{"txn/attempt.go", "reply.WasResent &&", "false &&"}},
-	{"small carts go first", slowCartsTrace, edit{"txn/attempt.go", "priorityPerKey = 1000", "priorityPerKey = 0"}},
+	{"small carts go first", slowCartsTrace, edit{"txn/attempt.go", "maxPriorityOffset = 2000", "maxPriorityOffset = 0"}},
 	{"rows share their periods", slowCartsTrace, edit{"shard/deferral.go", "startTS-startTS%period", "startTS-min(startTS, period)"}},
 	{"a slow sale gets two periods", restocksTrace, edit{"shard/deferral.go", "return 2 * deferralPeriod", "return deferralPeriod"}},
 	{"a key keeps a recent waiter", orphansTrace, edit{"flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},

@@ -163,3 +163,21 @@ func TestPauseDoesNotQueueBehindTheOrdersOfItsItem(t *testing.T) {
 		callService(o, (*order.Service).SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"last unit"}, Paused: true})
 	})
 }
+
+func TestLargeCartGetsTheLastUnitsThatFailingOrdersKeepLocking(t *testing.T) {
+	const lineCount, failingCount, duration = 15, 10_000, 14 * time.Second
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 7 * time.Millisecond})
+		o.createScarceItems(lineCount, 1)
+		failing := o.addStream(failingCount)
+		for index := range failingCount {
+			sentAt := duration * time.Duration(index) / failingCount
+			request := &jorvikv1.PlaceOrderRequest{OrderId: formatID("failing", index), ShopperId: "absent", Amount: 1, Lines: newScarceShape(lineCount, 1)(o)}
+			o.After(sentAt, func() { failing.sendOrder(request, sentAt) })
+		}
+		o.RunFor(time.Second)
+		cart := o.startStream(newScarceShape(lineCount, lineCount), 1, 0)
+		cart.requireUnaffected(0, 3*time.Second)
+		require.Equal(t, 1, cart.committedCount)
+	})
+}
