@@ -36,7 +36,7 @@ took over 5 s. In that trace the latest hold expired after 2.05 s.
 - Each row timed its own deferral, and a cart's increments need all their rows. So they reached every row at the times of all the others, and one was nearly
   always locked. Now all rows share periods of timestamps (`shard/deferral.go`).
 - The oldest waiters were the largest carts. Each took a last unit for four round trips and yielded it at another item: 25 units took 1.2 s to sell.
-  Each further item now lowers a cart's priority by 1 s.
+  Each further item now lowers a cart's priority, in the table below by 1 s, and since [within a bound](bug-large-cart-starves-behind-failing-orders.md).
 
 Neither suffices alone, which is why common times had failed before. Refusals of 15,000 simulated carts:
 
