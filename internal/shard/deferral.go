@@ -17,6 +17,7 @@ const deferralPeriod = 1300 * time.Millisecond
 
 // getDeferralPeriod joins two periods if the row could not sell out in one. An increment and the sale of its
 // unit take about one lock timeout, and an orphaned lock adds another. Three would exceed the wait for a key.
+// Carts join none: their rows seldom sell out early, so most of their holds would expire late.
 func (l *leader) getDeferralPeriod() time.Duration {
 	saleTime := l.timeout.get(l.now)
 	if l.now < l.orphanForgottenAt {
@@ -25,7 +26,7 @@ func (l *leader) getDeferralPeriod() time.Duration {
 	if saleTime > deferralPeriod {
 		l.joinsPeriodsUntil = l.now + 2*deferralPeriod // The lock timeout may fall before the sale has ended.
 	}
-	if l.now < l.joinsPeriodsUntil {
+	if l.now < l.joinsPeriodsUntil && l.now >= l.hasCartsUntil {
 		return 2 * deferralPeriod
 	}
 	return deferralPeriod

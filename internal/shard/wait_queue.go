@@ -23,6 +23,8 @@ type waitQueues struct {
 	// settledQueues have had a lock settle since their waiters were evaluated.
 	settledQueues     []*waitQueue
 	joinsPeriodsUntil time.Duration
+	// hasCartsUntil is two periods after a cart last began to wait.
+	hasCartsUntil time.Duration
 }
 
 type waitQueue struct {
@@ -39,6 +41,9 @@ type waitQueue struct {
 }
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
+	if r.Priority > r.StartTS { // Only a cart has an offset.
+		l.hasCartsUntil = l.now + 2*deferralPeriod
+	}
 	queue := l.queueByRow[row]
 	if queue == nil {
 		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}

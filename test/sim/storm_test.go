@@ -106,6 +106,23 @@ func TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod(t *testing.T)
 	})
 }
 
+// This test passes while the bug exists: an expiry's deferral and its own round trips exceed the promised 2 s.
+func TestKnownBugHoldsOfSoldOutItemsExpireLateOnASlowNetwork(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		_, longestDelay := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 40 * time.Millisecond})
+		require.Greater(t, longestDelay, 2*time.Second, "the bug is gone; update README.md")
+	})
+}
+
+// This test passes while the bug exists: carts sell returned units more slowly than the periods end.
+func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
+	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{20, 10, 3000, 300, 30 * time.Millisecond})
+		require.Positive(t, refusedCount, "the bug is gone; update README.md")
+		require.Greater(t, longestDelay, 2*time.Second, "holds expire in time; update README.md")
+	})
+}
+
 func TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork(t *testing.T) {
 	const restockCount, restockInterval = 2500, 2 * time.Millisecond
 	for seed := uint64(1); seed <= 4; seed++ {
