@@ -52,5 +52,8 @@ A window of 2,000 waiters made it worse (8,733 at 20 ms). `TestCartsAreAnsweredW
 **Cost.** A retried decrement on a contended counter examines up to 1,024 locks. An increment waits up to 1.3 s. Large carts lose last units to later small ones,
 and their priority takes 9 more bytes in each lock. On a saturated machine the holds of carts expire later, probably because periods are joined. In two simultaneous pairs of runs
 at three times its cores, up to 1% were over 2 s late before (at most 2.6 s), and 17% to 19% after (at most 4.1 s). 13% to 72% more orders took over 5 s.
+So a shard now joins no periods while carts wait. In two pairs at six to eight times its cores, that took the latest expiry from 5.4 and 4.5 s to 4.4 and 2.8 s.
+Simulated carts at delays of 30 ms pay for it: 4,986 are refused, and holds still expire 2.7 s late (`TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly`).
+A period of 1 s expired holds up to 0.3 s sooner, but refused 405 and 750 carts at 20 ms.
 
 **Tests.** `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered` in `test/sim`, `internal/shard/wait_queue_test.go`, and `TestYieldsDoNotLengthenTheLockTimeout`.
