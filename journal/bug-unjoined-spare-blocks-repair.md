@@ -18,3 +18,6 @@ The server itself still waits, as it must. The simulated operator follows its me
 **Cost.** If all voters of a shard are on servers that have not joined, its leader changes once a second.
 
 **Test.** `TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced` in `internal/node`, which fails without either part. `TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork` in `internal/meta/placement`.
+
+**The first fix was incomplete.** An independent check saw 6 to 10 of 14 groups drop the running spare within 45 s, because one report of lag made it count as lost.
+Lag now counts only at cluster version 1, since later leaders demote a silent voter themselves. The lagging case of `TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork` is now two cases.

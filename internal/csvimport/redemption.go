@@ -18,7 +18,7 @@ const (
 	redeemedWord   = `(redeemed|used|spent|consumed)`
 	redemptionNoun = `(uses|usages?|redemptions?)`
 	// nameQualifier is a word that does not change what a column is about.
-	nameQualifier = `(is|was|has|been|yet|times|num|number|no|nr|of|total|count|cnt|qty|quantity|current|customer|user|coupons?|codes?|vouchers?|promo|discount|gift|card|flag|status|state|yes|y|n)`
+	nameQualifier = `(is|was|has|been|yet|times|num|number|no|nr|of|total|count|cnt|qty|quantity|current|lifetime|successful|actual|made|customer|user|coupons?|codes?|vouchers?|promo|discount|gift|card|flag|status|state|yes|y|n)`
 	timeQualifier = `(date|time|datetime|timestamp|ts|at|on|utc|last|latest|first|so far|to date|today|this|week|month|year)`
 )
 
@@ -36,6 +36,7 @@ var (
 	usageNamePattern = regexp.MustCompile(`^((` + nameQualifier + `|` + timeQualifier + `) ?)*` + redemptionNoun + `( ?(` + nameQualifier + `|` + timeQualifier + `))*$|` +
 		`^(.* )?(use|redeem|` + redemptionNoun + `) ?(count|date|timestamp|status|state|flag)( ` + nameQualifier + `| ` + timeQualifier + `)*$`)
 	negationPattern      = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
+	negatedWordPattern   = regexp.MustCompile(`\b((not|never)( yet| been)* |un)` + redeemedWord + `\b`)
 	remainderNamePattern = regexp.MustCompile(`^((` + nameQualifier + `|` + redemptionNoun + `|(un)?` + redeemedWord + `|use|not|never|still|remaining|left|available|for|amount|value|balance|points)( |$))+$`)
 	remainderNounPattern = regexp.MustCompile(`\b(use|` + redemptionNoun + `|(un)?` + redeemedWord + `)\b`)
 	amountNamePattern    = regexp.MustCompile(`\b(amount|value|total|balance)\b|^spent$`)
@@ -68,6 +69,9 @@ func selectClassifier(columnName string) cellClassifier {
 			return classifyFlagOrDeadline
 		}
 	case negationPattern.MatchString(words):
+		if redeemedWordPattern.MatchString(negatedWordPattern.ReplaceAllString(words, "")) && !redemptionRulePattern.MatchString(words) {
+			return classifyStateWord
+		}
 		if !remainderNamePattern.MatchString(words) || !remainderNounPattern.MatchString(words) {
 			return nil
 		}

@@ -151,6 +151,14 @@ func classifyRemainder(cell string) redemptionState {
 	return classifyCount(cell, stateUnknown, stateUnredeemed)
 }
 
+// classifyStateWord is for a column that names both states, such as "Used/Unused", under which a flag could mean either.
+func classifyStateWord(cell string) redemptionState {
+	if isAffirmative(cell) || isFalse(cell) || countPattern.MatchString(cell) {
+		return stateUnknown
+	}
+	return classifyUsage(cell)
+}
+
 // classifyGeneralStatus is for a column such as "status" or "email_status". Text that does not mention
 // a redemption is left to checkRestrictionsAreClear.
 func classifyGeneralStatus(cell string) redemptionState {

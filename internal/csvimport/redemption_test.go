@@ -47,6 +47,13 @@ func TestStageRefusesPartlyKnownRedemptionCells(t *testing.T) {
 	})
 }
 
+func TestStageRefusesFlagsUnderANameWithBothStates(t *testing.T) {
+	const names = "Used (1=used; 0=unused)|Redeemed (0 = not redeemed)|Used / Not used|Redeemed/Unredeemed|unused_used|Used or not|Redeemed (blank if not)"
+	checkCouponCells(t, stateUnknown, map[string]string{names: "1|0|yes|no"})
+	checkCouponCells(t, stateRedeemed, map[string]string{names: "Used|redeemed", "not_yet_used|not_been_redeemed": "no"})
+	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|Not used|unredeemed", "Can be used if not on sale": "yes|no"})
+}
+
 func TestStageReadsUnredeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateUnredeemed, map[string]string{
 		"uses|usage|times_used|redemptions":   "0/1|0 of 1|0 / ∞|0 times|0E-02",
@@ -61,7 +68,7 @@ func TestStageReadsUnredeemedCoupons(t *testing.T) {
 
 func TestStageReadsRedeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateRedeemed, map[string]string{
-		"uses|usage|times_used|customer_usage_count|customer_uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
+		"uses|usage|times_used|customer_usage_count|customer_uses|lifetime_uses|successful_redemptions|redemptions_made|Actual uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
 		"redeemed_at|redemption_date|used": "2027-01-05T10:00:00.123+01:00|2027-01-05 10:00:00 +0000 UTC|1/5/27 3:04 PM|05.01.2027 10:00|5. Januar 2027|" +
 			"05-JAN-27|Jan 5, 2027 at 3:04 pm|Tue, 05 Jan 2027 10:00:00 GMT|Tue Jan  5 10:00:00 UTC 2027|2027年1月5日|1799143200|46392.5",
 		"unused_balance": "$0.00|$ -",

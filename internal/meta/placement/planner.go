@@ -47,6 +47,7 @@ type shardState struct {
 	Shard
 	voters, learners, lost []member
 	// unregistered are voters that the directory lacks, such as a recovery's spare that has not joined, and that keep up or cannot be removed.
+	// From version 2 on, a leader demotes one that stays silent.
 	unregistered       []member
 	expectedVoterCount int
 	// voterNodes are the nodes of voters.
@@ -149,7 +150,7 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 		m := member{Replica: r, node: nodesByAddress[r.Address], isLagging: slices.Contains(shard.Lagging, r.ID)}
 		isUnregistered := (m.node == nil || m.node.ID != r.NodeID && m.node.Health < Live) && !slices.Contains(shard.Lost, r.ID)
 		switch {
-		case isUnregistered && !r.IsLearner && (!m.isLagging || len(shard.ListVoters()) < ReplicationFactor):
+		case isUnregistered && !r.IsLearner && (!m.isLagging || !p.NeedsDemotions || len(shard.ListVoters()) < ReplicationFactor):
 			state.unregistered = append(state.unregistered, m)
 		case m.node == nil || m.node.ID != r.NodeID || slices.Contains(shard.Lost, r.ID):
 			state.lost = append(state.lost, m)

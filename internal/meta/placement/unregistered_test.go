@@ -10,16 +10,18 @@ import (
 )
 
 func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
+	markLagging := func(shard *Shard, voter *keyspace.Replica, _ *Node) {
+		voter.Address, shard.Lagging = "unknown", []keyspace.ReplicaID{voter.ID}
+	}
 	for name, test := range map[string]struct {
 		change       func(shard *Shard, voter *keyspace.Replica, node *Node)
 		expectedKind replica.ChangeKind
 	}{
-		"unknown address":     {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, replica.AddLearner},
-		"silent former disk":  {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, replica.AddLearner},
-		"running replacement": {func(*Shard, *keyspace.Replica, *Node) {}, replica.Remove},
-		"lagging": {func(shard *Shard, voter *keyspace.Replica, _ *Node) {
-			voter.Address, shard.Lagging = "unknown", []keyspace.ReplicaID{voter.ID}
-		}, replica.Remove},
+		"unknown address":      {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, replica.AddLearner},
+		"silent former disk":   {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, replica.AddLearner},
+		"running replacement":  {func(*Shard, *keyspace.Replica, *Node) {}, replica.Remove},
+		"lagging at version 1": {markLagging, replica.Remove},
+		"lagging":              {markLagging, replica.AddLearner},
 		"lagging second voter": {func(shard *Shard, voter *keyspace.Replica, _ *Node) {
 			voter.Address, shard.Lagging = "unknown", []keyspace.ReplicaID{voter.ID}
 			shard.Replicas = []keyspace.Replica{shard.Replicas[0], *voter}
@@ -29,7 +31,7 @@ func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
 		}, replica.Remove},
 	} {
 		cluster := newCluster(4, 1)
-		cluster.Shards = cluster.Shards[1:2]
+		cluster.Shards, cluster.NeedsDemotions = cluster.Shards[1:2], name == "lagging at version 1"
 		shard := &cluster.Shards[0]
 		voter := &shard.Replicas[2]
 		node := &cluster.Nodes[voter.NodeID-1]
