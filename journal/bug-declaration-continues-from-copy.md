@@ -37,3 +37,6 @@ Version 3's membership messages have one more byte, and survey reports two more 
 **Tests.** `TestDeclarationBesideACopyOverrulesNoIntactReplica`, `TestDeclarationBesideACopyAwaitsALateVoter`, `TestNoRecoveryContinuesAChildOfACopy` and
 `TestDeclaredVoterOfTwoThatReturnsBlocksNoRecovery` in `internal/replica` each fail without their part of the fix. `TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits` shows the cost,
 and `TestDeclaredServersThatReturnBlockNoRecovery` the third case. The model has `run_copy_and_command` and `ignores_missed_cold_start`.
+
+**A missed election.** A further independent check stopped one intact voter 2 s before the others. The election that it missed passed for a declaration, and the command continued from the copy.
+The exemption now needs that the lagging and the silent voters together are no quorum. `TestMissedElectionIsNotTakenForADeclaration` shows it.

@@ -86,7 +86,12 @@ func TestRestoredHoldsExpireOnlyAfterTheRestore(t *testing.T) {
 	require.NoError(t, err)
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Finish: true})
 	for _, request := range orders {
-		require.Greater(t, f.waitForExpiry(request.OrderId).StateCommitTs, uint64(beforeFinish))
+		// If placing took longer than a hold lasts, the backup has that hold's expiry. The last order's is always later.
+		if sourceTS := source.waitForExpiry(request.OrderId).StateCommitTs; sourceTS <= lastTS {
+			require.Equal(t, sourceTS, f.waitForExpiry(request.OrderId).StateCommitTs)
+		} else {
+			require.Greater(t, f.waitForExpiry(request.OrderId).StateCommitTs, uint64(beforeFinish))
+		}
 	}
 	f.requireCatalog(40, 400)
 }

@@ -70,14 +70,25 @@ func (h History) Excludes(entry EntryID) bool {
 // MayBeCopyOf reports whether the first term of h after its last common entry with other is a cold start.
 // Otherwise h is the cluster's history, or one that a recovery has replaced, or the two have no known common entry.
 func (h History) MayBeCopyOf(other History) bool {
+	skip := h.findSkipAfterFork(other)
+	return skip >= ColdStartTermSkip && skip < UnseenTermCount
+}
+
+// WasGivenUpBy reports whether other has left h by an accepted loss, and h has continued without one or a cold start.
+// h is then not a copy that has run, whatever other is.
+func (h History) WasGivenUpBy(other History) bool {
+	return other.findSkipAfterFork(h) >= UnseenTermCount && h.findSkipAfterFork(other) < ColdStartTermSkip
+}
+
+// findSkipAfterFork returns by how much the first term of h after its last common entry with other exceeds that entry's, or zero.
+func (h History) findSkipAfterFork(other History) uint64 {
 	index, isFound := h.FindCommonIndex(other.Log)
 	commonTerm := h.getEntry(index).Term
 	position := slices.IndexFunc(h.TermEnds, func(end EntryID) bool { return end.Term > commonTerm })
 	if !isFound || position < 0 {
-		return false
+		return 0
 	}
-	skip := h.TermEnds[position].Term - commonTerm
-	return skip >= ColdStartTermSkip && skip < UnseenTermCount
+	return h.TermEnds[position].Term - commonTerm
 }
 
 // HasLostTerm reports whether h passes over a term in which a leader has committed, other than by an accepted loss.
@@ -155,7 +166,13 @@ func (g *group) compareServers(a, b *ServerReport) error {
 	}
 	for _, report := range a.Replicas {
 		other := b.findReplica(report.Membership.ID)
-		if other != nil && report.Condition == ConditionIntact && other.Condition == ConditionIntact && report.History.Compare(other.History) == RelationDiverged {
+		if other == nil || report.Condition != ConditionIntact || other.Condition != ConditionIntact || report.History.Compare(other.History) != RelationDiverged {
+			continue
+		}
+		// Only the server that has accepted the loss can be a copy, and it has no log of this shard.
+		isExplained := report.History.WasGivenUpBy(other.History) && second.Log.GetLast().Index == 0 ||
+			other.History.WasGivenUpBy(report.History) && first.Log.GetLast().Index == 0
+		if !isExplained {
 			return fmt.Errorf("%w: in shard %d, the commits at %s contradict those at %s", ErrDiverged, report.Membership.ID, a.Address, b.Address)
 		}
 	}

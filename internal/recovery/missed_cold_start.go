@@ -115,7 +115,7 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 		missed.silent = s.listSilentVoters(shard, newest, authority)
 	}
 	// A declaration needs no accepted loss to leave half of the voters, and its entry then skips no term.
-	mayBeDeclared := slices.ContainsFunc(newest, func(d keyspace.Descriptor) bool { return !d.HasQuorum(isLagging) })
+	mayBeDeclared := slices.ContainsFunc(newest, func(d keyspace.Descriptor) bool { return !d.HasQuorum(mayLag) })
 	missed.followsRecovery = slices.ContainsFunc(holders, func(holder Member) bool {
 		history := holder.Report.History
 		firstSkip := history.findSkipAfter(newestEntry.Term, 1)

@@ -329,3 +329,60 @@ func TestKnownBugCopyThatBeganWithAnAcceptedLossOverrulesTheCluster(t *testing.T
 	c.RunFor(5 * time.Second)
 	require.NotEqual(t, expected, c.history, "the limit is gone; update README.md and docs/histories.md")
 }
+
+// Node 0 returns with the only log of the first shard, and with commits of idleShard that an accepted loss has given up.
+func TestDiskThatReturnsAfterAnAcceptedLossRecoversItsOtherShards(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	c.writeMany(positionCount)
+	c.splitShard(idlePosition, idleShard)
+	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
+	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
+	c.changeMemberAt(idlePosition, Remove, c.nodes[2])
+	c.RunFor(time.Second)
+	c.nodes[3].Kill()
+	for range 3 {
+		c.write(idlePosition)
+	}
+	c.RunFor(500 * time.Millisecond)
+	for _, n := range c.nodes[:3] {
+		n.Kill()
+	}
+	c.nodes[3].start()
+	_, _ = c.tryDeclareLost(true, c.nodes[:3]...)
+	c.RunFor(5 * time.Second)
+	c.nodes[0].isStray = true
+	c.nodes[0].start()
+	c.RunFor(5 * time.Second)
+
+	progress, err := c.tryDeclareLost(true, c.nodes[1:3]...)
+	for _, result := range progress.Results {
+		require.NoError(t, result.Err, "shard %d", result.Shard)
+	}
+	require.NoError(t, err)
+	c.write(0)
+}
+
+// Node 1 has led, and stops before the others, which elect another leader in an ordinary term.
+func TestMissedElectionIsNotTakenForADeclaration(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	c.writeMany(positionCount)
+	if c.waitForLeader(0).node != c.nodes[1] {
+		c.changeMember(TransferLeadership, c.nodes[1])
+	}
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	c.nodes[1].Kill()
+	c.writeMany(positionCount)
+	c.RunFor(500 * time.Millisecond)
+	own := c.copyDisks()
+	c.nodes[0].restoreDisk(c.runCopy(own, func() { c.moveReplica(c.nodes[2], c.nodes[3]) })[0])
+	c.nodes[0].isStray = true
+	c.nodes[0].start()
+	c.nodes[1].start()
+	c.requireNoNewValue(15 * time.Second)
+
+	progress, _ := c.tryDeclareLost(false, c.nodes[3:]...)
+	require.Len(t, progress.Results, 1)
+	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSilentServers)
+	c.requireNoNewValue(5 * time.Second)
+}

@@ -19,13 +19,26 @@ func (r *replica) describeDispute() *recovery.Dispute {
 	shard, err := r.shard, r.checkWitness()
 	for _, other := range r.host.listReplicas() {
 		if err == nil && other != r {
-			shard, err = other.shard, other.getPublishedState().divergence
+			shard, err = other.shard, other.getPublishedState().dispute
 		}
 	}
 	if err == nil {
 		return nil
 	}
 	return &recovery.Dispute{Shard: shard, Reason: err.Error(), LacksWitness: errors.Is(err, recovery.ErrNoWitness)}
+}
+
+// checkOwnDispute returns why this shard makes the server's other replicas disputed, or nil.
+func (r *replica) checkOwnDispute() error {
+	if slices.ContainsFunc(r.divergences, func(d *divergence) bool { return r.isBlockedBy(d) && !d.isGivenUp }) {
+		return r.checkDivergences()
+	}
+	return r.checkWitness()
+}
+
+// isGivenUp reports that a peer has left this replica's history by an accepted loss, and that no peer has diverged otherwise.
+func (r *replica) isGivenUp() bool {
+	return len(r.divergences) > 0 && !slices.ContainsFunc(r.divergences, func(d *divergence) bool { return !d.isGivenUp })
 }
 
 func (r *replica) hasOtherReplica(matches func(publishedState) bool) bool {
@@ -46,7 +59,7 @@ func (r *replica) withholdLaterTerms(sender keyspace.Replica, response recovery.
 	}
 	isStarting := r.host.tickCount.Load() < r.host.countTicks(r.config.FailureTimeout)
 	return r.hasOtherReplica(func(state publishedState) bool {
-		return state.isOpening || isStarting && len(state.unverifiedPeers) > 0 || slices.Contains(state.unverifiedPeers, sender.Address)
+		return state.isOpening || !state.isGivenUp && (isStarting && len(state.unverifiedPeers) > 0 || slices.Contains(state.unverifiedPeers, sender.Address))
 	})
 }
 

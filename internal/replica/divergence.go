@@ -21,6 +21,8 @@ type divergence struct {
 	isPermanent bool
 	// mayBeCopy reports that the peer's history has left this replica's by a cold start.
 	mayBeCopy bool
+	// isGivenUp reports that the peer's history has left this replica's by an accepted loss, which casts no doubt on this disk.
+	isGivenUp bool
 }
 
 // compareHistory returns how the history that has committed m relates to this replica's.
@@ -97,8 +99,9 @@ func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e eviden
 		r.shareHistory()
 	}
 	d.lastReportTick, d.isBlocking = r.host.tickCount.Load(), m.Epoch >= r.membership.Epoch
+	own := r.getHistory()
+	d.isGivenUp = own.WasGivenUpBy(e.history)
 	if e.isConfirmed && m.HasRemoved(r.id) {
-		own := r.getHistory()
 		d.mayBeCopy = e.history.MayBeCopyOf(own)
 		d.isPermanent = d.isPermanent || !d.mayBeCopy || own.MayBeCopyOf(e.history)
 	}

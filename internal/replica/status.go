@@ -65,6 +65,9 @@ type publishedState struct {
 	hasLeader  bool
 	// divergence is the result of checkDivergences.
 	divergence error
+	// dispute and isGivenUp are the results of checkOwnDispute and isGivenUp.
+	dispute   error
+	isGivenUp bool
 	// hasMissedColdStart reports a replica outside Raft for which getMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
 	// isOpening holds until the first attempt to open the store has ended.
@@ -111,6 +114,7 @@ func (r *replica) publishState() {
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
 		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(), hasMissedColdStart: r.node == nil && r.getMissedColdStartTerm() != 0,
+		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,

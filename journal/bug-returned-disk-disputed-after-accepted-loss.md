@@ -1,0 +1,19 @@
+# After an accepted loss, no command recovered a shard from the disk that the operator had brought back
+
+**Found by** an independent check of recoveries beside copies. 838b2c3 recovers.
+
+**Symptom.** Three of five servers failed, and `--accept-loss` recovered the shards with a survivor. One server then returned with the only logs of four other shards.
+Every command refused them, and advised a new directory for that server.
+
+**Cause.** Its commits in one shard had been given up, which is a divergence. Any divergence made a server a possible copy, whose other shards share nothing.
+
+**Fix.** `History.WasGivenUpBy` recognizes a history that the other has left by an accepted loss, and that has itself continued without one or a cold start. A copy that has run begins with one of those, or with a declaration of half of the voters.
+Such a divergence no longer disputes the server's other shards, and a recovery may pair it with an empty replica on the other server. It still takes nothing from that server, which may be a copy.
+
+**Tried.** Skipping the check in the command alone forced the membership, but the spare never got the log.
+
+**Limits.** The model has one shard's history at a time, and does not cover this rule. In a simulation, a returned child of a split whose last commit was a membership change still withheld its parent's snapshot.
+
+**Cost.** None.
+
+**Test.** `TestDiskThatReturnsAfterAnAcceptedLossRecoversItsOtherShards`.
