@@ -7,8 +7,9 @@
 **Cause.** Any name with a negation counted as a remainder, such as `unused`.
 
 **Fix.** If a name has a word such as `used` outside its negation, only words for the state are known under it, and a flag or count refuses the file.
+A second check added `Uses (0 = unused)`, and negations such as `non_redeemed`, which are now all read as `unused`.
 `lifetime_uses` and three similar names, which the earlier fix had stopped reading, are read again.
 
-**Cost.** Such a file needs its column renamed.
+**Cost.** Such a file needs its column renamed. A name with the word of a rule, such as `Used (1=used, 0=valid)`, is still ignored and reported, as in 838b2c3.
 
 **Test.** `TestStageRefusesFlagsUnderANameWithBothStates`.

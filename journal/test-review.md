@@ -3,6 +3,7 @@
 An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
 for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
 A second review read the changes from 8d28d20 to 637d32b that the first had not covered.
+The tester of each later fix read its changes.
 Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
@@ -44,6 +45,15 @@ Changes that only add assertions or follow a signature are not listed.
 | The model's cases with cold starts allow a reported wait beside an old copy, and search a fifth of the states by default | As strict for every earlier case, where neither applies. The new cases check the same properties, and a new directory must end the wait with every commit. |
 | The model keeps a rewritten forced entry for R4, and no longer excuses a skipped split or a lost child (8d28d20) | As strict for R4, and stricter otherwise. |
 | `TestBackupCommandOfEachReleaseCopiesACurrentCluster` requires an earlier release's `restore` to refuse the file (314e2dc) | Looser, and kept: the changelog has the upgrade step. That command had lost its only successful restore into a current cluster, which `TestRestoreCommandOfEachReleaseFillsACurrentCluster` requires again. |
+| `TestRoundHasOneSyncOrNone` became `TestRoundHasTwoSyncsOrNone`, and two helpers keep an old `END` file (4aec276) | As strict for the second fsync. |
+| The simulated operator counts a pending member (5aec68b), returns an erased old copy last (24a0ed7), and corrects a `--join` after full replication (cba72b3) | As strict, except that the last also excuses a removed server that had registered. |
+| The simulated operator accepts a loss beside a repaired survivor (20f74f3) | Looser, and kept: the product must refuse there. Every commit is still required. The guard trusts the product's report of the corrupt store. |
+| The model compares tokens within one process, and refuses a contradicting membership (95e9a58) | As strict. |
+| The model's replica ignores a removal by a copy (03174cf) | Looser, and only partly the product's rule, whose replica also leaves Raft. The model does not check that wait. |
+| The model's operator named an old copy that still ran | Was looser than the real command. It now stops that server first. |
+| A former known-bug trace of a sold-out item requires no refusals (66d1a5c) | Stricter for refusals. It allows an expiry 3 s late, above the promised 2 s; a known-bug test shows that. |
+| `TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits` also names a stopped voter (2cc7e06) | As strict for safety, and one more wait. |
+| Seven free-text cells of an import are refused instead of marked (400c6ca) | As strict, for a documented change. |
 
 ## New waits
 

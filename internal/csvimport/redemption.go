@@ -15,7 +15,9 @@ type redemptionColumn struct {
 }
 
 const (
-	redeemedWord   = `(redeemed|used|spent|consumed)`
+	redeemedWord = `(redeemed|used|spent|consumed)`
+	// negatedWord replaces each match of negatedWordPattern in a column name.
+	negatedWord    = "unused"
 	redemptionNoun = `(uses|usages?|redemptions?)`
 	// nameQualifier is a word that does not change what a column is about.
 	nameQualifier = `(is|was|has|been|yet|times|num|number|no|nr|of|total|count|cnt|qty|quantity|current|lifetime|successful|actual|made|customer|user|coupons?|codes?|vouchers?|promo|discount|gift|card|flag|status|state|yes|y|n)`
@@ -31,16 +33,16 @@ var (
 	// These have the word of a rule, but under them "yes" can only be about the past.
 	pastPeriodPattern = regexp.MustCompile(`^((is|was|times) )?(redeemed|used) (before|(in|this|during)( this| the)? (period|window))$`)
 	// Under these names any value is a mark, such as a person, even if the name also has the word of a rule.
-	detailNamePattern = regexp.MustCompile(`^(is|times)? ?(redeemed|used) ?by.*$|\b(redeemed|used) by\b|^redemption ((order|user|customer|email)( id| number)?|id)$|` +
+	detailNamePattern = regexp.MustCompile(`^(is|times)? ?(redeemed|used) ?by.*$|\b(redeemed|used) by\b|^redemption ((order|user|customer|email)( id| number| no)?|id)$|` +
 		`^(redeemed|used)( in| on| at| for| with)? (email|order|customer|user|shopper|account|store|location|channel)( id| number| name)?$`)
 	usageNamePattern = regexp.MustCompile(`^((` + nameQualifier + `|` + timeQualifier + `) ?)*` + redemptionNoun + `( ?(` + nameQualifier + `|` + timeQualifier + `))*$|` +
 		`^(.* )?(use|redeem|` + redemptionNoun + `) ?(count|date|timestamp|status|state|flag)( ` + nameQualifier + `| ` + timeQualifier + `)*$`)
 	negationPattern      = regexp.MustCompile(`\b(not|never|unused|unredeemed|remaining|left|available)\b`)
-	negatedWordPattern   = regexp.MustCompile(`\b((not|never)( yet| been)* |un)` + redeemedWord + `\b`)
+	negatedWordPattern   = regexp.MustCompile(`\b(is)?(not|never|non|un)( ?(yet|been))* ?` + redeemedWord + `\b`)
 	remainderNamePattern = regexp.MustCompile(`^((` + nameQualifier + `|` + redemptionNoun + `|(un)?` + redeemedWord + `|use|not|never|still|remaining|left|available|for|amount|value|balance|points)( |$))+$`)
 	remainderNounPattern = regexp.MustCompile(`\b(use|` + redemptionNoun + `|(un)?` + redeemedWord + `)\b`)
 	amountNamePattern    = regexp.MustCompile(`\b(amount|value|total|balance)\b|^spent$`)
-	statusNamePattern    = regexp.MustCompile(`status$|\bstate$`)
+	statusNamePattern    = regexp.MustCompile(`status$|\bstate$|^status .*\b` + redeemedWord + `\b`)
 )
 
 func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
@@ -54,7 +56,7 @@ func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 
 // selectClassifier returns nil if columnName does not say whether a coupon has been redeemed.
 func selectClassifier(columnName string) cellClassifier {
-	name, words := normalizeColumnName(columnName), joinWords(columnName)
+	name, words := normalizeColumnName(columnName), negatedWordPattern.ReplaceAllString(joinWords(columnName), negatedWord)
 	hasRedeemedWord, isUsageName := redeemedWordPattern.MatchString(words), usageNamePattern.MatchString(words)
 	classify := classifyRedeemedFlag
 	switch {
@@ -69,7 +71,7 @@ func selectClassifier(columnName string) cellClassifier {
 			return classifyFlagOrDeadline
 		}
 	case negationPattern.MatchString(words):
-		if redeemedWordPattern.MatchString(negatedWordPattern.ReplaceAllString(words, "")) && !redemptionRulePattern.MatchString(words) {
+		if hasBothStates(words) {
 			return classifyStateWord
 		}
 		if !remainderNamePattern.MatchString(words) || !remainderNounPattern.MatchString(words) {
@@ -92,6 +94,14 @@ func selectClassifier(columnName string) cellClassifier {
 		return func(cell string) redemptionState { return classify(trimCurrency(cell)) }
 	}
 	return classify
+}
+
+// hasBothStates reports whether the words of a name with a negation also name a redemption, as in "Uses (0 = unused)" or "Used or not".
+func hasBothStates(words string) bool {
+	if otherWords := strings.ReplaceAll(words, negatedWord, ""); otherWords != words {
+		return remainderNounPattern.MatchString(otherWords)
+	}
+	return redeemedWordPattern.MatchString(words) && !redemptionRulePattern.MatchString(words)
 }
 
 // checkRedemptionsAreClear is for a row without a mark. It refuses a cell that is not known as the absence of one.

@@ -48,9 +48,9 @@ func TestStageRefusesPartlyKnownRedemptionCells(t *testing.T) {
 }
 
 func TestStageRefusesFlagsUnderANameWithBothStates(t *testing.T) {
-	const names = "Used (1=used; 0=unused)|Redeemed (0 = not redeemed)|Used / Not used|Redeemed/Unredeemed|unused_used|Used or not|Redeemed (blank if not)"
+	const names = "Used (1=used; 0=unused)|Redeemed (0 = not redeemed)|Used / Not used|Redeemed/Unredeemed|unused_used|Used or not|Redeemed (blank if not)|Uses (0 = unused)|Used/Unused/Expired"
 	checkCouponCells(t, stateUnknown, map[string]string{names: "1|0|yes|no"})
-	checkCouponCells(t, stateRedeemed, map[string]string{names: "Used|redeemed", "not_yet_used|not_been_redeemed": "no"})
+	checkCouponCells(t, stateRedeemed, map[string]string{names: "Used|redeemed", "not_yet_used|not_been_redeemed|non_redeemed|Un-used|notredeemed|isunredeemed": "no", "Status (valid/redeemed)": "redeemed", "redemption_order_no": "1234"})
 	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|Not used|unredeemed", "Can be used if not on sale": "yes|no"})
 }
 
