@@ -53,6 +53,8 @@ Changes that only add assertions or follow a signature are not listed.
 | The model's operator named an old copy that still ran | Was looser than the real command. It now stops that server first. |
 | A former known-bug trace of a sold-out item requires no refusals (66d1a5c) | Stricter for refusals. It allows an expiry 3 s late, above the promised 2 s; a known-bug test shows that. |
 | `TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits` also names a stopped voter (2cc7e06) | As strict for safety, and one more wait. |
+| The simulated operator removes a store if the exit message says so (seeds 94000689 and 94001171) | ec79591 changed that message from emptying the directory, which the operator followed. No second reader has checked this change. |
+| `TestRestoredHoldsExpireOnlyAfterTheRestore` allows a hold that had expired before the backup | As strict. That hold must keep its timestamp. |
 | Seven free-text cells of an import are refused instead of marked (400c6ca) | As strict, for a documented change. |
 
 ## New waits

@@ -75,9 +75,10 @@ func (h History) MayBeCopyOf(other History) bool {
 }
 
 // WasGivenUpBy reports whether other has left h by an accepted loss, and h has continued without one or a cold start.
-// h is then not a copy that has run, whatever other is.
+// A copy that has run has one of those, unless it began by declaring half of the voters lost.
 func (h History) WasGivenUpBy(other History) bool {
-	return other.findSkipAfterFork(h) >= UnseenTermCount && h.findSkipAfterFork(other) < ColdStartTermSkip
+	index, isFound := h.FindCommonIndex(other.Log)
+	return isFound && other.findSkipAfterFork(h) >= UnseenTermCount && h.findSkipAfter(h.getEntry(index).Term, ColdStartTermSkip) == 0
 }
 
 // findSkipAfterFork returns by how much the first term of h after its last common entry with other exceeds that entry's, or zero.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -184,8 +185,10 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	s.node = opened
 }
 
+var storeDirectoryPattern = regexp.MustCompile(`\S+/stores/\d+-\d+`)
+
 // handleFatalError does what an operator would. It restarts a server after a
-// transient error, and erases a faulty disk if the message says so.
+// transient error, and erases a faulty disk or removes one of its stores if the message says so.
 func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error) {
 	if !process.IsAlive() {
 		return
@@ -200,6 +203,8 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	case s.fault != nil && (strings.Contains(err.Error(), "empty the directory") || strings.Contains(err.Error(), "wrong address")):
 		pathRefusedDisk.Record()
 		s.replaceDisk(simenv.NewDisk())
+	case s.fault != nil && errors.Is(err, replica.ErrUnregisteredStore) && strings.Contains(err.Error(), "move it out of the data directory"):
+		s.Disk().Delete(storeDirectoryPattern.FindString(err.Error()))
 	default:
 		c.failf("%s exits: %v", s.Address(), err)
 	}
