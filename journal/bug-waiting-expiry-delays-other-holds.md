@@ -12,6 +12,7 @@ The time since the last tick decides when a hold is read, and the read's fresh s
 
 At 250,000 expiries a second beside as many orders, three alternating runs on a 32-core VM had a p99 delay of 3.9, 2.0 and 2.1 s before, and 0.57, 0.87 and 3.4 s after.
 In the last of those the host withheld 77 s of CPU, against 1 s in the other two and up to 16 s before.
+On commit bac90b4 the longest delays were 1.4, 0.69 and 0.52 s, against 2.4, 1.0 and 0.92 s on 838b2c3. The feed's p99 was 3.4, 2.5 and 2.6 s, against 3.6, 1.8 and 1.4 s.
 
 **What remains.** A shard has at most 80 ms of its rate open, and expiries fill only half of a shard's window. Slower transactions therefore lower the rate
 (`TestKnownBugSlowExpiriesFallBehindThePromisedRate`). The window binds first: half of its 150 ms sustains no latency above 75 ms, and that trace has about 80 ms.
