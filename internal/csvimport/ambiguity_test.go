@@ -188,8 +188,8 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 		"used_count,redeemed_count,usageCount,USEDCOUNT,uses,num_redemptions,Has been used?": {"1", "0"},
 		"date_redeemed,date_used,redemption_date,redeemed_time,redeemed_at_utc,last_used_at": {"2030-01-01", "never"},
 		"redeemed_amount,Amount Redeemed,used_amount,redeemed_value,total_amount_used":       {"500", "$0.00"},
-		"coupon_status,Redemption state":                 {"Fully redeemed", "not redeemed"},
-		"unused,remaining_uses,uses_left,uses_available": {"0", "1"},
+		"coupon_status,Redemption state":          {"Fully redeemed", "not redeemed"},
+		"remaining_uses,uses_left,uses_available": {"0", "1"},
 	} {
 		for name := range strings.SplitSeq(names, ",") {
 			assert.True(t, hasRedeemedRows(name, cells[0]), name)
@@ -205,18 +205,15 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 	for _, cell := range []string{"Not used yet", "not spent", "never been used"} {
 		assert.False(t, hasRedeemedRows("status", cell) || hasRedeemedRows("status", "Active - "+cell) || hasRedeemedRows("redeemed", cell), cell)
 	}
-	for name, cell := range map[string]string{"usage": "1 per customer", "redemption_valid_to": "2030-01-01", "redemption_points": "500", "status": "can be used"} {
+	for name, cell := range map[string]string{"usage": "1 per customer", "redemption_valid_to": "2030-01-01", "status": "can be used"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
-	assert.True(t, hasRedeemedRows("points_redeemed", "500"))
+	assert.True(t, hasRedeemedRows("unused", "0") && !hasRedeemedRows("unused", "1"))
 	for name, cell := range map[string]string{"last_used": "—", "last_used_at": "#N/A", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
-	for _, name := range []string{"redeem_status", "redeemed_before", "used_in_period"} {
-		assert.True(t, hasRedeemedRows(name, "yes") && hasRedeemedRows(name, "1"), name)
-		assert.False(t, hasRedeemedRows(name, "no"), name)
-	}
-	assert.False(t, hasRedeemedRows("redeemed_before", "2030-01-01"), "a deadline")
+	assert.True(t, hasRedeemedRows("redeem_status", "yes") && hasRedeemedRows("redeem_status", "1"))
+	assert.False(t, hasRedeemedRows("redeem_status", "no"))
 	for _, zero := range []string{"0.0000", "CHF 0.00", "\"0,00\u00a0€\"", "$ -", "0 kr"} {
 		assert.False(t, hasRedeemedRows("redeemed_amount", zero), zero)
 	}

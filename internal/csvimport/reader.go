@@ -102,10 +102,10 @@ func (r *rowReader) readRow() (Row, error) {
 		}
 		row, err := r.parseRow(cells)
 		if err == nil {
-			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine), checkRestrictions(r.header.restrictionColumns, cells))
+			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine))
 		}
 		if err == nil && !row.IsRedeemed {
-			err = cmp.Or(checkRedemptionsAreClear(r.header.redemptionColumns, cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
+			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), r.header.checkRedemptionsAreClear(cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])

@@ -37,13 +37,8 @@ var (
 var (
 	// countPattern matches "2", "1,500.50" and "0 of 1". Group 1 is the count without its exponent or limit.
 	countPattern = regexp.MustCompile(`(?i)^(\d+(?:[.,'\pZ]\d{3})*(?:[.,]\d+)?)(?:E[+-]\d+| ?(?:x|times?|uses?)| ?(?:/|of|out of) ?(?:\d+|∞|unlimited))?$`)
-	// timestampPattern matches a date with a numeric or named month, and an optional weekday, time and time zone.
-	timestampPattern = regexp.MustCompile(`^(?i:(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?` +
-		`(\d{1,4}([-/.年月] ?\d{1,4}){2}[日.]?|\d\d?(\.|st|nd|rd|th| de)?[ /-]?\pL{3,}\.?(,| de)?[ /-]?\d{2,4}|` +
-		`(?i:(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*)\.? +\d\d?(st|nd|rd|th)?(,? \d{4})?)` +
-		`((T|,? | at )\d\d?[:.]\d\d[\d:.,]*(\pZ?(?i:[ap]m|uhr)| ?(Z|UTC|[A-Z]{1,3}T)| ?[+-][\d:]+| \d{4})*)?$`)
-	// placeholderDatePattern matches the minimum and maximum dates that some databases write for NULL.
-	placeholderDatePattern = regexp.MustCompile(`^(\d\d?\D\d\d?\D)?(0001|1753|1899|1900|1969|1970|9999)\b`)
+	// redeemedTextPattern matches "Used" and "redeemed on 5 Jan", but not "Used books".
+	redeemedTextPattern = regexp.MustCompile(`(?i)^((fully|partially|partly|already) )?(redeemed\b|(used|spent|consumed)( up|\W*|( on| at)?\W+\d.*)$)`)
 	// amountPattern matches a number or an accounting format's dash for 0, in group 1, with a currency.
 	amountPattern = regexp.MustCompile(`^(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3}|kr\.?)?\pZ*(-?[\d.,'\pZ]*\d|[-–—])\pZ*(?:\p{Sc}|[A-Z]{3}|kr\.?|zł|Kč|Ft|lei|руб\.?|円|元)?$`)
 )
@@ -88,11 +83,15 @@ func classifyOrderID(cell string) redemptionState {
 	return classifyExportedOrderID(cell)
 }
 
-// classifyDetail is for a column such as "redeemed_by", whose values are arbitrary. "Faux" is a name there.
+// classifyDetail is for a column such as "redeemed_by", whose values are arbitrary. "Faux" is a name there,
+// and a date may be a deadline.
 func classifyDetail(cell string) redemptionState {
 	isName := isLocalizedFalse(cell) && cell != strings.ToUpper(cell)
 	if !isName && isAbsenceOfRedemption(cell) {
 		return stateUnredeemed
+	}
+	if timestampPattern.MatchString(cell) {
+		return stateUnknown
 	}
 	return stateRedeemed
 }
@@ -106,30 +105,23 @@ func classifyRedemption(cell string) redemptionState {
 	switch {
 	case isAbsenceOfRedemption(cell):
 		return stateUnredeemed
-	case isTrue(cell) || redeemedCellPattern.MatchString(normalizePhrase(cell)),
-		timestampPattern.MatchString(cell) && !placeholderDatePattern.MatchString(cell):
+	case isTrue(cell) || redeemedCellPattern.MatchString(normalizePhrase(cell)) || isRedemptionDate(cell):
 		return stateRedeemed
 	}
 	return classifyCount(cell, stateUnredeemed, stateRedeemed)
 }
 
-// classifyRedeemedFlag is for a column such as "used" or "redeemed_amount". A ledger writes the amount as a debit.
+// classifyRedeemedFlag is for a column such as "used".
 func classifyRedeemedFlag(cell string) redemptionState {
 	if isAffirmative(cell) {
 		return stateRedeemed
 	}
-	if magnitude, isNegative := strings.CutPrefix(cell, "-"); isNegative && countPattern.MatchString(magnitude) {
-		return classifyRedemption(magnitude)
-	}
 	return classifyRedemption(cell)
 }
 
-// classifyFlagOrDeadline is for "redeemed_before", under which a date is a deadline.
-func classifyFlagOrDeadline(cell string) redemptionState {
-	if timestampPattern.MatchString(cell) {
-		return stateUnredeemed
-	}
-	return classifyRedeemedFlag(cell)
+// classifyRedeemedAmount is for a column such as "redeemed_amount". A ledger writes the amount as a debit.
+func classifyRedeemedAmount(cell string) redemptionState {
+	return classifyRedeemedFlag(strings.TrimPrefix(cell, "-"))
 }
 
 // classifyUsage is for a column such as "usage" or "redemption_status", which may also hold a status or a rule.
@@ -140,7 +132,7 @@ func classifyUsage(cell string) redemptionState {
 	return classifyRedemption(cell)
 }
 
-// classifyRemainder is for a column such as "unused" or "remaining_uses", under which "none" may mean 0.
+// classifyRemainder is for a column such as "remaining_uses", under which "none" may mean 0.
 func classifyRemainder(cell string) redemptionState {
 	switch {
 	case isFalse(cell):
@@ -151,12 +143,32 @@ func classifyRemainder(cell string) redemptionState {
 	return classifyCount(cell, stateUnknown, stateUnredeemed)
 }
 
-// classifyStateWord is for a column that names both states, such as "Used/Unused", under which a flag could mean either.
-func classifyStateWord(cell string) redemptionState {
-	if isAffirmative(cell) || isFalse(cell) || countPattern.MatchString(cell) {
+// classifyUnusedFlag is for a column such as "unused", under which an empty cell may be the opposite of "x".
+func classifyUnusedFlag(cell string) redemptionState {
+	if !isPresent(cell) {
 		return stateUnknown
 	}
-	return classifyUsage(cell)
+	return classifyRemainder(cell)
+}
+
+// classifyValidity is for a column such as "valid" or "balance", which cannot tell a redeemed coupon from a revoked one.
+func classifyValidity(cell string) redemptionState {
+	if classifyRemainder(cell) == stateUnredeemed {
+		return stateUnredeemed
+	}
+	return stateUnknown
+}
+
+// classifyStateWord is for a column whose meaning is not certain, such as "Used/Unused" or "Customer total spent".
+// A flag, a count or a date could mean either state there.
+func classifyStateWord(cell string) redemptionState {
+	switch phrase := normalizePhrase(cell); {
+	case !isPresent(cell) && !strings.EqualFold(cell, "none"), spendableCellPattern.MatchString(phrase):
+		return stateUnredeemed
+	case redeemedCellPattern.MatchString(phrase) && phrase != "full":
+		return stateRedeemed
+	}
+	return stateUnknown
 }
 
 // classifyGeneralStatus is for a column such as "status" or "email_status". Text that does not mention

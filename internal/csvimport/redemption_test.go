@@ -54,6 +54,46 @@ func TestStageRefusesFlagsUnderANameWithBothStates(t *testing.T) {
 	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|Not used|unredeemed", "Can be used if not on sale": "yes|no"})
 }
 
+func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
+	const names = "Used (1=used; 0=valid)|Used (0 = yes)|Used (max 1)|Customer total spent|Total spent|customer_uses|customer_usage_count|points_redeemed|" +
+		"Usage / Limit|usage_limit_reached|Can be used|Can be used again|redeemed_before|used_in_period|redemptions_available_in|redemption_points|" +
+		"no_uses|ALREADYUSEDUP|claimed|Order #|order_number|remaining|Eingelöst"
+	checkCouponCells(t, stateUnknown, map[string]string{
+		names:                     "1|0|yes|no|500.00|2027-01-05",
+		"unused|Not used":         "|NULL",
+		"valid|available|balance": "0|no",
+		"current_status":          "complete",
+		"used_by":                 "2030-12-31",
+		"times_used":              "-1",
+	})
+	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "valid|available|balance": "1|yes"})
+	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed"})
+	checkFiles(t, []fileCase{
+		{Coupons, "coupon_code,note\nA,Used\n", `line 2: column 2 is "Used"`},
+		{Coupons, "coupon_code,,note\nA,redeemed on 5 Jan,\n", `line 2: column 2 is "redeemed on 5 Jan"`},
+		{Coupons, "coupon_code,unused\nA,x\nB\n", `line 3: column "unused" is ""`},
+		{Coupons, "coupon_code,redeemed,Customer total spent\nA,no,500\n", `delete it or name it "note"`},
+		{Coupons, "coupon_code,note\nUSED,Used books\nB,can be used once\n", ""},
+		{Coupons, "coupon_code,redeemed,active,claimed_at\nA,yes,no,2027-01-05\nB,no,yes,\n", ""},
+		{Items, "item_id,stock,condition\nrug,5,used\n", ""},
+	})
+}
+
+func TestStageIgnoresRulesAndUnrelatedColumns(t *testing.T) {
+	checkCouponCells(t, stateUnredeemed, map[string]string{
+		"usage_limit_per_user|limit_usage_to_x_items|individual_use|uses_per_coupon|Usage Limit Per Code|single_use|terms_of_use|Use by|min_order_amount|min_spend|" +
+			"sort_order|user_id|warehouses|disclaimer|applied_to|consumer|description": "1|0|yes|2027-01-05",
+	})
+}
+
+func TestStageRefusesPlaceholderDates(t *testing.T) {
+	checkCouponCells(t, stateUnknown, map[string]string{
+		"redeemed_at|usedAt|date_used|redemption_date": "2000-01-01|2001-01-01 00:00:00|2038-01-19 03:14:07|2099-12-31|1904-01-01|01-JAN-70|1/1/70|12/31/99|99-12-31|01/01/01|" +
+			"00/00/00|1/0/1900|Jan 1, 1970|Thu Jan  1 00:00:00 UTC 1970|25569|19700101|99991231|2147483647|253402300799|-62135596800|-1",
+	})
+	checkCouponCells(t, stateRedeemed, map[string]string{"redeemed_at": "1/1/27|2027-01-01|20270105|1799143200000|1", "used_to_date": "3"})
+}
+
 func TestStageReadsUnredeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateUnredeemed, map[string]string{
 		"uses|usage|times_used|redemptions":   "0/1|0 of 1|0 / ∞|0 times|0E-02",
@@ -62,13 +102,13 @@ func TestStageReadsUnredeemedCoupons(t *testing.T) {
 		"remaining_uses|uses_left":            "1|2/3|∞|No limit",
 		"status|state":                        "Generated|Assigned|Activated|Active (unused)|NOT_USED",
 		"State":                               "Texas|New York|NSW|CA",
-		"Not used with|Available for redemption at|redemptions_available_in|redemption_channel|redeem_code|redemption_to": "Sale items|no|2027-01-01",
+		"Not used with|Available for redemption at|redemption_channel|redeem_code|redemption_to": "Sale items|no|2027-01-01",
 	})
 }
 
 func TestStageReadsRedeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateRedeemed, map[string]string{
-		"uses|usage|times_used|customer_usage_count|customer_uses|lifetime_uses|successful_redemptions|redemptions_made|Actual uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
+		"uses|usage|times_used|lifetime_uses|successful_redemptions|redemptions_made|Actual uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
 		"redeemed_at|redemption_date|used": "2027-01-05T10:00:00.123+01:00|2027-01-05 10:00:00 +0000 UTC|1/5/27 3:04 PM|05.01.2027 10:00|5. Januar 2027|" +
 			"05-JAN-27|Jan 5, 2027 at 3:04 pm|Tue, 05 Jan 2027 10:00:00 GMT|Tue Jan  5 10:00:00 UTC 2027|2027年1月5日|1799143200|46392.5",
 		"unused_balance": "$0.00|$ -",

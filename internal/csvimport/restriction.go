@@ -39,7 +39,7 @@ const enabledPhrase = `active|activated|enabled|available|live|publish|published
 
 var (
 	stateColumnPattern       = regexp.MustCompile(`^state$`)
-	statusColumnPattern      = regexp.MustCompile(`^(status|(item|product|sku|sale|coupon|voucher|promo|discount|code)(code)?(status|state))$`)
+	statusColumnPattern      = regexp.MustCompile(`^(status(code)?|(item|product|sku|sale|coupon|voucher|promo|discount|code|current|(gift)?card)(code)?(status|state))$`)
 	restrictingStatusPattern = regexp.MustCompile(`(?i)^(paused|closed|inactive|not active|disabled|revoked|void|voided|expired|cancell?ed|` +
 		`deactivated|blocked|suspended|archived|deleted|draft|discontinued|unavailable|on hold|off|false)$`)
 	// regionCodePattern matches a value such as "CA" under "state".
