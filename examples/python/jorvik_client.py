@@ -18,15 +18,17 @@ import urllib.error
 import urllib.request
 
 MAX_SEND_TIMEOUT_SECONDS = 15
+CLUSTER_ID_HEADER = "jorvik-cluster-id"
 
 # gRPC status codes. After any other, a send may have taken effect.
 NOT_FOUND = 5
 ALREADY_EXISTS = 6
+PERMISSION_DENIED = 7
 RESOURCE_EXHAUSTED = 8
 # NOT_FOUND, ALREADY_EXISTS and FAILED_PRECONDITION describe the stored state.
 STATE_CODES = frozenset({NOT_FOUND, ALREADY_EXISTS, 9})
 # INVALID_ARGUMENT, PERMISSION_DENIED, UNIMPLEMENTED and UNAUTHENTICATED describe one send to one gateway.
-REFUSAL_CODES = frozenset({3, 7, 12, 16})
+REFUSAL_CODES = frozenset({3, PERMISSION_DENIED, 12, 16})
 
 
 class RequestError(Exception):
@@ -35,6 +37,13 @@ class RequestError(Exception):
     def __init__(self, code, message):
         super().__init__(message)
         self.code = code
+
+
+class ClusterMismatchError(RequestError):
+    """Every gateway serves another cluster than the Client's. To move to that cluster, create a new Client."""
+
+    def __init__(self, message):
+        super().__init__(PERMISSION_DENIED, message)
 
 
 class OutcomeUnknownError(Exception):
@@ -52,7 +61,10 @@ OPENER = urllib.request.build_opener(RedirectRefusingHandler)
 
 
 class Client:
-    """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings."""
+    """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings.
+
+    It stays with the cluster of the first reply that names one.
+    """
 
     def __init__(self, gateway_urls, token=None, timeout_seconds=30):
         self._gateway_urls = list(gateway_urls)
@@ -89,11 +101,20 @@ class Client:
         body = json.dumps(fields).encode()
         may_take_effect, last_error = False, None
         max_delay_seconds = 0.01
+        mismatched_indexes = set()
         gateway_index = self._gateway_index
         while (remaining_seconds := deadline - time.monotonic()) > 0:
-            request = urllib.request.Request(self._gateway_urls[gateway_index] + path, body, self._headers)
+            request = urllib.request.Request(self._gateway_urls[gateway_index] + path, body, self._headers.copy())
+            mismatched_indexes.discard(gateway_index)
             try:
-                return send_with_timeout(request, min(self._send_timeout_seconds, remaining_seconds))
+                return self._send(request, min(self._send_timeout_seconds, remaining_seconds))
+            except ClusterMismatchError as error:
+                mismatched_indexes.add(gateway_index)
+                if len(mismatched_indexes) == len(self._gateway_urls):
+                    if not may_take_effect:
+                        raise
+                    raise OutcomeUnknownError(f"POST {path} had a send without an answer, and then: {error}") from error
+                last_error = error
             except RequestError as error:
                 if error.code in STATE_CODES | REFUSAL_CODES:
                     if error.code in final_codes or not may_take_effect:
@@ -111,6 +132,23 @@ class Client:
             time.sleep(max(0, min(random.uniform(0, max_delay_seconds), deadline - time.monotonic())))
             max_delay_seconds = min(1, 2 * max_delay_seconds)
         raise OutcomeUnknownError(f"POST {path} had no answer within {self._timeout_seconds} s") from last_error
+
+    def _send(self, request, timeout_seconds):
+        """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""
+        status, cluster_id, body = send_with_timeout(request, timeout_seconds)
+        if cluster_id and cluster_id != (expected_id := self._headers.setdefault(CLUSTER_ID_HEADER, cluster_id)):
+            message = f"{request.full_url} serves cluster {cluster_id}, but this Client is for cluster {expected_id}"
+            # A send that began before the first reply named no cluster, so the gateway has not refused it.
+            if not request.has_header(CLUSTER_ID_HEADER.capitalize()):
+                raise OutcomeUnknownError(message)
+            raise ClusterMismatchError(message)
+        try:
+            reply = json.loads(body)
+            if status == 200:
+                return reply
+            raise RequestError(int(reply["code"]), reply["message"])
+        except (ValueError, KeyError, TypeError) as error:
+            raise http.client.HTTPException(f"{request.full_url} gave HTTP {status} with a body that is not the API's") from error
 
 
 def send_with_timeout(request, timeout_seconds):
@@ -130,19 +168,13 @@ def send_with_timeout(request, timeout_seconds):
 
 
 def send_request(request, timeout_seconds):
-    """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""
+    """Returns the HTTP status, the gateway's cluster ID or None, and the body."""
     try:
         response = OPENER.open(request, timeout=timeout_seconds)
     except urllib.error.HTTPError as error:
         response = error
     with response:
-        try:
-            reply = json.load(response)
-            if response.status == 200:
-                return reply
-            raise RequestError(int(reply["code"]), reply["message"])
-        except (ValueError, KeyError, TypeError) as error:
-            raise http.client.HTTPException(f"{request.full_url} gave HTTP {response.status} with a body that is not the API's") from error
+        return response.status, response.headers[CLUSTER_ID_HEADER], response.read()
 
 
 def build_lines(quantities):

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/prerequisite"
 )
 
@@ -97,6 +98,55 @@ func TestRequestErrorMeansThatNoSendCanTakeEffect(t *testing.T) {
 	} {
 		result, _ := callMethod(t, test.method, time.Minute, newHandler(test.replies...))
 		assert.Equal(t, test.expected, result, "%s with %v", test.method, test.replies)
+	}
+}
+
+func TestClientStaysWithItsFirstCluster(t *testing.T) {
+	const script = `
+import sys, jorvik_client
+store = jorvik_client.Client(sys.argv[1:], timeout_seconds=60)
+for _ in range(2):
+    try:
+        print(store.resolve_order("order")["cluster"])
+    except Exception as error:
+        print(type(error).__name__)`
+	newClusterHandler := func(clusterID string, failure reply, failingCall int64) http.HandlerFunc {
+		var callCount atomic.Int64
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(clusterpin.Header, clusterID)
+			next := reply{200, fmt.Sprintf(`{"cluster": %q}`, clusterID)}
+			if expectedID := r.Header.Get(clusterpin.Header); expectedID != "" && expectedID != clusterID {
+				next = newFailure(400, 3)
+			} else if callCount.Add(1) == failingCall {
+				next = failure
+			}
+			newHandler(next)(w, r)
+		}
+	}
+	// newReplacedHandler serves cluster "a" for callCount calls, and then cluster "b".
+	newReplacedHandler := func(callCount int64) http.HandlerFunc {
+		first, second := newClusterHandler("a", reply{}, 2), newClusterHandler("b", reply{}, 0)
+		var count atomic.Int64
+		return func(w http.ResponseWriter, r *http.Request) {
+			if count.Add(1) <= callCount {
+				first(w, r)
+			} else {
+				second(w, r)
+			}
+		}
+	}
+	for expected, handlers := range map[string][]http.HandlerFunc{
+		"a a":                    {newClusterHandler("a", newFailure(503, 14), 2), newClusterHandler("b", reply{}, 0)},
+		"a ClusterMismatchError": {newReplacedHandler(1), newClusterHandler("b", reply{}, 0)},
+		"a OutcomeUnknownError":  {newReplacedHandler(2)},
+	} {
+		var urls []string
+		for _, handler := range handlers {
+			server := httptest.NewServer(handler)
+			t.Cleanup(server.Close)
+			urls = append(urls, server.URL)
+		}
+		assert.Equal(t, strings.Fields(expected), strings.Fields(runScript(t, script, urls...)))
 	}
 }
 
