@@ -5,13 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// itemStream is a WatchItems call that is replaced after maxFeedSilence without a response. Unchanged
-// items are as silent as a paused gateway behind a load balancer, but a new call is answered at once.
+// itemStream is a WatchItems call that is replaced after maxFeedSilence without a response. A gateway below version 3
+// sends no heartbeats, so its unchanged items are as silent as a paused gateway, but a new call is answered at once.
 type itemStream struct {
 	ctx     context.Context
 	gateway *gateway
@@ -30,7 +33,7 @@ type itemCall struct {
 }
 
 func (s *itemStream) startCall() *itemCall {
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(s.ctx, jorvikv1.HeartbeatHeader, "1"))
 	call := &itemCall{responses: make(chan *jorvikv1.WatchItemsResponse), cancel: cancel}
 	go func() {
 		defer close(call.responses)
@@ -53,34 +56,46 @@ func (s *itemStream) startCall() *itemCall {
 func (s *itemStream) receiveChange() (*jorvikv1.WatchItemsResponse, error) {
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
 	for {
-		var response *jorvikv1.WatchItemsResponse
-		select {
-		case response = <-s.call.responses:
-			if response == nil {
-				return nil, s.call.err
-			}
-		case <-time.After(maxFeedSilence):
-			response = s.replaceCall()
+		response, err := s.receiveResponse()
+		if err != nil {
+			return nil, err
 		}
-		if response != nil && (s.previous == nil || !slices.EqualFunc(s.previous.Items, response.Items, isEqual)) {
+		if !response.IsHeartbeat() && (s.previous == nil || !slices.EqualFunc(s.previous.Items, response.Items, isEqual)) {
 			s.previous = proto.CloneOf(response)
 			return response, nil
 		}
 	}
 }
 
-// replaceCall returns the first response of a new call, which then replaces the current one. It keeps
-// the current call if that responds first, or if the new one fails, as at a gateway's limit on streams.
-func (s *itemStream) replaceCall() (response *jorvikv1.WatchItemsResponse) {
-	other := s.startCall()
+func (s *itemStream) receiveResponse() (*jorvikv1.WatchItemsResponse, error) {
 	select {
-	case response = <-s.call.responses:
-	case response = <-other.responses:
-		if response != nil {
-			s.call, other = other, s.call
-		}
+	case response := <-s.call.responses:
+		return s.call.getResult(response)
 	case <-time.After(maxFeedSilence):
+		return s.replaceCall()
 	}
-	other.cancel()
-	return response
+}
+
+// getResult takes a value that was received from c.responses.
+func (c *itemCall) getResult(response *jorvikv1.WatchItemsResponse) (*jorvikv1.WatchItemsResponse, error) {
+	if response == nil {
+		return nil, c.err
+	}
+	return response, nil
+}
+
+// replaceCall returns the first result of a new call, which then replaces the current one, unless that responds
+// first. A failure of the new call ends the stream, because nothing then shows that the last response is current.
+func (s *itemStream) replaceCall() (*jorvikv1.WatchItemsResponse, error) {
+	other := s.startCall()
+	defer func() { other.cancel() }()
+	select {
+	case response := <-s.call.responses:
+		return s.call.getResult(response)
+	case response := <-other.responses:
+		s.call, other = other, s.call
+		return s.call.getResult(response)
+	case <-time.After(maxFeedSilence):
+		return nil, status.Errorf(codes.Unavailable, "the gateway at %s has not responded to WatchItems for %v", s.gateway.address, 2*maxFeedSilence)
+	}
 }

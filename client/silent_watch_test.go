@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -31,17 +32,27 @@ func (g *balancedGateways) WatchOrders(_ *jorvikv1.WatchOrdersRequest, stream jo
 	return stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: 7})
 }
 
-// WatchItems reports 2 units on the first two streams, refuses the third, and reports 1 on later ones. Each stream then stays silent.
-func (g *balancedGateways) WatchItems(_ *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {
-	item := &jorvikv1.Item{ItemId: "lamp", Stock: 2}
+// WatchItems reports 2 units on the first two streams, and 1 on later ones. Each stream then stays silent. For the items
+// "paused" and "idle", it refuses every stream but the first, and "idle" gets heartbeats for two periods of silence, and then 1 unit.
+func (g *balancedGateways) WatchItems(request *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {
+	item := &jorvikv1.Item{ItemId: request.ItemIds[0], Stock: 2}
 	switch streamNumber := g.streamCount.Add(1); {
-	case streamNumber == 3:
+	case streamNumber > 1 && item.ItemId != "lamp":
 		return status.Error(codes.ResourceExhausted, "the gateway has too many streams")
-	case streamNumber > 3:
+	case streamNumber > 2:
 		item.Stock = 1
 	}
 	if err := stream.Send(&jorvikv1.WatchItemsResponse{Items: []*jorvikv1.Item{item}}); err != nil {
 		return err
+	}
+	if item.ItemId == "idle" && len(metadata.ValueFromIncomingContext(stream.Context(), jorvikv1.HeartbeatHeader)) > 0 {
+		for range 11 {
+			time.Sleep(5 * time.Second)
+			if err := stream.Send(new(jorvikv1.WatchItemsResponse)); err != nil {
+				return err
+			}
+		}
+		return stream.Send(&jorvikv1.WatchItemsResponse{Items: []*jorvikv1.Item{{ItemId: item.ItemId, Stock: 1}}})
 	}
 	<-stream.Context().Done()
 	return nil
@@ -68,13 +79,34 @@ func TestWatchLeavesAPausedGatewayBehindABalancer(t *testing.T) {
 	}
 }
 
+func TestSilentItemWatchFailsWhileNoGatewayAdmitsAnother(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	config := client.Config{Addresses: []string{startBalancedGateways(t)}, Timeout: 5 * time.Second}
+	var errorCodes []codes.Code
+	for _, err := range newClient(t, config).WatchItems(ctx, []string{"paused"}) {
+		errorCodes = append(errorCodes, status.Code(err))
+	}
+	require.Equal(t, []codes.Code{codes.OK, codes.ResourceExhausted}, errorCodes)
+}
+
 func TestSilentItemWatchIsReopenedAndYieldsOnlyChanges(t *testing.T) {
 	t.Parallel()
+	requireOneChangeWithoutRetries(t, "lamp")
+}
+
+func TestIdleItemWatchKeepsItsStreamAtTheStreamLimit(t *testing.T) {
+	t.Parallel()
+	requireOneChangeWithoutRetries(t, "idle")
+}
+
+func requireOneChangeWithoutRetries(t *testing.T, itemID string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	config := client.Config{Addresses: []string{startBalancedGateways(t)}, DisableRetries: true}
 	var unitCounts []int64
-	for response, err := range newClient(t, config).WatchItems(ctx, []string{"lamp"}) {
+	for response, err := range newClient(t, config).WatchItems(ctx, []string{itemID}) {
 		require.NoError(t, err)
 		if unitCounts = append(unitCounts, response.Items[0].Stock); len(unitCounts) == 2 {
 			break

@@ -21,6 +21,9 @@ import (
 // cacheControlKey is the only response metadata that becomes an HTTP header.
 const cacheControlKey = "cache-control"
 
+// itemHeartbeatInterval is far below the 25 s of silence after which the Go client replaces a stream.
+const itemHeartbeatInterval = 5 * time.Second
+
 func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
 	// Before the cluster is open, a cached read could have overlapped a restore.
 	if request.MaxStalenessMs == 0 || s.phase.openState.Load() == nil {
@@ -49,12 +52,16 @@ func (g *Gateway) watchItems(ctx context.Context, request *jorvikv1.WatchItemsRe
 	}
 	defer g.streamCount.Add(-1)
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
+	needsHeartbeats := slices.Contains(metadata.ValueFromIncomingContext(ctx, jorvikv1.HeartbeatHeader), "1")
+	var sendTime time.Time
 	for sent := (*jorvikv1.WatchItemsResponse)(nil); ; {
 		// Each read authorizes again, so a revoked token ends its stream.
 		response, err := invokeRead(ctx, g, security.RoleStock, g.orders.PollItems, request)
 		switch {
 		case err == nil && (sent == nil || !slices.EqualFunc(sent.Items, response.Items, isEqual)):
-			sent, err = response, send(response)
+			sent, sendTime, err = response, time.Now(), send(response)
+		case err == nil && needsHeartbeats && time.Since(sendTime) >= itemHeartbeatInterval:
+			sendTime, err = time.Now(), send(new(jorvikv1.WatchItemsResponse))
 		case sent != nil && status.Code(err) == codes.ResourceExhausted:
 			// Callers that reconnect would add to the overload.
 			err = g.pauseWatch(ctx, overloadedWatchDelay)

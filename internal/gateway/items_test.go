@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -26,6 +27,28 @@ func TestOnlyAReadThatAllowsStalenessUsesTheCache(t *testing.T) {
 
 	requireCode(f, codes.NotFound, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "desk", MaxStalenessMs: 1})
 	requireCode(f, codes.InvalidArgument, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1, SnapshotTs: 1 << 62})
+}
+
+func TestWatchItemsSendsHeartbeatsOnlyOnRequest(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	request := &jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp"}}
+	receiveResponse := func(stream jorvikv1.CatalogService_WatchItemsClient) *jorvikv1.WatchItemsResponse {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		return response
+	}
+	plainStream, err := f.WatchItems(f.ctx, request)
+	require.NoError(t, err)
+	require.Len(t, receiveResponse(plainStream).Items, 1)
+	stream, err := f.WatchItems(metadata.AppendToOutgoingContext(f.ctx, jorvikv1.HeartbeatHeader, "1"), request)
+	require.NoError(t, err)
+	require.Len(t, receiveResponse(stream).Items, 1)
+	for range 2 {
+		require.True(t, receiveResponse(stream).IsHeartbeat())
+	}
+	f.placeOrder(newOrder("o"))
+	require.Len(t, receiveResponse(plainStream).Items, 1)
 }
 
 func TestWatchItemsSendsEachChange(t *testing.T) {
