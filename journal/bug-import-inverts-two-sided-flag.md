@@ -10,6 +10,6 @@
 A second check added `Uses (0 = unused)`, and negations such as `non_redeemed`, which are now all read as `unused`.
 `lifetime_uses` and three similar names, which the earlier fix had stopped reading, are read again.
 
-**Cost.** Such a file needs its column renamed. A name with the word of a rule, such as `Used (1=used, 0=valid)`, is still ignored and reported, as in 838b2c3.
+**Cost.** Such a file needs its column renamed. A name with the word of a rule, such as `Used (1=used, 0=valid)`, was still ignored and reported, until a [later fix](bug-import-guesses-column-meaning.md).
 
 **Test.** `TestStageRefusesFlagsUnderANameWithBothStates`.
