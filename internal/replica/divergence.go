@@ -39,7 +39,14 @@ func (r *replica) compareHistory(m membership, e evidence) recovery.Relation {
 	if m.Entry.Index > 0 && (isContradicted || own.Excludes(m.Entry)) {
 		return recovery.RelationDiverged
 	}
-	return own.Compare(e.getHistoryOf(m))
+	relation := own.Compare(e.getHistoryOf(m))
+	// An earlier report has shown that m follows own, so every history with the entry of m continues own, however it is trimmed.
+	followsOwn := m.Entry == r.membership.Entry && m.Entry.Index > own.GetLast().Index &&
+		r.reportedHistory.Contains(m.Entry) && own.Compare(r.reportedHistory) == recovery.RelationConsistent
+	if relation == recovery.RelationUnknown && followsOwn {
+		return recovery.RelationConsistent
+	}
+	return relation
 }
 
 // contradictsCommit reports an append whose previous entry differs from one that this replica has committed.

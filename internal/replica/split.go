@@ -166,20 +166,30 @@ func (r *replica) getHeldRange() keyspace.Range {
 	return r.registration.membership.Range
 }
 
-// hasReplicatedCommit reports whether a leader has committed an entry after the split that created this
-// replica. A forced membership commits on one disk, so a command counts only in the term of a known leader.
+// hasReplicatedCommit reports whether a leader has committed an entry after the split that created this replica.
+// A forced membership commits on one disk. Its term has only commands, whereas a leader's begins with a normal entry.
 func (r *replica) hasReplicatedCommit() bool {
 	commit := r.log.getEntryID(r.getCommitIndex())
-	return commit.Index > r.registration.membership.Entry.Index &&
-		(r.leaderID != 0 && commit.Term == r.term || !slices.Contains(r.log.ListConfChanges(commit.Index-1), commit.Index))
+	if commit.Index <= r.registration.membership.Entry.Index {
+		return false
+	}
+	index := commit.Index
+	for slices.Contains(r.log.ListConfChanges(index-1), index) {
+		index--
+	}
+	return r.log.getEntryID(index).Term == commit.Term
 }
 
 // hasUnconfirmedChild reports a child whose leader has not committed an entry yet, so that a
 // majority of its voters may have its rows only in their replicas of this shard. A snapshot or a
 // removal would discard those rows. Every leader either has applied the split, and so has the
 // child, or has passed it by a snapshot that its sender withheld until the child had committed.
+// A child whose split has yet to apply here does not count: a snapshot still has its rows, and the split may need one to commit.
 func (r *replica) hasUnconfirmedChild() bool {
-	return slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool { return other.getPublishedState().unconfirmedParent == r.shard })
+	return slices.ContainsFunc(r.host.listReplicas(), func(other *replica) bool {
+		child := other.getPublishedState()
+		return child.unconfirmedParent == r.shard && !r.getHeldRange().Overlaps(child.heldRange)
+	})
 }
 
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {

@@ -89,3 +89,39 @@ func TestChildAnnouncesItselfToAnAwaitedLearner(t *testing.T) {
 	}
 	c.write(4)
 }
+
+// The leader may restart with the child's registration, but without its store or the split's commit index.
+// The split then commits again only after the other voter has received a snapshot.
+func TestInterruptedSplitCompletesBesideAnOldCopy(t *testing.T) {
+	for operationCount, isInterrupted := 1, true; isInterrupted; operationCount++ {
+		c := newCluster(t, clusterOptions{voterCount: 2})
+		leader, restored := c.nodes[0], c.nodes[1]
+		old := restored.copyDisk()
+		c.writeMany(positionCount)
+		leader.truncateLog()
+		leader.CrashAtDiskOperation(operationCount, simenv.CrashMode{LosesPower: true}, func() {})
+		leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
+		isInterrupted = c.RunUntil(func() bool { return leader.Process() == nil }, time.Second)
+		if isInterrupted {
+			restored.restartOn(old)
+			leader.start()
+			c.writeMany(positionCount)
+			c.waitForConvergence()
+		}
+	}
+}
+
+// The restarted child has no leader, but an earlier one has committed its last entry.
+func TestChildWhoseLastCommitIsAMembershipChangeDoesNotBlockItsParent(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	c.splitShard(4, unconfirmedChild)
+	c.changeMemberAt(4, AddLearner, c.nodes[3])
+	c.RunFor(15 * time.Second)
+	c.keepChildUnconfirmed(func(simenv.Message) bool { return false })
+	for _, n := range c.nodes {
+		n.Kill()
+		n.start()
+	}
+	c.addVoter(c.nodes[3])
+	require.Empty(t, c.listLeaders(4))
+}
