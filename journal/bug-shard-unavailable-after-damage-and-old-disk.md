@@ -1,13 +1,17 @@
-# A shard stayed unavailable after damaged stores and an old disk
+# A voter on an old copy rejected a learner's trimmed history for ever
 
-**Found by** seeds 94006190 and 94008114 of 10,000 new ones. **Open.** It was not tried on real processes.
+**Found by** seed 94006190 of 10,000 new ones, on commit bac90b4. Seed 94008114 of the same run had [another cause](bug-interrupted-split-withholds-its-snapshot.md).
 
-**Symptom.** A minute after the last fault, one shard still does not answer. Both runs have damaged stores, a disk that returns as an old copy, and crashes.
-The simulated operator runs no command. No check of safety fails before that.
+**Symptom.** A minute after the last fault, the metadata group had no leader, although every server ran and one voter had every commit. Two other shards waited for that group.
 
-**Cause.** Not analysed. In the first run the last message asks for the metadata group, and in the second a shard's leader does not add a replica.
-It is not known whether the two share a cause, or whether the wait is needed.
+**Cause.** A damaged replica knows only the terms in its log, so it reports a trimmed history. A demoted learner took its membership from such a report, and kept relaying that history.
+The other voter was an old copy from an earlier term, which needs the learner's response (S15). It could not compare the trimmed history with its own and dropped each response,
+although the repaired voter had meanwhile shown it the same membership with the whole history.
 
-**Fix.** None has been tried.
+**Fix.** If an earlier report has shown that a membership's entry follows the replica's own commits, `compareHistory` takes a trimmed history of that membership for consistent. A contradiction still counts.
 
-**Test.** `TestKnownBugShardStaysUnavailableAfterDamagedStoresAndAnOldDisk` replays both seeds.
+**Considered.** The learner could replace its report with a fuller one, but a learner that has rejoined asks for none. It could prepend its own history, but a new learner has none.
+
+**Cost.** None.
+
+**Test.** `TestOldCopyAcceptsALearnerThatRelaysATrimmedHistory` in `internal/replica`, and the seed. The model does not trim histories.

@@ -13,7 +13,7 @@ if it lags and is one of three or more voters, or if another disk runs at its ad
 That alone failed after a restart of the survivor: the spare won an election, and a server that has not joined reports no leadership, so placement skipped the shard.
 Such a server now hands over each leadership after a second.
 
-The server itself still waits, as it must. The simulated operator follows its message and corrects its `--join`, but only after every shard has three voters, so the seed fails without the fix.
+The server itself still waits, as it must. The simulated operator follows its message and corrects its `--join`, but only after every shard has three voters and if the directory lacks the silent address, so the seed fails without the fix.
 
 **Cost.** If all voters of a shard are on servers that have not joined, its leader changes once a second.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/meta"
 	"github.com/jorvik-market/jorvik/internal/order"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 )
@@ -119,11 +120,19 @@ func (c *cluster) waitForConvergence() {
 	})
 }
 
-// correctSeeds restarts s with the present servers as its --join, if readinessErr asks the operator to remove a server that is gone.
-// It follows the check of replication, which must not depend on it.
+// correctSeeds restarts s with the present servers as its --join, if readinessErr asks the operator to remove a server that is gone,
+// and names none that the directory lists. It follows the check of replication, which must not depend on it.
 func (c *cluster) correctSeeds(s *server, readinessErr error) {
 	match := unknownSeedsPattern.FindStringSubmatch(readinessErr.Error())
-	if match != nil && slices.ContainsFunc(c.removedServers, func(gone *server) bool { return slices.Contains(strings.Fields(match[1]), string(gone.Address())) }) {
+	if match == nil {
+		return
+	}
+	isNamed := func(address keyspace.Address) bool { return slices.Contains(strings.Fields(match[1]), string(address)) }
+	if !slices.ContainsFunc(c.removedServers, func(gone *server) bool { return isNamed(gone.Address()) }) {
+		return
+	}
+	status, err := waitForResult(c.simulation, c.gateways[0].metaClient.GetStatus)
+	if err == nil && !slices.ContainsFunc(status.Nodes, func(node meta.NodeStatus) bool { return isNamed(node.Address) }) {
 		s.Kill()
 		c.startServer(s)
 	}
