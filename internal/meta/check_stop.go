@@ -40,7 +40,7 @@ func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
 			return
 		}
 		c.startCall("", request{Status: true}, recoverySurveyTimeout, func(answer reply, statusErr error) {
-			stopping, err := target.resolve(answer.Status.Nodes)
+			stopping, err := target.resolve(answer.Status)
 			var directory *recovery.Directory
 			switch {
 			case statusErr != nil:
@@ -55,16 +55,17 @@ func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
 			run := &recovery.Run{Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds}
 			run.Survey(directory, func(survey *recovery.Survey) {
 				c.probeAndInspectServers(survey.Servers, func(inspections map[keyspace.Address]inspection) {
-					done(StopReport{stopping, stopCheck{stopping, survey, inspections}.listObstacles()}, nil)
+					check := stopCheck{stopping: stopping, isZone: target.Address == "", survey: survey, inspections: inspections}
+					done(StopReport{stopping, check.listObstacles()}, nil)
 				})
 			})
 		})
 	})
 }
 
-func (t StopTarget) resolve(nodes []NodeStatus) (addresses []keyspace.Address, err error) {
+func (t StopTarget) resolve(status Status) (addresses []keyspace.Address, err error) {
 	var known []string
-	for _, node := range nodes {
+	for _, node := range status.Nodes {
 		name, expected := string(node.Address), string(t.Address)
 		if t.Address == "" {
 			name, expected = node.Zone, t.Zone
@@ -77,6 +78,9 @@ func (t StopTarget) resolve(nodes []NodeStatus) (addresses []keyspace.Address, e
 	switch {
 	case len(addresses) > 0:
 		return addresses, nil
+	case t.Address != "" && status.CountMemberships(t.Address) > 0:
+		// A recovery can make a server a voter before it has joined.
+		return []keyspace.Address{t.Address}, nil
 	case t.Address != "":
 		return nil, fmt.Errorf("%w: the cluster has no node at %s; its nodes advertise %v", ErrRefused, t.Address, known)
 	default:

@@ -30,6 +30,7 @@ type inspection struct {
 // stopCheck is what the servers have said about a stop.
 type stopCheck struct {
 	stopping []keyspace.Address
+	isZone   bool
 	survey   *recovery.Survey
 	// inspections were taken after the survey, which silent servers may have prolonged.
 	inspections map[keyspace.Address]inspection
@@ -53,6 +54,12 @@ func (c stopCheck) isStopping(member keyspace.Replica) bool {
 	return slices.Contains(c.stopping, member.Address)
 }
 
+// mayBeStopping also holds for a member that has not joined, because its zone is unknown.
+func (c stopCheck) mayBeStopping(member keyspace.Replica) bool {
+	isMember := func(server recovery.Identity) bool { return server.Address == member.Address }
+	return c.isStopping(member) || c.isZone && c.survey.Directory != nil && !slices.ContainsFunc(c.survey.Directory.Servers, isMember)
+}
+
 func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 	membership := c.survey.FindMembership(shard)
 	address, confirmed := c.findLeader(shard)
@@ -74,7 +81,7 @@ func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 		return d.Epoch <= led.Descriptor.Epoch
 	})
 	// A stopping learner counts too, since it may be promoted before it stops.
-	isAffected := func(d keyspace.Descriptor) bool { return slices.ContainsFunc(d.Replicas, c.isStopping) }
+	isAffected := func(d keyspace.Descriptor) bool { return slices.ContainsFunc(d.Replicas, c.mayBeStopping) }
 	if !isAffected(led.Descriptor) && !slices.ContainsFunc(unapplied, isAffected) {
 		return c.checkDecommissions(led.Descriptor)
 	}

@@ -92,6 +92,19 @@ func TestListStopObstacles(t *testing.T) {
 		"no member of a degraded group": {
 			voterCount: 3, stopping: []int{9}, injectFault: func(f *stopFixture) { f.failSurvey("s3") },
 		},
+		"a zone without a member of a degraded group": {
+			voterCount: 3, stopping: []int{9}, injectFault: func(f *stopFixture) {
+				f.isZone, f.survey.Directory.Servers = true, []recovery.Identity{{Address: "s1"}, {Address: "s2"}, {Address: "s3"}}
+				f.failSurvey("s3")
+			},
+		},
+		"a zone that may have a voter that has not joined": {
+			voterCount: 2, stopping: []int{9}, injectFault: func(f *stopFixture) {
+				f.isZone, f.survey.Directory.Servers = true, []recovery.Identity{{Address: "s1"}}
+				f.editInspection("s2", func(i *inspection) { i.UnreadyReason = "the server has not joined" })
+			},
+			expected: []string{"the voter at s2 is not ready: the server has not joined"},
+		},
 		"beside a dead voter that the leader has not noticed": {
 			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.failSurvey("s3") },
 			expected: []string{"the voter at s3 does not answer"},

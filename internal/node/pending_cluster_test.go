@@ -61,3 +61,21 @@ func TestUnjoinedServerWithReplicasKeepsItsIdentityAtAWrongAddress(t *testing.T)
 		require.ErrorIs(t, err, errWrongAddress)
 	})
 }
+
+func TestCheckStopCountsAVoterThatHasNotJoined(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		spare := c.addUnjoinedSpare()
+		c.Intercept(func(m simenv.Message) bool {
+			return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
+		})
+		c.start(spare)
+		c.RunFor(10 * time.Second)
+		require.ErrorContains(t, spare.node.CheckReady(), "has not joined")
+		report, err := awaitResult(c, func(done func(meta.StopReport, error)) {
+			c.metadata.CheckStop(meta.StopTarget{Address: spare.Address()}, done)
+		})
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Obstacles)
+		require.Contains(t, report.Obstacles[0].Reason, "1 of 2 voters would remain")
+	})
+}
