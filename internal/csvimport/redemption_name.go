@@ -33,14 +33,16 @@ var (
 	negatedNamePattern   = regexp.MustCompile(`^` + qualifiers + negatedWord + qualifiers + `( ?balance)?$|^available for redemption$`)
 	remainderNamePattern = regexp.MustCompile(`^(` + nameQualifier + ` )*((remaining|available) ` + redemptionNoun + `|` + redemptionNoun + ` (remaining|left|available))( count)?$`)
 	// A false flag or 0 under these names forbids a redemption, for a reason that the name does not give.
-	validityNamePattern = regexp.MustCompile(`^(is ?)?(valid|available|redeemable|usable)$|^((current|remaining) )?balance$`)
+	validityNamePattern = regexp.MustCompile(`^(is ?|still |coupon |code )*(valid|available|redeemable|usable)$|^((current|remaining) )?balance$`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
 	ruleNamePattern = regexp.MustCompile(`^(` + ruleFiller + ` )*` + ruleWord + `( (` + ruleWord + `|` + ruleFiller + `))*$|^(redeem|use|redemption|usage) (code|from|to|period|window)$|^(redeem|use) (by|before)( date)?$|` +
 		`^unused with$|^((can|must|to) be (redeemed|used)|redeemable|usable|available for redemption) (from|until|before|after|by|with|on|in|at|for|if)\b`)
 	// suspectNamePattern matches a part of a name that may be about a redemption. unrelatedWordPattern is removed first.
-	suspectNamePattern = regexp.MustCompile(`redee?m|redempt|use[ds]|\buse(count|date)?\b|usage|usable|utili[sz](ed|ation)|spent|consum(ed|ption)|claim|exhaust|remain|` +
+	suspectNamePattern = regexp.MustCompile(`redee?m|redempt|use[ds]|\buse(count|date)?\b|usage|\busable|utili[sz](ed|ation)|spent|consum(ed|ption)|claim|exhaust|remain|` +
 		`\b(left|burn(ed|t)|cashed)\b|\bapplied( at| on| date| count)?$|^(last )?orders?( ids?| no| nr| number| ref| reference| date| count)?$|` +
 		`eingelöst|verwendet|benutzt|utilisé|usad[oa]|utili[sz]+a[dt][oa]|canjead|resgatad|riscattat|gebruikt|ingewisseld|использован|已使用`)
+	// A legend under these names, as in "Status (1 = open)", may hide a code for a redemption.
+	codedNamePattern     = regexp.MustCompile(`\b(status|state|valid|available|active|enabled)\b`)
 	unrelatedWordPattern = regexp.MustCompile(`(pa|ca|cla|ho|ref|foc|stat|bon)use[ds]|disclaim`)
 
 	dateNamePattern   = regexp.MustCompile(`\b(at|on|ts|utc|time|last|latest|first)\b|^(redeemed|used)(at|on)$|date|timestamp`)
@@ -64,7 +66,8 @@ func selectClassifier(columnName string) cellClassifier {
 		}
 	}
 	switch {
-	case suspectNamePattern.MatchString(unrelatedWordPattern.ReplaceAllString(words, "")):
+	case suspectNamePattern.MatchString(unrelatedWordPattern.ReplaceAllString(words, "")),
+		strings.Contains(columnName, "=") && codedNamePattern.MatchString(words):
 		return classifyStateWord
 	case statusNamePattern.MatchString(words):
 		return classifyGeneralStatus

@@ -57,14 +57,14 @@ func TestStageRefusesFlagsUnderANameWithBothStates(t *testing.T) {
 func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 	const names = "Used (1=used; 0=valid)|Used (0 = yes)|Used (max 1)|Customer total spent|Total spent|customer_uses|customer_usage_count|points_redeemed|" +
 		"Usage / Limit|usage_limit_reached|Can be used|Can be used again|redeemed_before|used_in_period|redemptions_available_in|redemption_points|" +
-		"no_uses|ALREADYUSEDUP|claimed|Order #|order_number|remaining|Eingelöst"
+		"Valid (1=yes)|Status (1 = open)|no_uses|ALREADYUSEDUP|claimed|Order #|order_number|remaining|Eingelöst"
 	checkCouponCells(t, stateUnknown, map[string]string{
-		names:                     "1|0|yes|no|500.00|2027-01-05",
-		"unused|Not used":         "|NULL",
-		"valid|available|balance": "0|no",
-		"current_status":          "complete",
-		"used_by":                 "2030-12-31",
-		"times_used":              "-1",
+		names:             "1|0|yes|no|500.00|2027-01-05",
+		"unused|Not used": "|NULL",
+		"valid|Still valid|coupon_valid|available|balance": "0|no",
+		"current_status": "complete",
+		"used_by":        "2030-12-31",
+		"times_used":     "-1",
 	})
 	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "valid|available|balance": "1|yes"})
 	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed"})
@@ -82,7 +82,7 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 func TestStageIgnoresRulesAndUnrelatedColumns(t *testing.T) {
 	checkCouponCells(t, stateUnredeemed, map[string]string{
 		"usage_limit_per_user|limit_usage_to_x_items|individual_use|uses_per_coupon|Usage Limit Per Code|single_use|terms_of_use|Use by|min_order_amount|min_spend|" +
-			"sort_order|user_id|warehouses|disclaimer|applied_to|consumer|description": "1|0|yes|2027-01-05",
+			"reusable|sort_order|user_id|warehouses|disclaimer|applied_to|consumer|description": "1|0|yes|2027-01-05",
 	})
 }
 
