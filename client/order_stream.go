@@ -114,8 +114,8 @@ func (s *orderStream) addBatch(batch *sentBatch) error {
 	if s.closeCause == nil {
 		batch.firstSequence = s.nextSequence
 		s.nextSequence += uint64(len(batch.orders))
+		s.stall.recordSend(batch.sentAt, len(s.batches) > 0)
 		s.batches = append(s.batches, batch)
-		s.stall.recordSend(batch.sentAt)
 	}
 	return s.closeCause
 }

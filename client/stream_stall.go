@@ -19,11 +19,17 @@ type streamStall struct {
 	// startedAt is the time of the last answer if orders still wait, or else of the first send after it, or zero.
 	startedAt    time.Time
 	lastResultAt time.Time
+	// idleEndedAt is the time of the last send on an idle stream.
+	idleEndedAt time.Time
 	// hasExpiredOrders is set from an order's expiry until the next result.
 	hasExpiredOrders bool
 }
 
-func (s *streamStall) recordSend(now time.Time) { s.startedAt = cmp.Or(s.startedAt, now) }
+func (s *streamStall) recordSend(now time.Time, hasPendingOrders bool) {
+	if s.startedAt = cmp.Or(s.startedAt, now); !hasPendingOrders && !s.hasExpiredOrders {
+		s.idleEndedAt = now
+	}
+}
 
 func (s *streamStall) recordResults(now time.Time, results []*jorvikv1.PlaceOrderResult, hasPendingOrders bool) {
 	s.lastResultAt, s.hasExpiredOrders = now, false
@@ -40,12 +46,16 @@ func isAnswer(result *jorvikv1.PlaceOrderResult) bool {
 	return code == codes.OK || code == codes.InvalidArgument || isFinalAnswer(code)
 }
 
-// getDuration does not count the time since the last result of an idle stream.
+// getDuration counts idle time only if a later result was no answer either.
 func (s *streamStall) getDuration(now time.Time, hasPendingOrders bool) time.Duration {
-	if !hasPendingOrders && !s.hasExpiredOrders {
-		now = s.lastResultAt
+	if s.startedAt.IsZero() {
+		return 0
 	}
-	return now.Sub(cmp.Or(s.startedAt, now))
+	duration := s.lastResultAt.Sub(s.startedAt)
+	if hasPendingOrders || s.hasExpiredOrders {
+		duration = max(duration, min(now.Sub(s.startedAt), now.Sub(s.idleEndedAt)))
+	}
+	return duration
 }
 
 // needsReplacement reports whether the stream has stalled while its address leads to a ready gateway.

@@ -16,7 +16,7 @@ A marked row is no longer refused for `active` `no`, because it is never created
 **Rejected.** Refusing every unknown column: both releases promise to ignore other columns. So a flag under a name without any known word for a redemption is still ignored and reported.
 Refusing dates in the future would make validation depend on the clock.
 
-**Cost.** Such a column must be renamed or deleted. The message says so. Of 183 generated spreadsheet variants of four files, none is misread.
+**Cost.** Such a column must be renamed or deleted. The message says so. `--dry-run` of a million coupons with two ignored columns and a date took 3.3 s instead of 1.8 s, in one run each on a busy machine. Of 183 generated spreadsheet variants of four files, none is misread.
 
 **Tests.** `TestStageRefusesColumnsOfUncertainMeaning`, `TestStageRefusesPlaceholderDates` and `TestStageIgnoresRulesAndUnrelatedColumns` in `internal/csvimport`.
 The cases of the deleted guesses moved from older tests to the first of these.
