@@ -12,6 +12,9 @@ although the repaired voter had meanwhile shown it the same membership with the 
 
 **Considered.** The learner could replace its report with a fuller one, but a learner that has rejoined asks for none. It could prepend its own history, but a new learner has none.
 
+**Checked.** A copy can force an entry with the same index and term as the cluster, because forced terms are not random. This was reasoned, not run.
+If the replica's commits precede the copy, a whole history is accepted too. Later commits would have moved the cluster's entry to a higher index, unless the copy has as many uncommitted entries of that term, which are then the same ones.
+
 **Cost.** None.
 
-**Test.** `TestOldCopyAcceptsALearnerThatRelaysATrimmedHistory` in `internal/replica`, and the seed. The model does not trim histories.
+**Test.** `TestOldCopyAcceptsALearnerThatRelaysATrimmedHistory` in `internal/replica`, and the seed. `TestTrimmedHistoryIsConsistentOnlyAfterAComparableReportOfItsMembership` has the refusals. The model does not trim histories.
