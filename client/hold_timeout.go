@@ -35,7 +35,8 @@ func (s *orderStream) removeUnsupportedOrders(orders []*pendingOrder) []*pending
 
 // checkHoldTimeoutSupport sends an invalid request to RefundOrder, which is of the same release and role.
 func (g *gateway) checkHoldTimeoutSupport(deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(g.getSession(), deadline)
+	// The check blocks the sender, and a load balancer may give it to a paused gateway while health checks reach another.
+	ctx, cancel := context.WithTimeout(g.getSession(), min(time.Until(deadline), maxStreamStall))
 	defer cancel()
 	_, err := jorvikv1.NewOrderServiceClient(g.connection).RefundOrder(ctx, &jorvikv1.RefundOrderRequest{})
 	switch err = g.convertError(err); {

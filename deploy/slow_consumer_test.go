@@ -44,13 +44,7 @@ func startStalledFeed(t *testing.T) (consumer, other *grpc.ClientConn) {
 	// HAProxy shares a connection only within a thread.
 	startBalancer(t, fmt.Sprintf("global\nmaxconn 100\nnbthread 1\nlisten gateways\nmode http\nbind %s proto h2\ntimeout connect 1m\ntimeout client 10m\ntimeout server 10m\n%s\nserver a %s proto h2",
 		address, strings.Join(readDocumentedSettings(t, "HAProxy", ""), "\n"), listener.Addr()), "haproxy", "-db", "-f")
-	connect := func() *grpc.ClientConn {
-		connection, err := grpc.NewClient(address, client.Config{}.GetDialOptions()...)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		return connection
-	}
-	consumer = connect()
+	consumer = dialBalancer(t, address)
 	require.NoError(t, checkHealth(t, consumer, time.Minute))
 	_, err := jorvikv1.NewOrderServiceClient(consumer).WatchOrders(t.Context(), new(jorvikv1.WatchOrdersRequest))
 	require.NoError(t, err)
@@ -62,7 +56,14 @@ func startStalledFeed(t *testing.T) (consumer, other *grpc.ClientConn) {
 		previousCount = sendCount
 		return isBlocked
 	}, time.Minute, 2*time.Second)
-	return consumer, connect()
+	return consumer, dialBalancer(t, address)
+}
+
+func dialBalancer(t *testing.T, address string) *grpc.ClientConn {
+	connection, err := grpc.NewClient(address, client.Config{}.GetDialOptions()...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
 }
 
 func checkHealth(t *testing.T, connection *grpc.ClientConn, timeout time.Duration) error {

@@ -67,6 +67,7 @@ func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 		reasons = []string{"no leader"}
 		for _, voter := range membership.ListVoters() {
 			if c.survey.Failures[voter.Address] != nil {
+				reasons[0] = "no leader among the servers that answer"
 				reasons = append(reasons, fmt.Sprintf("the voter at %s does not answer", voter.Address))
 			}
 		}

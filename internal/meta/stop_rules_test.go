@@ -207,7 +207,7 @@ func TestListStopObstacles(t *testing.T) {
 		},
 		"no member of a group without a leader": {
 			voterCount: 3, stopping: []int{9}, injectFault: func(f *stopFixture) { f.failSurvey("s1") },
-			expected: []string{"no leader", "the voter at s1 does not answer"},
+			expected: []string{"no leader among the servers that answer", "the voter at s1 does not answer"},
 		},
 		"with a shard that only the directory lists": {
 			voterCount: 3, stopping: []int{2},
