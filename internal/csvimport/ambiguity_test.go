@@ -185,7 +185,7 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 		return staged.HasRedeemedRows
 	}
 	for names, cells := range map[string][2]string{
-		"used_count,redeemed_count,usageCount,USEDCOUNT,uses,num_redemptions,Has been used?": {"1", "0"},
+		"used_count,redeemed_count,usageCount,USEDCOUNT,num_redemptions,Has been used?":      {"1", "0"},
 		"date_redeemed,date_used,redemption_date,redeemed_time,redeemed_at_utc,last_used_at": {"2030-01-01", "never"},
 		"redeemed_amount,Amount Redeemed,used_amount,redeemed_value,total_amount_used":       {"500", "$0.00"},
 		"coupon_status,Redemption state":          {"Fully redeemed", "not redeemed"},

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 const maxTitleLineCount = 50
@@ -97,6 +98,9 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 	}
 	usedIndexes := []int{header.idIndex, header.targetIndex, header.valueIndex}
 	if header.Schema == Coupons {
+		if index := slices.IndexFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }); index >= 0 {
+			return Header{}, false, fmt.Errorf(`column %q is not UTF-8, and may mark redeemed coupons; save the file as "CSV UTF-8"`, cells[index])
+		}
 		header.redemptionColumns = findRedemptionColumns(cells)
 	}
 	header.cellCount, header.restrictionColumns = len(cells), findRestrictionColumns(header.Schema, cells)

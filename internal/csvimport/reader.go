@@ -104,7 +104,9 @@ func (r *rowReader) readRow() (Row, error) {
 		if err == nil {
 			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine))
 		}
-		if err == nil && !row.IsRedeemed {
+		if err == nil && row.IsRedeemed {
+			err = checkMarkIsUndisputed(r.header.redemptionColumns, cells)
+		} else if err == nil {
 			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), r.header.checkRedemptionsAreClear(cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
 		}
 		if err == nil {

@@ -11,12 +11,13 @@ type redemptionColumn struct {
 	index    int
 	name     string
 	classify cellClassifier
+	isFlag   bool
 }
 
 func findRedemptionColumns(headerCells []string) (columns []redemptionColumn) {
 	for index, cell := range headerCells {
 		if classify := selectClassifier(cell); classify != nil {
-			columns = append(columns, redemptionColumn{index, strings.TrimSpace(cell), classify})
+			columns = append(columns, redemptionColumn{index, strings.TrimSpace(cell), classify, isFlagName(cell)})
 		}
 	}
 	return columns
@@ -51,8 +52,25 @@ func (h *Header) checkRedemptionsAreClear(cells []string) error {
 	return nil
 }
 
+// checkMarkIsUndisputed is for a row with a mark. It refuses one that another column denies.
+func checkMarkIsUndisputed(columns []redemptionColumn, cells []string) error {
+	for _, column := range columns {
+		if cell, state := column.classifyCell(cells); column.isFlag && state == stateUnredeemed && isFalse(cell) {
+			mark := columns[findMark(columns, cells)]
+			return fmt.Errorf("column %q is %.40q, but column %q is %.40q, which marks the coupon as redeemed; correct the row, or delete the column that is not about redemptions",
+				column.name, cell, mark.name, cells[mark.index])
+		}
+	}
+	return nil
+}
+
 func isMarkedRedeemed(columns []redemptionColumn, cells []string) bool {
-	return slices.ContainsFunc(columns, func(column redemptionColumn) bool {
+	return findMark(columns, cells) >= 0
+}
+
+// findMark returns the index in columns of the first that marks the coupon as redeemed, or -1.
+func findMark(columns []redemptionColumn, cells []string) int {
+	return slices.IndexFunc(columns, func(column redemptionColumn) bool {
 		_, state := column.classifyCell(cells)
 		return state == stateRedeemed
 	})

@@ -87,7 +87,7 @@ func classifyOrderID(cell string) redemptionState {
 // and a date may be a deadline.
 func classifyDetail(cell string) redemptionState {
 	isName := isLocalizedFalse(cell) && cell != strings.ToUpper(cell)
-	if !isName && isAbsenceOfRedemption(cell) {
+	if !isName && isAbsenceOfRedemption(strings.Trim(cell, "[]{}()<>")) {
 		return stateUnredeemed
 	}
 	if timestampPattern.MatchString(cell) {
@@ -132,12 +132,25 @@ func classifyUsage(cell string) redemptionState {
 	return classifyRedemption(cell)
 }
 
-// classifyRemainder is for a column such as "remaining_uses", under which "none" may mean 0.
+// classifyCountOrLimit is for a column such as "uses", under which a number above 0 may be the permitted one.
+func classifyCountOrLimit(cell string) redemptionState {
+	if state := classifyUsage(cell); state != stateRedeemed || !countPattern.MatchString(cell) || strings.Contains(cell, "/") || strings.Contains(cell, "of") {
+		return state
+	}
+	return stateUnknown
+}
+
+// isBlank excludes "none" and an accounting format's dash, which may mean 0.
+func isBlank(cell string) bool {
+	return !isPresent(cell) && !strings.EqualFold(cell, "none") && !strings.ContainsAny(cell, "-–—") || zeroDatePattern.MatchString(cell)
+}
+
+// classifyRemainder is for a column such as "remaining_uses".
 func classifyRemainder(cell string) redemptionState {
 	switch {
 	case isFalse(cell):
 		return stateRedeemed
-	case !isPresent(cell) && !strings.EqualFold(cell, "none"), isAffirmative(cell), spendableCellPattern.MatchString(normalizePhrase(cell)):
+	case isBlank(cell), isAffirmative(cell), spendableCellPattern.MatchString(normalizePhrase(cell)):
 		return stateUnredeemed
 	}
 	return classifyCount(cell, stateUnknown, stateUnredeemed)
@@ -163,7 +176,7 @@ func classifyValidity(cell string) redemptionState {
 // A flag, a count or a date could mean either state there.
 func classifyStateWord(cell string) redemptionState {
 	switch phrase := normalizePhrase(cell); {
-	case !isPresent(cell) && !strings.EqualFold(cell, "none"), spendableCellPattern.MatchString(phrase):
+	case isBlank(cell), spendableCellPattern.MatchString(phrase):
 		return stateUnredeemed
 	case redeemedCellPattern.MatchString(phrase) && phrase != "full":
 		return stateRedeemed

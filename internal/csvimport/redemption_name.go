@@ -28,10 +28,11 @@ var (
 	detailNamePattern = regexp.MustCompile(`^(is|times|last|coupon)? ?(redeemed|used) ?by.*$|^redemption ((order|user|customer|email)( id| number| no)?|id)$|` +
 		`^(redeemed|used)( in| on| at| for| with)? (email|order|customer|user|shopper|account|store|location|channel)( id| number| name)?$`)
 	// "Total spent" may be a customer's, so "spent" takes few qualifiers.
-	flagNamePattern      = regexp.MustCompile(`^` + qualifiers + `(redeemed|used|consumed)` + qualifiers + `$|^((is|was|coupon) )?spent( at| on| date)?$`)
-	usageNamePattern     = regexp.MustCompile(`^(` + nameQualifier + ` ?|` + dateQualifier + ` ?)*(` + redemptionNoun + `|(use|redeem) ?(count|date|timestamp|status|state|flag))( ?(` + nameQualifier + `|` + dateQualifier + `|so far|to date))*$`)
-	negatedNamePattern   = regexp.MustCompile(`^` + qualifiers + negatedWord + qualifiers + `( ?balance)?$|^available for redemption$`)
-	remainderNamePattern = regexp.MustCompile(`^(` + nameQualifier + ` )*((remaining|available) ` + redemptionNoun + `|` + redemptionNoun + ` (remaining|left|available))( count)?$`)
+	flagNamePattern         = regexp.MustCompile(`^` + qualifiers + `(redeemed|used|consumed)` + qualifiers + `$|^((is|was|coupon) )?spent( at| on| date)?$`)
+	usageNamePattern        = regexp.MustCompile(`^(` + nameQualifier + ` ?|` + dateQualifier + ` ?)*(` + redemptionNoun + `|(use|redeem) ?(count|date|timestamp|status|state|flag))( ?(` + nameQualifier + `|` + dateQualifier + `|so far|to date))*$`)
+	countOrLimitNamePattern = regexp.MustCompile(`^((total|num|number|no of|nr|of|qty|quantity|coupon|code) )*(uses|usages?)( total| qty| quantity)?$`)
+	negatedNamePattern      = regexp.MustCompile(`^` + qualifiers + negatedWord + qualifiers + `( ?balance)?$|^available for redemption$`)
+	remainderNamePattern    = regexp.MustCompile(`^(` + nameQualifier + ` )*((remaining|available) ` + redemptionNoun + `|` + redemptionNoun + ` (remaining|left|available))( count)?$`)
 	// A false flag or 0 under these names forbids a redemption, for a reason that the name does not give.
 	validityNamePattern = regexp.MustCompile(`^(is ?|still |coupon |code )*(valid|available|redeemable|usable)$|^((current|remaining) )?balance$`)
 	// A column about how a coupon may be redeemed says nothing about whether it was.
@@ -75,6 +76,12 @@ func selectClassifier(columnName string) cellClassifier {
 	return nil
 }
 
+// isFlagName reports whether a false flag or 0 under columnName states that the coupon is not redeemed. A date or an amount of 0 does not.
+func isFlagName(columnName string) bool {
+	words := joinWords(columnName)
+	return (flagNamePattern.MatchString(words) || usageNamePattern.MatchString(words)) && !dateNamePattern.MatchString(words) && !amountNamePattern.MatchString(words)
+}
+
 // selectKnownClassifier returns nil unless words is a known name of a column that can mark a redemption.
 func selectKnownClassifier(words string) cellClassifier {
 	var classify cellClassifier
@@ -91,6 +98,8 @@ func selectKnownClassifier(words string) cellClassifier {
 		classify = classifyRemainder
 	case validityNamePattern.MatchString(words):
 		classify = classifyValidity
+	case countOrLimitNamePattern.MatchString(words):
+		classify = classifyCountOrLimit
 	case usageNamePattern.MatchString(words), flagNamePattern.MatchString(words) && statusNamePattern.MatchString(words):
 		classify = classifyUsage
 	case flagNamePattern.MatchString(words) && amountNamePattern.MatchString(words):

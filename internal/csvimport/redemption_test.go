@@ -62,9 +62,11 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		names:             "1|0|yes|no|500.00|2027-01-05",
 		"unused|Not used": "|NULL",
 		"valid|Still valid|coupon_valid|available|balance": "0|no",
-		"current_status": "complete",
-		"used_by":        "2030-12-31",
-		"times_used":     "-1",
+		"Balance|remaining_uses|remaining":                 "-",
+		"uses|usage|uses_total|Number of uses":             "1|3 times",
+		"current_status":                                   "complete",
+		"used_by":                                          "2030-12-31",
+		"times_used":                                       "-1",
 	})
 	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "valid|available|balance": "1|yes"})
 	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed"})
@@ -75,6 +77,9 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		{Coupons, "coupon_code,redeemed,Customer total spent\nA,no,500\n", `delete it or name it "note"`},
 		{Coupons, "coupon_code,note\nUSED,Used books\nB,can be used once\n", ""},
 		{Coupons, "coupon_code,redeemed,active,claimed_at\nA,yes,no,2027-01-05\nB,no,yes,\n", ""},
+		{Coupons, "coupon_code,Eingel\xf6st\nA,ja\n", `save the file as "CSV UTF-8"`},
+		{Coupons, "coupon_code,used,order_id\nA,0,0\n", `column "used" is "0", but column "order_id" is "0"`},
+		{Coupons, "coupon_code,redeemed,redeemed_at,redeemed_amount,remaining_uses\nA,yes,0,0,0\n", ""},
 		{Items, "item_id,stock,condition\nrug,5,used\n", ""},
 	})
 }
@@ -98,6 +103,7 @@ func TestStageReadsUnredeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateUnredeemed, map[string]string{
 		"uses|usage|times_used|redemptions":   "0/1|0 of 1|0 / ∞|0 times|0E-02",
 		"redemption_date|redeemed_at|used_on": "0000-00-00|0000-00-00 00:00:00|0000-00-00 00:00:00.000000",
+		"used_by":                             "[]|(null)|<NA>",
 		"used|redeemed":                       "Falsch|Nee|Não|Нет|否",
 		"remaining_uses|uses_left":            "1|2/3|∞|No limit",
 		"status|state":                        "Generated|Assigned|Activated|Active (unused)|NOT_USED",
@@ -108,9 +114,10 @@ func TestStageReadsUnredeemedCoupons(t *testing.T) {
 
 func TestStageReadsRedeemedCoupons(t *testing.T) {
 	checkCouponCells(t, stateRedeemed, map[string]string{
-		"uses|usage|times_used|lifetime_uses|successful_redemptions|redemptions_made|Actual uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
+		"times_used|lifetime_uses|successful_redemptions|redemptions_made|Actual uses|uses_so_far|use_count_total": "1/1|2 of 5|1.0|3 times|5.00E+00",
 		"redeemed_at|redemption_date|used": "2027-01-05T10:00:00.123+01:00|2027-01-05 10:00:00 +0000 UTC|1/5/27 3:04 PM|05.01.2027 10:00|5. Januar 2027|" +
 			"05-JAN-27|Jan 5, 2027 at 3:04 pm|Tue, 05 Jan 2027 10:00:00 GMT|Tue Jan  5 10:00:00 UTC 2027|2027年1月5日|1799143200|46392.5",
+		"uses|usage":     "1/1|2 of 5",
 		"unused_balance": "$0.00|$ -",
 		"used|redeemed":  "Sim|Wahr|✔\ufe0f|Redeemed",
 		"redeemed_by|redemption_id|redemption_user|used_in_order":                 "Nie|r-17",
