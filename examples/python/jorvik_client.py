@@ -18,7 +18,10 @@ import urllib.error
 import urllib.request
 
 MAX_SEND_TIMEOUT_SECONDS = 15
+MAX_SURVEY_TIMEOUT_SECONDS = 1
 CLUSTER_ID_HEADER = "jorvik-cluster-id"
+# A gateway refuses a call for this cluster at once, and names its own.
+UNKNOWN_CLUSTER_ID = "0000000000000000"
 
 # gRPC status codes. After any other, a send may have taken effect.
 NOT_FOUND = 5
@@ -40,7 +43,7 @@ class RequestError(Exception):
 
 
 class ClusterMismatchError(RequestError):
-    """Every gateway serves another cluster than the Client's. To move to that cluster, create a new Client."""
+    """gateway_urls lead to two clusters, or only to another than the Client's. To move to that cluster, create a new Client."""
 
     def __init__(self, message):
         super().__init__(PERMISSION_DENIED, message)
@@ -63,7 +66,7 @@ OPENER = urllib.request.build_opener(RedirectRefusingHandler)
 class Client:
     """Repeats each call on the next gateway until it has an answer. 64-bit integers arrive as strings.
 
-    It stays with the cluster of the first reply that names one.
+    It stays with the first cluster that it reaches.
     """
 
     def __init__(self, gateway_urls, token=None, timeout_seconds=30):
@@ -75,6 +78,7 @@ class Client:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
+        self._needs_survey = len(self._gateway_urls) > 1
         self._timeout_seconds = timeout_seconds
         # A call outlasts two silent gateways. A smaller share would abandon slow ones.
         self._send_timeout_seconds = min(MAX_SEND_TIMEOUT_SECONDS, timeout_seconds / min(len(self._gateway_urls), 3))
@@ -99,6 +103,8 @@ class Client:
         """final_codes are the answers which prove that no earlier send can take effect."""
         deadline = time.monotonic() + self._timeout_seconds
         body = json.dumps(fields).encode()
+        if self._needs_survey:
+            self._survey_gateways()
         may_take_effect, last_error = False, None
         max_delay_seconds = 0.01
         mismatched_indexes = set()
@@ -133,6 +139,22 @@ class Client:
             max_delay_seconds = min(1, 2 * max_delay_seconds)
         raise OutcomeUnknownError(f"POST {path} had no answer within {self._timeout_seconds} s") from last_error
 
+    def _survey_gateways(self):
+        """Adopts the cluster of the gateways that answer in time, so that a first send and its retry cannot reach two clusters."""
+        timeout_seconds = min(MAX_SURVEY_TIMEOUT_SECONDS, self._send_timeout_seconds / 4)
+        headers = {**self._headers, CLUSTER_ID_HEADER: UNKNOWN_CLUSTER_ID}
+        replies = {start_send(urllib.request.Request(url + "/v1/status", headers=headers), timeout_seconds): url for url in self._gateway_urls}
+        urls_by_cluster_id = {
+            cluster_id: replies[reply]
+            for reply in concurrent.futures.wait(replies, timeout_seconds).done
+            if not reply.exception() and (cluster_id := reply.result()[1])
+        }
+        if len(urls_by_cluster_id) > 1:
+            raise ClusterMismatchError(f"gateway_urls lead to several clusters: {urls_by_cluster_id}; list the gateways of one")
+        for cluster_id in urls_by_cluster_id:
+            self._headers.setdefault(CLUSTER_ID_HEADER, cluster_id)
+        self._needs_survey = False
+
     def _send(self, request, timeout_seconds):
         """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""
         status, cluster_id, body = send_with_timeout(request, timeout_seconds)
@@ -151,8 +173,8 @@ class Client:
             raise http.client.HTTPException(f"{request.full_url} gave HTTP {status} with a body that is not the API's") from error
 
 
-def send_with_timeout(request, timeout_seconds):
-    """Waits for a thread, because a socket's timeout bounds neither name resolution nor a reply that arrives in parts."""
+def start_send(request, timeout_seconds):
+    """Returns a Future of a thread, because a socket's timeout bounds neither name resolution nor a reply that arrives in parts."""
     reply = concurrent.futures.Future()
 
     def complete_reply():
@@ -162,6 +184,11 @@ def send_with_timeout(request, timeout_seconds):
             reply.set_exception(error)
 
     threading.Thread(target=complete_reply, daemon=True).start()
+    return reply
+
+
+def send_with_timeout(request, timeout_seconds):
+    reply = start_send(request, timeout_seconds)
     if not concurrent.futures.wait([reply], timeout_seconds).done:
         raise TimeoutError(f"{request.full_url} did not answer within {timeout_seconds:.3f} s")
     return reply.result()

@@ -64,7 +64,10 @@ func newFailure(httpStatus, code int) reply {
 
 func newHandler(replies ...reply) http.HandlerFunc {
 	var callCount atomic.Int64
-	return func(w http.ResponseWriter, _ *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.Path == "/v1/status" {
+			return
+		}
 		next := replies[min(int(callCount.Add(1)), len(replies))-1]
 		if next.httpStatus == 0 {
 			panic(http.ErrAbortHandler)
@@ -104,6 +107,7 @@ func TestRequestErrorMeansThatNoSendCanTakeEffect(t *testing.T) {
 func TestClientStaysWithItsFirstCluster(t *testing.T) {
 	const script = `
 import sys, jorvik_client
+jorvik_client.MAX_SURVEY_TIMEOUT_SECONDS = 60
 store = jorvik_client.Client(sys.argv[1:], timeout_seconds=60)
 for _ in range(2):
     try:
@@ -128,17 +132,27 @@ for _ in range(2):
 		first, second := newClusterHandler("a", reply{}, 2), newClusterHandler("b", reply{}, 0)
 		var count atomic.Int64
 		return func(w http.ResponseWriter, r *http.Request) {
-			if count.Add(1) <= callCount {
+			if r.Method == http.MethodGet || count.Add(1) <= callCount {
 				first(w, r)
 			} else {
 				second(w, r)
 			}
 		}
 	}
+	// A gateway that has not started yet misses the survey.
+	newLateHandler := func(clusterID string) http.HandlerFunc {
+		handler := newClusterHandler(clusterID, reply{}, 0)
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				handler(w, r)
+			}
+		}
+	}
 	for expected, handlers := range map[string][]http.HandlerFunc{
-		"a a":                    {newClusterHandler("a", newFailure(503, 14), 2), newClusterHandler("b", reply{}, 0)},
-		"a ClusterMismatchError": {newReplacedHandler(1), newClusterHandler("b", reply{}, 0)},
-		"a OutcomeUnknownError":  {newReplacedHandler(2)},
+		"a a": {newClusterHandler("a", newFailure(503, 14), 2), newLateHandler("b")},
+		"ClusterMismatchError ClusterMismatchError": {newClusterHandler("a", reply{}, 1), newClusterHandler("b", reply{}, 0)},
+		"a ClusterMismatchError":                    {newReplacedHandler(1), newLateHandler("b")},
+		"a OutcomeUnknownError":                     {newReplacedHandler(2)},
 	} {
 		var urls []string
 		for _, handler := range handlers {
