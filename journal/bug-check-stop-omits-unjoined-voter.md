@@ -7,7 +7,8 @@ and named no shard. A check of that server's zone left its shards out, and so co
 
 **Cause.** The address and the zone were looked up only among the registered nodes.
 
-**Fix.** The address of any member is accepted. The zone of a server that has not joined is unknown, so a check of any zone includes its shards, in which it is a voter that is not ready.
+**Fix.** The address of any member is accepted. The zone of a server that has not joined is unknown, so a check of any zone includes its shards, and fails.
+The first fix relied on that server being unready, and an independent check showed that it can join during the check.
 
 **Cost.** No zone passes the check until that server has joined or has been replaced.
 

@@ -13,6 +13,9 @@ A cell such as `redeemed` under an ignored column refuses the file too. A date m
 `used_in_period`, `customer_uses`, `points_redeemed`, an empty cell under `unused` and a negative count are deleted.
 A marked row is no longer refused for `active` `no`, because it is never created.
 
+An independent check of this fix found four more misreads, which now refuse the file: an accounting format's dash under `balance` or `remaining_uses`, a header that is not UTF-8,
+a mark beside `used` `no`, and a bare number under `uses`, which may be a limit. `[]` and `(null)` under `used_by` are empty.
+
 **Rejected.** Refusing every unknown column: both releases promise to ignore other columns. So a flag under a name without any known word for a redemption is still ignored and reported.
 Refusing dates in the future would make validation depend on the clock.
 

@@ -9,6 +9,11 @@
 **Fix.** It sends the ID of the first reply that has one, and skips a gateway of another cluster. If every gateway is one, it raises `ClusterMismatchError`,
 or `OutcomeUnknownError` after a send without an answer.
 
-**Cost.** A program must create a new `Client` to move to a restored cluster. Sends before the first reply name no cluster, so the first gateway that answers decides.
+An independent check then showed that a first order, whose reply was lost, could still take another cluster's outcome. With several URLs, the first call now asks each gateway for its cluster, as the Go client does.
+
+**Rejected.** Naming the unknown cluster in the first send, which a gateway refuses with its own ID. A silent first gateway then decides nothing either, two running clusters in the list go unnoticed, and a single URL pays a round trip too.
+
+**Cost.** A program must create a new `Client` to move to a restored cluster. The first call waits up to 1 s for a silent gateway.
+As with the Go client, a gateway below version 3 ignores the ID, and so can answer for another cluster.
 
 **Test.** `TestClientStaysWithItsFirstCluster` in `examples/python`.

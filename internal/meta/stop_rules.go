@@ -121,6 +121,8 @@ func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
 	for _, voter := range remaining {
 		if fault := cmp.Or(c.findFault(voter, led), nodes.findFault(voter.Address, voters), c.findSlowLink(voter, remaining)); fault != "" {
 			reasons = append(reasons, fmt.Sprintf("the voter at %s %s", voter.Address, fault))
+		} else if c.mayBeStopping(voter) {
+			reasons = append(reasons, fmt.Sprintf("the voter at %s had not joined when the check began, and may be in the zone", voter.Address))
 		}
 	}
 	return reasons

@@ -105,6 +105,12 @@ func TestListStopObstacles(t *testing.T) {
 			},
 			expected: []string{"the voter at s2 is not ready: the server has not joined"},
 		},
+		"a zone that may have a voter that joined during the check": {
+			voterCount: 2, stopping: []int{9}, injectFault: func(f *stopFixture) {
+				f.isZone, f.survey.Directory.Servers = true, []recovery.Identity{{Address: "s1"}}
+			},
+			expected: []string{"the voter at s2 had not joined when the check began, and may be in the zone"},
+		},
 		"beside a dead voter that the leader has not noticed": {
 			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.failSurvey("s3") },
 			expected: []string{"the voter at s3 does not answer"},
