@@ -14,7 +14,7 @@ Such a divergence no longer disputes the server's other shards, and a recovery m
 
 The first rule looked only at the first term after the fork, so a copy from after an ordinary election passed for given up, as an independent check noticed. `TestHistoryWithAnyColdStartAfterTheForkWasNotOnlyGivenUp` covers that.
 
-**Limits.** A real disk with a cold start among its given-up commits stays disputed. The model has one shard's history at a time, and does not cover this rule. A returned child also [withheld its parent's snapshot](bug-restarted-child-blocks-its-parent.md).
+**Limits.** A real disk with a cold start among its given-up commits stays disputed. The model's accepted losses compare both shards' histories with this rule, but it has no disputes, and no property of it fails without the rule. A returned child also [withheld its parent's snapshot](bug-restarted-child-blocks-its-parent.md).
 
 **Cost.** None.
 

@@ -167,6 +167,9 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	}
 	s.recordVersions()
 	s.observeClusterClaim(answer.Claim)
+	if answer.Challenge == 0 {
+		s.client.observeReclaimVersion(answer.ReclaimVersion)
+	}
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
 	if a.acknowledgedVersion > a.reportVersion {
 		// The process has been resumed from a machine image (S29).
@@ -220,7 +223,7 @@ func (a *agent) buildReport() nodeReport {
 func newLeadershipReport(status replica.Status) *leadershipReport {
 	// Four significant bits keep a growing shard from changing every report.
 	droppedBits := max(bits.Len64(uint64(status.SizeBytes))-4, 0)
-	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
+	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, DescriptorTerm: status.DescriptorTerm, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
 	for _, follower := range status.Followers {
 		if follower.IsLost {
 			report.Lost = append(report.Lost, follower.ID)

@@ -36,6 +36,7 @@ type directoryCache struct {
 	routes map[keyspace.ShardID]keyspace.Route
 	// version is comparable only within term of the metadata group, because an accepted loss (R4) takes it back.
 	version, term  uint64
+	reclaimVersion uint64
 	publishedCount uint64
 	isFetching     bool
 	nextFetchAt    time.Duration
@@ -127,6 +128,10 @@ func (c *Client) fetchDirectory() {
 		if err == nil {
 			c.checkServedTerm(r)
 			isRestarted := c.observeDirectoryTerm(r)
+			// A deposed leader may answer with an older version.
+			if r.Hint.Term == cache.term && c.observeReclaimVersion(r.Directory.ReclaimVersion) && query.AfterVersion != 0 {
+				isRestarted = true
+			}
 			if !isRestarted {
 				cache.merge(r.Directory)
 			}
@@ -178,9 +183,13 @@ func (d *directoryCache) merge(changes directoryReply) {
 	}
 	d.version = changes.Version
 	if !changes.HasMore {
-		d.publishedCount++
-		d.published.Store(&routeTable{routes: sortRoutes(slices.Collect(maps.Values(d.routes))), version: d.publishedCount})
+		d.publishRoutes()
 	}
+}
+
+func (d *directoryCache) publishRoutes() {
+	d.publishedCount++
+	d.published.Store(&routeTable{routes: sortRoutes(slices.Collect(maps.Values(d.routes))), version: d.publishedCount})
 }
 
 // sortRoutes orders routes by range and makes them disjoint. A split keeps the

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -81,6 +82,8 @@ func (l *leader) describeCluster() placement.Cluster {
 }
 
 func (l *leader) executeSteps(steps []placement.Step) {
+	// An accepted loss may have removed a shard from the directory during the planning.
+	steps = slices.DeleteFunc(steps, func(step placement.Step) bool { return l.state.findShard(step.ShardID) == nil })
 	if len(steps) == 0 {
 		return
 	}

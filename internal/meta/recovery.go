@@ -3,6 +3,7 @@ package meta
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
@@ -50,7 +51,7 @@ func (r recoveryCluster) GetDirectory(done func(recovery.Directory, error)) {
 }
 
 func newDirectory(status Status) recovery.Directory {
-	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}}
+	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}, ReclaimedTerm: status.ReclaimedTerm}
 	for _, node := range status.Nodes {
 		directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
 		if node.IsDecommissioning {
@@ -90,9 +91,20 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 			done(recovery.Progress{}, err)
 			return
 		}
+		hasAcceptedLoss := false
+		finishRound := func(progress recovery.Progress) {
+			hasAcceptedLoss = hasAcceptedLoss || slices.ContainsFunc(progress.Results, func(result recovery.Result) bool { return result.Err == nil && result.Plan.LosesCommits })
+			if hasAcceptedLoss && len(progress.Named) > 0 {
+				// The directory records the loss only once these count as dead (overrulesQuorum), and the command may fail for another shard.
+				c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) {})
+			}
+			if declaration.OnRound != nil {
+				declaration.OnRound(progress)
+			}
+		}
 		run := &recovery.Declaration{
 			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds,
-			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: declaration.OnRound,
+			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: finishRound,
 		}
 		run.Execute(finish)
 	})

@@ -23,7 +23,7 @@ type session struct {
 	report           nodeReport
 	readySince       time.Duration
 	recordedVersions Versions
-	// hasDeferredShard reports a leadership in report that overrulesQuorum has kept out of the directory.
+	// hasDeferredShard reports a leadership in report that mergeLeaderships has kept out of the directory.
 	hasDeferredShard bool
 	// nextBalancingAt is the earliest time of another balancing step on the node.
 	nextBalancingAt time.Duration
@@ -69,7 +69,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 	} else if s.hasDeferredShard {
 		l.mergeLeaderships(from, s)
 	}
-	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), Claim: l.clusterClaim}
+	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), Claim: l.clusterClaim, ReclaimVersion: l.state.ReclaimVersion}
 	if beat.IsStarting {
 		l.checkRecovery(s, &answer)
 	}
@@ -91,9 +91,10 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
 			switch record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
 			case !l.state.isNewer(record):
-			case l.overrulesQuorum(led.Descriptor):
+			case l.state.isGivenUp(record) || l.state.hasOtherOwner(led.Descriptor) || l.overrulesQuorum(led.Descriptor):
 				s.hasDeferredShard = true
 			default:
+				record.Reclaimed = l.state.findReclamation(led)
 				changed = append(changed, record)
 			}
 		}
@@ -103,7 +104,19 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 		return
 	}
 	l.propose(command{Shards: changed})
-	l.group.Confirm(l.requestPlan)
+	l.group.Confirm(func() {
+		l.mergeDeferredLeaderships()
+		l.requestPlan()
+	})
+}
+
+// mergeDeferredLeaderships spares a child that has waited for its parent's report the time until the next heartbeat.
+func (l *leader) mergeDeferredLeaderships() {
+	for _, node := range l.state.Nodes {
+		if s := l.sessions[node.Address]; l.isLive(s) && s.hasDeferredShard {
+			l.mergeLeaderships(node.Address, s)
+		}
+	}
 }
 
 func (s *session) findReplica(id keyspace.ShardID) *replicaReport {

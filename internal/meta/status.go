@@ -20,6 +20,8 @@ type Status struct {
 	SafePoint keyspace.Timestamp
 	// IsForRestore reports that Client.InitializeForRestore created the cluster.
 	IsForRestore bool `json:",omitzero"`
+	// ReclaimedTerm is recovery.Directory.ReclaimedTerm.
+	ReclaimedTerm uint64 `json:",omitzero"`
 	// Upgrade is zero from a leader of version 1.
 	Upgrade UpgradeStatus `json:",omitzero"`
 }
@@ -72,7 +74,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 func (l *leader) getStatus() Status {
 	status := Status{
 		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore, Upgrade: l.getUpgradeStatus(),
-		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
+		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
 	for i := range l.state.Shards {

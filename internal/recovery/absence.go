@@ -28,6 +28,9 @@ const (
 type HeldRange struct {
 	keyspace.Range
 	Replica keyspace.ReplicaID
+	// Term is that of the entry that gave Shard this range or its present members. Release 838b2c3 reports neither.
+	Shard keyspace.ShardID `json:",omitzero"`
+	Term  uint64           `json:",omitzero"`
 }
 
 // ClassifyAbsence explains why process, which has heldRanges, lacks replica id of m.

@@ -16,16 +16,28 @@ func isSplitFrom(child, keys keyspace.Range) bool {
 // hasChild reports whether a server or the directory shows that keys has been split.
 // A child may commit while the split entry of a forced log is on one disk only.
 func (s *Survey) hasChild(keys keyspace.Range) bool {
-	isListed := s.Directory != nil && slices.ContainsFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return isSplitFrom(d.Range, keys) })
-	return isListed || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
-		return slices.ContainsFunc(server.HeldRanges, func(held HeldRange) bool { return isSplitFrom(held.Range, keys) })
+	return s.listsChild(keys) || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		return slices.ContainsFunc(server.HeldRanges, func(held HeldRange) bool { return isSplitFrom(held.Range, keys) && s.findReclaimingShard(held) == 0 })
 	})
+}
+
+// hasCompleteLeader reports whether shard has a confirmed leader whose range has no listed child. The directory was read before
+// the survey, and a leader has applied every committed split, so one with such a child runs on old copies of all voters' disks.
+func (s *Survey) hasCompleteLeader(shard keyspace.ShardID) bool {
+	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
+		report := server.findReplica(shard)
+		return report != nil && report.IsLeading && !s.listsChild(report.Membership.Range)
+	})
+}
+
+func (s *Survey) listsChild(keys keyspace.Range) bool {
+	return s.Directory != nil && slices.ContainsFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return isSplitFrom(d.Range, keys) })
 }
 
 // listChildren returns the surveyed shards that have been split from keys, in descending order.
 func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descriptor) {
 	for _, shard := range s.ListShards() {
-		if child := s.findNewestDescriptor(shard); isSplitFrom(child.Range, keys) {
+		if child := s.findNewestDescriptor(shard); isSplitFrom(child.Range, keys) && s.checkGivenUp(shard) == nil {
 			children = append(children, child)
 		}
 	}

@@ -59,8 +59,10 @@ type Progress struct {
 	Named []Identity
 	// Survey is the latest.
 	Survey *Survey
-	// Results holds the groups that had no leader in Survey.
+	// Results holds the groups that had no leader in Survey, or one that lacks a split.
 	Results []Result
+	// GivenUp holds the shards in Survey that have ErrGivenUp. They are no part of the cluster, and not in Results.
+	GivenUp []keyspace.ShardID
 }
 
 // Execute runs on Loop, and succeeds once every group has a confirmed leader.
@@ -174,9 +176,12 @@ func (d *Declaration) runRound(survey *Survey, done func(Progress, error)) {
 	attempt := d.run
 	attempt.ID = d.Runtime.Uint64()
 	var skipped []Result
+	d.progress.GivenUp = nil
 	for _, shard := range survey.ListShards() {
 		switch {
-		case survey.HasLeader(shard):
+		case survey.checkGivenUp(shard) != nil:
+			d.progress.GivenUp = append(d.progress.GivenUp, shard)
+		case survey.hasCompleteLeader(shard):
 			d.hasCommitted[shard] = true
 		case d.hasCommitted[shard]:
 			skipped = append(skipped, Result{Shard: shard, Err: ErrLeaderLost})

@@ -117,7 +117,7 @@ func TestAbsentVoterOfAChildIsASecondLoss(t *testing.T) {
 	_, err = NewPlan(child.Membership.ID, survey, newOperator(replicaB))
 	require.ErrorIs(t, err, ErrMajorityMissing)
 
-	survey.Servers[2].HeldRanges = []HeldRange{{wholeRange, replicaC.ID}}
+	survey.Servers[2].HeldRanges = []HeldRange{{Range: wholeRange, Replica: replicaC.ID}}
 	_, err = NewPlan(child.Membership.ID, survey, Authority{})
 	require.ErrorIs(t, err, ErrSilentServers, "the split is yet to apply")
 }

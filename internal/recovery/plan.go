@@ -61,7 +61,11 @@ type Plan struct {
 
 // NewPlan plans the recovery of shard from a first survey.
 func NewPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (Plan, error) {
-	return newGroup(shard, survey, authority, false).plan()
+	plan, err := newGroup(shard, survey, authority, false).plan()
+	if silence, isSilence := errors.AsType[*SilenceError](err); isSilence {
+		silence.addLaterRounds(shard, survey, authority)
+	}
+	return plan, err
 }
 
 // ConfirmPlan plans it again from the second survey, on which KeepStopped has
@@ -71,7 +75,7 @@ func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (P
 }
 
 func (g *group) plan() (Plan, error) {
-	if err := cmp.Or(g.checkSurvey(), g.checkHistories()); err != nil {
+	if err := cmp.Or(g.survey.checkGivenUp(g.shard), g.checkSurvey(), g.checkHistories()); err != nil {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
@@ -153,12 +157,12 @@ func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (f
 // checkSurvey returns nil if the survey shows every log that may hold a commit.
 func (g *group) checkSurvey() error {
 	switch {
-	case g.survey.HasLeader(g.shard):
+	case g.survey.hasCompleteLeader(g.shard), g.survey.HasLeader(g.shard) && (!g.authority.IsOperator || g.isStoppedOnly):
 		return ErrHasLeader
 	case g.known.Epoch == 0:
 		return g.explainUnreportedShard()
 	case len(g.silent) > 0:
-		return g.explainSilence(keyspace.ListAddresses(g.silent))
+		return g.newSilenceError(keyspace.ListAddresses(g.silent))
 	case !g.authority.IsOperator && g.hasManyLostVoters():
 		// The voters of a copy's membership look lost.
 		if err := g.checkHistories(); err != nil {
@@ -169,7 +173,7 @@ func (g *group) checkSurvey() error {
 		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
-		return g.explainSilence(g.listSilentWitnesses())
+		return g.newSilenceError(g.listSilentWitnesses())
 	case g.shard != keyspace.MetaShardID && g.survey.Directory == nil && g.isTied():
 		return ErrNeedsDirectory
 	case !g.mayBeObsolete():
@@ -319,6 +323,10 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	}
 	// The log may lack the known entry, whose term must not be used again.
 	next.Entry = EntryID{Index: next.Entry.Index + 1, Term: max(next.Entry.Term, g.known.Entry.Term)}
+	if losesCommits && g.known.ID != keyspace.MetaShardID {
+		// The survivor may be from before an earlier accepted loss, below whose term the directory ignores a leader.
+		next.Entry.Term = max(next.Entry.Term, g.survey.Directory.ReclaimedTerm)
+	}
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
 		next.Entry.Term += UnseenTermCount
 	}

@@ -1,34 +1,35 @@
 package recovery
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
 )
 
-// explainSilence returns a SilenceError for addresses. It adds the failed servers that a recovery would
-// await once those at addresses are declared lost, so that one command can name them all (R5).
-func (g *group) explainSilence(addresses []keyspace.Address) error {
-	hasFailed := func(address keyspace.Address) bool { return g.survey.Failures[address] != nil }
-	if !slices.ContainsFunc(addresses, hasFailed) {
-		return g.newSilenceError(addresses)
-	}
-	authority := g.authority
-	authority.Named = slices.Clone(authority.Named)
-	for _, voter := range g.silent {
-		if hasFailed(voter.Address) {
-			authority.Named = append(authority.Named, voter.NodeID)
+// addLaterRounds adds the failed servers that further commands would ask for, each naming those of
+// the one before and accepting a loss if it must, so that one command can name them all (R5).
+func (e *SilenceError) addLaterRounds(shard keyspace.ShardID, survey *Survey, authority Authority) {
+	authority.IsOperator = true
+	for namedCount := 0; e.Cause != nil && namedCount < len(e.Addresses); {
+		for _, address := range e.Addresses[namedCount:] {
+			if survey.Failures[address] != nil {
+				identities, _ := listIdentities(survey, address)
+				authority.Named, authority.NamedSeeds = slices.Concat(authority.Named, identities), append(slices.Clip(authority.NamedSeeds), address)
+			}
+		}
+		namedCount = len(e.Addresses)
+		plan, err := newGroup(shard, survey, authority, false).plan()
+		if plan.LosesCommits && !authority.AcceptsLoss {
+			authority.AcceptsLoss = true
+			_, err = newGroup(shard, survey, authority, false).plan()
+		}
+		if later, isSilence := errors.AsType[*SilenceError](err); isSilence {
+			for _, address := range later.Addresses {
+				if survey.Failures[address] != nil && !slices.Contains(e.Addresses, address) {
+					e.Addresses = append(e.Addresses, address)
+				}
+			}
 		}
 	}
-	declared := newGroup(g.shard, g.survey, authority, g.isStoppedOnly)
-	awaited := declared.listSilentWitnesses()
-	if declared.mayBeObsolete() && g.shard != keyspace.MetaShardID && g.survey.Directory != nil {
-		awaited = append(awaited, declared.listUnsurveyedServers()...)
-	}
-	for _, address := range awaited {
-		if hasFailed(address) && !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return g.newSilenceError(addresses)
 }

@@ -47,3 +47,26 @@ func TestSilenceErrorNamesExactlyTheServersThatOneDeclarationNeeds(t *testing.T)
 		})
 	}
 }
+
+// Replicas B and C are a majority, so the recovery accepts a loss. The servers at d and e are no members of the group.
+func TestSilenceErrorNamesEveryServerThatAnAcceptedLossNeeds(t *testing.T) {
+	spare := keyspace.Replica{NodeID: 6, Address: "f"}
+	expected := []keyspace.Replica{replicaB, replicaC, replicaD, replicaE}
+	for _, shard := range []keyspace.ShardID{keyspace.MetaShardID, dataShardID} {
+		survey := &Survey{
+			Servers:  []ServerReport{newServerReport(replicaA, ConditionIntact, newState(shard, replicaA, replicaB, replicaC)), newErasedReport(spare)},
+			Failures: map[keyspace.Address]error{"b": assert.AnError, "c": assert.AnError, "d": assert.AnError, "e": assert.AnError},
+		}
+		if shard == dataShardID {
+			survey.Directory = &Directory{Servers: []Identity{{replicaD.Address, replicaD.NodeID}, {replicaE.Address, replicaE.NodeID}}}
+		}
+		for _, acceptsLoss := range []bool{false, true} {
+			_, err := NewPlan(shard, survey, Authority{IsOperator: true, AcceptsLoss: acceptsLoss})
+			require.Equal(t, &SilenceError{Addresses: keyspace.ListAddresses(expected), Cause: assert.AnError}, err, "shard %d, acceptsLoss=%t", shard, acceptsLoss)
+		}
+		authority := newOperator(expected...)
+		authority.AcceptsLoss, authority.NamedSeeds = true, keyspace.ListAddresses(expected)
+		_, err := NewPlan(shard, survey, authority)
+		require.NoError(t, err, "shard %d", shard)
+	}
+}

@@ -45,6 +45,8 @@ type StopRequest struct {
 	Excused Excuse `json:",omitzero"`
 	// MayBeRemoved is set for the replicas in Plan.ListRemoved.
 	MayBeRemoved bool `json:",omitzero"`
+	// HasLeader accepts a log that has grown within the term of LastEntry, because a leader that lacks a split keeps committing.
+	HasLeader bool `json:",omitzero"`
 }
 
 // Stop identifies one period in which a replica is stopped.
@@ -121,7 +123,7 @@ type ReplicaReport struct {
 	HasRejoined bool `json:",omitzero"`
 	// WasCurrent is Rejoin.WasCurrent.
 	WasCurrent bool `json:",omitzero"`
-	// MayBeRemoved reports that the replica has not entered Raft since a stop with StopRequest.MayBeRemoved, in any process.
+	// MayBeRemoved reports that the replica has not entered Raft since a stop with StopRequest.MayBeRemoved, or a report of ConditionLost, in any process.
 	MayBeRemoved bool `json:",omitzero"`
 	// HasSplitRows reports a lost replica beside which its split has kept the shard's first rows.
 	HasSplitRows bool `json:",omitzero"`
@@ -180,6 +182,8 @@ type Directory struct {
 	Shards  []keyspace.Descriptor
 	// Decommissioning holds the servers whose disks an operator may erase once they have no replica.
 	Decommissioning []keyspace.NodeID
+	// ReclaimedTerm is the highest term that the directory has recorded for an accepted loss.
+	ReclaimedTerm uint64
 }
 
 // Identity is the data directory that is registered at an address.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 	"github.com/jorvik-market/jorvik/internal/storage"
@@ -135,4 +136,26 @@ func TestRejoinEndsThePlannedRemovalOfAnAbandonedRecovery(t *testing.T) {
 	c.write(0)
 	c.waitForConvergence()
 	require.False(t, isReportedAfterRestart())
+}
+
+// A read of node 0's log fails in one process only, and node 1 replaces it with a spare. Node 0 restarts before it hears of that.
+func TestDeclarationBesideAVoterThatWasLostForOneProcessNeedsAcceptedLoss(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2})
+	lost, declared := c.nodes[0], c.nodes[1]
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	// A recovery prefers a spare on a server that reports no disk fault.
+	lost.host.storeFailureEndTick.Store(math.MaxInt64)
+	lost.failMachine(firstShard, raftlog.ErrCorrupt)
+	require.Equal(t, c.nodes[2].id, c.isolateAfterForce(declared).Replicas[1].NodeID)
+	lost.LosePower()
+	lost.start()
+	c.RunFor(time.Second)
+	progress, err := c.tryDeclareLost(false, declared)
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSurvivorMayBeRemoved)
+
+	c.Intercept(nil)
+	c.writeMany(positionCount)
+	c.waitForConvergence()
 }

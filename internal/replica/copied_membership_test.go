@@ -386,30 +386,3 @@ func TestMissedElectionIsNotTakenForADeclaration(t *testing.T) {
 	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSilentServers)
 	c.requireNoNewValue(5 * time.Second)
 }
-
-// It passes only while the bug exists. README.md lists it under "Known issues".
-func TestKnownBugSecondAcceptedLossRecoversAChildThatTheFirstGaveUp(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 5})
-	c.writeMany(positionCount)
-	c.RunFor(time.Second)
-	beforeSplit := c.nodes[0].copyDisk()
-	c.splitShard(idlePosition, idleShard)
-	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-	c.changeMemberAt(idlePosition, TransferLeadership, c.nodes[3])
-	c.changeMemberAt(idlePosition, Remove, c.nodes[0])
-	c.write(idlePosition)
-	c.RunFor(time.Second)
-	for _, n := range c.nodes[:4] {
-		n.Kill()
-	}
-	c.nodes[0].restoreDisk(beforeSplit)
-	c.nodes[0].start()
-	_, err := c.tryDeclareLost(true, c.nodes[1:4]...)
-	require.NoError(t, err)
-	require.Len(t, c.listLeaders(idlePosition), 1)
-
-	c.nodes[3].start()
-	_, _ = c.tryDeclareLost(true, c.nodes[1:3]...)
-	require.Len(t, c.listLeaders(idlePosition), 2)
-}

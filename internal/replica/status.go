@@ -12,7 +12,9 @@ type Status struct {
 	// Descriptor is the applied descriptor. Only its ID is set until a new
 	// replica has received its first snapshot.
 	Descriptor keyspace.Descriptor
-	ReplicaID  keyspace.ReplicaID
+	// DescriptorTerm is the term of the entry that committed Descriptor, if that is set.
+	DescriptorTerm uint64
+	ReplicaID      keyspace.ReplicaID
 	// Leader is empty if unknown.
 	Leader   keyspace.Address
 	IsLeader bool
@@ -61,8 +63,10 @@ type publishedState struct {
 	// membership is the newest known, and descriptor the applied one.
 	membership membership
 	descriptor keyspace.Descriptor
-	leader     keyspace.Replica
-	hasLeader  bool
+	// descriptorTerm is the result of getHeldTerm.
+	descriptorTerm uint64
+	leader         keyspace.Replica
+	hasLeader      bool
 	// divergence is the result of checkDivergences.
 	divergence error
 	// dispute and isGivenUp are the results of checkOwnDispute and isGivenUp.
@@ -95,6 +99,14 @@ func (r *replica) hasLeader() bool {
 	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term)
 }
 
+// getHeldTerm returns the term of the membership that has getHeldRange.
+func (r *replica) getHeldTerm() uint64 {
+	if r.isInitialized() {
+		return r.appliedMembership.Entry.Term
+	}
+	return r.registration.membership.Entry.Term
+}
+
 func (r *replica) publishState() {
 	leader, _ := r.findContact(r.leaderID)
 	r.recordUnsplitRange()
@@ -117,7 +129,8 @@ func (r *replica) publishState() {
 		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
-		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
+		descriptorTerm: r.getHeldTerm(),
+		required:       r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -173,7 +186,7 @@ func (h *Host) GetReplicas() []Status {
 			continue
 		}
 		status := Status{
-			Descriptor: state.descriptor, ReplicaID: r.id,
+			Descriptor: state.descriptor, DescriptorTerm: state.descriptorTerm, ReplicaID: r.id,
 			Leader: state.leader.Address, IsLeader: state.leader.ID == r.id, Term: state.term,
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),

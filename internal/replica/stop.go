@@ -22,7 +22,9 @@ type recoveryStop struct {
 func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token uint64)) {
 	r.processReady()
 	r.scheduleFlush()
-	if request.Replica != r.id || request.Process != r.host.incarnation || request.LastEntry != r.log.getLastEntry() {
+	last := r.log.getLastEntry()
+	isLogExpected := request.LastEntry == last || request.HasLeader && request.LastEntry.Term == last.Term
+	if request.Replica != r.id || request.Process != r.host.incarnation || !isLogExpected {
 		done(0)
 		return
 	}

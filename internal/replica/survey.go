@@ -155,6 +155,11 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		report.Dispute = r.describeDispute()
 	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
+	if r.phase == phaseLost && !r.isLogReadable && !r.registration.mayBeRemoved && r.log.checkWithoutStore() == nil {
+		// A plan removes this replica without a stop, and the next process may read its log again. The report does not wait for a failing disk.
+		r.registration.mayBeRemoved = true
+		r.log.Append(raftlog.Write{Metadata: r.registration.encode(), Sync: true}, nil)
+	}
 	report.MayBeRemoved = r.registration.mayBeRemoved
 	if r.stop != nil {
 		report.Token = r.stop.token

@@ -85,10 +85,18 @@ func (r *Router) updateRoutes() {
 	}
 	r.routes, r.version = routes, version
 	r.ends, r.byRoute = make([]keyspace.Position, len(routes)), make([]*shard, len(routes))
+	isListed := make(map[keyspace.ShardID]bool, len(r.shards))
 	for i := range routes {
 		r.ends[i] = routes[i].Range.End
 		if r.shardByID[routes[i].ID] != nil {
+			isListed[routes[i].ID] = true
 			r.attachShard(i)
+		}
+	}
+	for _, known := range r.shards {
+		if !isListed[known.route.ID] {
+			// An accepted loss may have given up the shard, which must get no command if it returns.
+			r.requeue(known)
 		}
 	}
 }

@@ -88,6 +88,8 @@ var weakenedCases = []weakenedCase{
 	{"ignores_missed_cold_start", ignoresMissedColdStart, runCopyCommand, propertyNoCopiedEntry},
 	{"drops_report_of_gone_source", dropsReportOfGoneSource, goneSource, propertyR4},
 	{"drops_membership_of_gone_source", dropsMembershipOfGoneSource, goneSource, propertyR1},
+
+	{"ignores_reclaimed_range", ignoresReclaimedRange, givenUpChildWalks, propertyOneOwner},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

@@ -109,6 +109,7 @@ var designCases = []struct {
 	{splitOldDisk, safety | reachability | propertySkippedSplit},
 	{splitEmptyDisk, safety | reachability | propertySkippedSplit},
 	{splitDamage, damageSafety | propertySkippedSplit},
+	{givenUpChildWalks, propertyOneOwner},
 
 	{droppedVoter, safety},
 	{droppedDamagedVoters, damageSafety},

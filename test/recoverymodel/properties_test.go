@@ -44,6 +44,8 @@ const (
 	propertySkippedSplit
 	// propertyNoCopiedEntry: no other server takes an entry of a copy that has run.
 	propertyNoCopiedEntry
+	// propertyOneOwner: once an accepted loss has given the child's keys to the parent, no command recovers the child beside it.
+	propertyOneOwner
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
@@ -55,7 +57,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "one owner"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}

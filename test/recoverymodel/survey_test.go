@@ -84,9 +84,9 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 			report.UnsplitRanges = []keyspace.Range{unsplitRange}
 		}
 		report.Replicas = m.appendReport(nil, i, view.replica)
-		// Only such a run looks at the child, and no other step comes between its own.
-		if r.acceptsLoss && r.group == parentGroup {
-			report.Replicas = m.appendReport(report.Replicas, i, m.getView(&m.groups[childGroup], i))
+		// Only such a run looks at the other group, and no other step comes between its own.
+		if r.acceptsLoss && (r.group == parentGroup || m.weakening != ignoresReclaimedRange) {
+			report.Replicas = m.appendReport(report.Replicas, i, m.getView(&m.groups[parentGroup+childGroup-r.group], i))
 		}
 		survey.Servers = append(survey.Servers, report)
 	}

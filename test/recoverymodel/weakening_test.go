@@ -88,6 +88,9 @@ const (
 	dropsReportOfGoneSource
 	dropsMembershipOfGoneSource
 
+	// Accepted losses.
+	ignoresReclaimedRange
+
 	weakeningCount
 )
 
