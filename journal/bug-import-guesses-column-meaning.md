@@ -14,9 +14,9 @@ A cell such as `redeemed` under an ignored column refuses the file too. A date m
 A marked row is no longer refused for `active` `no`, because it is never created.
 
 An independent check of this fix found four more misreads, which now refuse the file: an accounting format's dash under `balance` or `remaining_uses`, a header that is not UTF-8,
-a mark beside `used` `no`, and a bare number under `uses`, which may be a limit. `[]` and `(null)` under `used_by` are empty.
+a mark beside `used` `no`, and a bare number under `uses`, which may be a limit. So do `#N/A` under `balance` or `valid`, and a value under `Uses (of limit)`. `[]` and `(null)` under `used_by` are empty.
 
-**Rejected.** Refusing every unknown column: both releases promise to ignore other columns. So a flag under a name without any known word for a redemption is still ignored and reported.
+**Rejected.** Refusing every unknown column: both releases promise to ignore other columns. So a flag under a name without any known word for a redemption is still ignored and reported, which `TestKnownBugFlagUnderAnUnknownWordIsIgnored` shows.
 Refusing dates in the future would make validation depend on the clock.
 
 **Cost.** Such a column must be renamed or deleted. The message says so. `--dry-run` of a million coupons with two ignored columns and a date took 3.3 s instead of 1.8 s, in one run each on a busy machine. Of 183 generated spreadsheet variants of four files, none is misread.

@@ -140,9 +140,9 @@ func classifyCountOrLimit(cell string) redemptionState {
 	return stateUnknown
 }
 
-// isBlank excludes "none" and an accounting format's dash, which may mean 0.
+// isBlank excludes "none" and an accounting format's dash, which may mean 0, and the "#N/A" of a failed lookup.
 func isBlank(cell string) bool {
-	return !isPresent(cell) && !strings.EqualFold(cell, "none") && !strings.ContainsAny(cell, "-–—") || zeroDatePattern.MatchString(cell)
+	return !isPresent(cell) && !strings.EqualFold(cell, "none") && !strings.ContainsAny(cell, "-–—#") || zeroDatePattern.MatchString(cell)
 }
 
 // classifyRemainder is for a column such as "remaining_uses".

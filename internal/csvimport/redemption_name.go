@@ -49,6 +49,8 @@ var (
 	dateNamePattern   = regexp.MustCompile(`\b(at|on|ts|utc|time|last|latest|first)\b|^(redeemed|used)(at|on)$|date|timestamp`)
 	amountNamePattern = regexp.MustCompile(`\b(amount|value|total|balance)\b|^spent$`)
 	statusNamePattern = regexp.MustCompile(`status$|\bstate$`)
+	// countOfLimitPattern matches an unchanged name such as "Usage / Limit" or "Uses (of max)", which has a count.
+	countOfLimitPattern = regexp.MustCompile(`(?i)/|(of|to)[\W_]*(limit|max|allowed)`)
 	// legendPattern matches what joinWords drops from a name, but may invert or qualify its meaning, as in "Used (0 = yes)".
 	legendPattern = regexp.MustCompile(`[^\pL\pM\pZ\p{Cf}\p{Sc}\s_.:?#()\[\]/-]`)
 )
@@ -61,8 +63,7 @@ func selectClassifier(columnName string) cellClassifier {
 		if classify := selectKnownClassifier(words); classify != nil {
 			return classify
 		}
-		// "Usage / Limit" has a count.
-		if ruleNamePattern.MatchString(words) && !strings.Contains(columnName, "/") {
+		if ruleNamePattern.MatchString(words) && !countOfLimitPattern.MatchString(columnName) {
 			return nil
 		}
 	}

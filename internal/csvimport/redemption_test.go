@@ -57,12 +57,12 @@ func TestStageRefusesFlagsUnderANameWithBothStates(t *testing.T) {
 func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 	const names = "Used (1=used; 0=valid)|Used (0 = yes)|Used (max 1)|Customer total spent|Total spent|customer_uses|customer_usage_count|points_redeemed|" +
 		"Usage / Limit|usage_limit_reached|Can be used|Can be used again|redeemed_before|used_in_period|redemptions_available_in|redemption_points|" +
-		"Valid (1=yes)|Status (1 = open)|no_uses|ALREADYUSEDUP|claimed|Order #|order_number|remaining|Eingelöst"
+		"Uses (of limit)|Uses to limit|Valid (1=yes)|Status (1 = open)|no_uses|ALREADYUSEDUP|claimed|Order #|order_number|remaining|Eingelöst"
 	checkCouponCells(t, stateUnknown, map[string]string{
 		names:             "1|0|yes|no|500.00|2027-01-05",
 		"unused|Not used": "|NULL",
 		"valid|Still valid|coupon_valid|available|balance": "0|no",
-		"Balance|remaining_uses|remaining":                 "-",
+		"Balance|remaining_uses|remaining|Valid":           "-|#N/A",
 		"uses|usage|uses_total|Number of uses":             "1|3 times",
 		"current_status":                                   "complete",
 		"used_by":                                          "2030-12-31",
@@ -82,6 +82,11 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		{Coupons, "coupon_code,redeemed,redeemed_at,redeemed_amount,remaining_uses\nA,yes,0,0,0\n", ""},
 		{Items, "item_id,stock,condition\nrug,5,used\n", ""},
 	})
+}
+
+// "Wykorzystany" is Polish for "used".
+func TestKnownBugFlagUnderAnUnknownWordIsIgnored(t *testing.T) {
+	checkCouponCells(t, stateUnredeemed, map[string]string{"Wykorzystany|Done": "yes|1"})
 }
 
 func TestStageIgnoresRulesAndUnrelatedColumns(t *testing.T) {
