@@ -1,0 +1,25 @@
+# Late replies of a deposed leader looked like a rollback
+
+**Found by** a review of the [checks for a rollback](bug-gateway-hangs-after-rollback-of-all-disks.md). It was reproduced in the router's test, and not with real processes.
+
+**Symptom.** A gateway exited and reported lost orders, although none was lost. That needed a link with a backlog of over 5 s from a shard's former leader,
+a directory that named that leader for as long, and no call for the shard after its new leader had answered.
+
+**Cause.** The router counted replies of an older term until one of the newest term arrived. An idle shard's leader is not asked, so it sends none.
+
+**Fix.** A reply counts only if the router has probed the shard since the last one that counted. A leader of the newer term answers such a probe, which resets the count.
+
+**What remains.** The false report is still possible if, in addition, the new leader answers once and then no leader answers for 5 s.
+
+The review found no ordinary fault that triggers the other checks:
+
+| Check | Why it needs a lost commit |
+|---|---|
+| A new leader's log ends before an acknowledged entry | A leader stops serving before it applies another term's entry, and starts once its whole log has applied. The router's term for a shard never falls, so a late reply is not checked. |
+| The metadata history lacks a served term | The term is that of a committed entry. A history has no gap after its start, and earlier terms are not judged. |
+| The directory's version falls within a term | The version is replicated. One fetch runs at a time, and goes to a leader of at least the cached term. |
+| A metadata leader of a superseded term confirms itself | The request follows the newer election, and a replica changes its term and its leader together. |
+
+**Cost.** None.
+
+**Test.** `TestLateRepliesOfADeposedLeaderAreNoRollback` in `internal/router`.
