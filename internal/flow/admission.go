@@ -18,12 +18,15 @@ const (
 )
 
 // GetQueueTimeout returns how much of a transaction's timeout it may spend queued
-// below PriorityHigh.
+// at PriorityLow.
 func GetQueueTimeout(timeout time.Duration) time.Duration { return timeout / 2 }
 
 // GetKeyWaitTimeout returns how much of a transaction's timeout it may spend
 // waiting for one key, before it is refused.
 func GetKeyWaitTimeout(timeout time.Duration) time.Duration { return timeout / 4 }
+
+// GetSpentKeyWait returns how much of GetKeyWaitTimeout a transaction has used by queueing for queueTime at a MayExhaust key.
+func GetSpentKeyWait(queueTime time.Duration) time.Duration { return max(queueTime-burstTimeout, 0) }
 
 // Transaction is what an Admission either starts or refuses, once.
 type Transaction interface {
@@ -67,6 +70,8 @@ type entry struct {
 	Transaction
 	submittedAt time.Duration
 	keyCount    int
+	// hasQueuedAtKey is set once the entry has been in the queue of a MayExhaust key.
+	hasQueuedAtKey bool
 }
 
 // GetQueuedCount returns the number of transactions that wait to start.
@@ -74,7 +79,7 @@ func (a *Admission) GetQueuedCount() int { return a.queuedCount }
 
 // Submit starts, queues or refuses a transaction on keyCount keys.
 func (a *Admission) Submit(now time.Duration, transaction Transaction, keyCount int, priority Priority) {
-	a.dispatch(now, entry{transaction, now, keyCount}, findQueue(now, transaction, priority, false))
+	a.dispatch(now, entry{Transaction: transaction, submittedAt: now, keyCount: keyCount}, findQueue(now, transaction, priority, false))
 }
 
 // findQueue returns an ID without a window if the transaction can start.
@@ -109,6 +114,7 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 		target = &queue{queueID: id}
 		a.queues, a.queueByID[id] = append(a.queues, target), target
 	}
+	dispatched.hasQueuedAtKey = dispatched.hasQueuedAtKey || id.window.MayExhaust
 	target.entries.push(dispatched)
 	a.queuedKeyCounts[id.priority] += dispatched.keyCount
 	a.queuedCount++
@@ -137,7 +143,7 @@ func (a *Admission) Poll(now time.Duration) {
 func (a *Admission) pollQueue(now time.Duration, q *queue) {
 	for q.entries.count > 0 {
 		first, state := q.entries.getFirst(), q.window.GetState(now, q.priority)
-		isLate := now-first.submittedAt > a.getTimeout(now, q.window, q.priority, state) && (!q.window.MayExhaust || !first.HasFailed())
+		isLate := now-first.submittedAt > a.getTimeout(now, first, q.window, q.priority, state) && (!q.window.MayExhaust || !first.HasFailed())
 		if isLate || q.isSheddable && q.window.IsInOutage(now, first.submittedAt) {
 			a.removeFirst(q)
 			q.refuse(now, first, state)
@@ -161,7 +167,7 @@ func (a *Admission) removeFirst(q *queue) {
 	a.queuedCount--
 }
 
-func (a *Admission) getTimeout(now time.Duration, window *Window, priority Priority, state State) time.Duration {
+func (a *Admission) getTimeout(now time.Duration, queued entry, window *Window, priority Priority, state State) time.Duration {
 	// The next burst of a key's rejections answers its queue too.
 	awaitsRejections := window.MayExhaust && priority == PriorityHigh
 	switch {
@@ -173,7 +179,11 @@ func (a *Admission) getTimeout(now time.Duration, window *Window, priority Prior
 		return stallTimeout
 	case priority == PriorityHigh || state == StateOverloaded:
 		return burstTimeout
-	default:
+	case priority == PriorityLow:
 		return GetQueueTimeout(a.Timeout)
+	case queued.hasQueuedAtKey:
+		return GetKeyWaitTimeout(a.Timeout) + burstTimeout
+	default:
+		return stallTimeout + burstTimeout
 	}
 }

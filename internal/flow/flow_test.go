@@ -262,3 +262,20 @@ func TestRejectionsLetOnlyALimitedNumberOfWaitersReachAKey(t *testing.T) {
 	}
 	require.InDelta(t, KeyFloor+maxRejectionCredit, key.getLimit(0), rejectionCredit)
 }
+
+func TestBacklogQueuesNoLongerThanTheLimitsOfItsWindows(t *testing.T) {
+	stalled, key := &Window{}, &Window{MayExhaust: true}
+	stalled.Suspect(-MaxLatency)
+	key.RecordStart(time.Hour)
+	for window, limit := range map[*Window]time.Duration{stalled: 3 * time.Second, key: 4 * time.Second} {
+		var now time.Duration
+		admission, queued := Admission{Timeout: TransactionTimeout}, &request{window: window, now: &now}
+		admission.Submit(now, queued, 1, PriorityHigh)
+		now, queued.window, queued.hasFailed = burstTimeout, &Window{}, window.MayExhaust
+		admission.Poll(now)
+		admission.Poll(limit)
+		require.Zero(t, queued.refusedCount, "refusals after %v", limit)
+		admission.Poll(limit + PollInterval)
+		require.Equal(t, 1, queued.refusedCount, "refusals after over %v", limit)
+	}
+}

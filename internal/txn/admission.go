@@ -154,6 +154,9 @@ func (t *transaction) Start() {
 	w.starts.Add(w.now, 1)
 	if t.keyWindow != nil {
 		t.keyWindow.Acquire()
+		if t.keyWindow.MayExhaust && !t.Class.isBulk() {
+			t.spentKeyWait = flow.GetSpentKeyWait(w.now - t.submittedAt)
+		}
 		for i := range t.Mutations {
 			if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil {
 				window.RecordStart(w.now)
@@ -196,7 +199,7 @@ func (t *transaction) Refuse(state flow.State) {
 // getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted
 // no attempt can commit, so its timeout is a refusal.
 func (t *transaction) getWaitDeadline() time.Duration {
-	return min(t.worker.now+flow.GetKeyWaitTimeout(t.worker.config.Timeout), t.getDeadline())
+	return min(t.worker.now+flow.GetKeyWaitTimeout(t.worker.config.Timeout)-t.spentKeyWait, t.getDeadline())
 }
 
 func (w *worker) recordFinish(t *transaction, result Result) {

@@ -26,6 +26,8 @@ type transaction struct {
 	submittedAt time.Duration
 	// waitDeadline, unless zero, ends the wait for a first key. A retry within that wait keeps it.
 	waitDeadline time.Duration
+	// spentKeyWait is what the queue of a MayExhaust key has taken from the first such wait.
+	spentKeyWait time.Duration
 	heldWindows
 	// priority is computed from the start_ts of the first attempt.
 	priority    keyspace.Timestamp
@@ -165,7 +167,7 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 		a.prewriteUnlockedKeys()
 		return
 	}
-	a.state, a.waitDeadline = stateLockingFirst, cmp.Or(a.waitDeadline, a.getWaitDeadline())
+	a.state, a.waitDeadline, a.spentKeyWait = stateLockingFirst, cmp.Or(a.waitDeadline, a.getWaitDeadline()), 0
 	a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.waitDeadline)
 	a.worker.watchAttempt(a)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -197,4 +198,23 @@ func TestLargeCartGetsTheLastUnitsThatFailingOrdersKeepLocking(t *testing.T) {
 		cart.requireUnaffected(0, 3*time.Second)
 		require.Equal(t, 1, cart.committedCount)
 	})
+}
+
+func TestQueueOfAContendedItemCountsAgainstTheWaitForIt(t *testing.T) {
+	// The limits of a full window and of a contended key, and the interval at which a router checks its deadlines.
+	const duration, limit = 4 * time.Second, time.Second + 3*time.Second + 150*time.Millisecond
+	for name, rejectedCount := range map[string]int{"without rejections": 0, "with rejections": 40} {
+		t.Run(name, func(t *testing.T) {
+			runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+				o.holdLastUnit()
+				o.RunFor(time.Second) // An order with a prefetched start_ts from before that lock would wait beside its other locks.
+				contenders := o.startStream(lastUnit, 2000, duration)
+				o.startStream(func(*overload) []*jorvikv1.OrderLine {
+					return []*jorvikv1.OrderLine{{ItemId: "last unit", Quantity: 2}}
+				}, rejectedCount, duration)
+				require.Less(t, slices.Max(contenders.getLatencies(0, codes.ResourceExhausted)), limit, "slowest refusal")
+				o.Intercept(nil)
+			})
+		})
+	}
 }
