@@ -54,8 +54,18 @@ and their priority takes 9 more bytes in each lock. On a saturated machine the h
 at three times its cores, up to 1% were over 2 s late before (at most 2.6 s), and 17% to 19% after (at most 4.1 s). 13% to 72% more orders took over 5 s.
 So a shard now joins no periods while carts wait. In two pairs at six to eight times its cores, that took the latest expiry from 5.4 and 4.5 s to 4.4 and 2.8 s.
 Simulated carts at delays of 30 ms pay for it: 4,986 are refused, and holds still expire 2.7 s late (`TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly`).
-An independent check found a second price. At 25 ms with 1% of attempts abandoned, ten two-line carts a second got 19% to 80% of a single item's orders refused, against none with joined periods, and 84% to 89% in 838b2c3.
-The rule stays, because without it holds expire later than before the periods. Counting the carts' share of the waiters was not tried. `TestPeriodsAreNotJoinedWhileCartsWait` covers the rule.
+It also [got a single item's orders refused](bug-few-carts-refuse-single-item-sale.md), so it now applies only to a sale of mostly carts. `TestPeriodsAreNotJoinedWhileCartsWait` covers the rule.
 A period of 1 s expired holds up to 0.3 s sooner, but refused 405 and 750 carts at 20 ms.
+
+**Third round.** Two more attempts to keep the 2 s failed. Each ran six seeds at a longest one-way delay of 30 ms, unless noted.
+
+| Change | Latest expiry before | After | Refusals before | After |
+|---|---|---|---|---|
+| No joined periods, one item | 2.3 s | 2.2 s | 0 | 27,161 |
+| The same, with steady restocks | 3.0 s | 2.3 s | 8,362 | 142,846 |
+| An expiry's priority 300 ms earlier, about its `expires_at`, one item | 2.3 s | 2.3 s | 0 | 0 |
+| The same, carts at 20 ms | 2.0 s | 1.9 s | 93 | 34,373 |
+
+So `TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod` keeps its limit of 3 s: five of six seeds exceed 2 s. The bug is open (`TestKnownBugHoldsOfSoldOutItemsExpireLateOnASlowNetwork`).
 
 **Tests.** `TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered` in `test/sim`, `internal/shard/wait_queue_test.go`, and `TestYieldsDoNotLengthenTheLockTimeout`.

@@ -15,9 +15,24 @@ import (
 // deferralPeriod lets returned units sell despite orphaned locks, and a hold expire within 2 s.
 const deferralPeriod = 1300 * time.Millisecond
 
+// maxCartLead is the cartLead of a sale of carts. It exceeds the waiters that a few carts add between two bursts of other orders.
+const maxCartLead = 64
+
+// countWaiter detects a sale of carts. Only a cart's priority has an offset, and one below StartTS may be any order's.
+func (l *leader) countWaiter(r *request) {
+	switch {
+	case r.Priority > r.StartTS:
+		if l.cartLead = min(l.cartLead+1, maxCartLead); l.cartLead == maxCartLead {
+			l.hasCartsUntil = l.now + 2*deferralPeriod
+		}
+	case r.Priority == r.StartTS && r.isDecrement():
+		l.cartLead = max(l.cartLead-1, 0)
+	}
+}
+
 // getDeferralPeriod joins two periods if the row could not sell out in one. An increment and the sale of its
 // unit take about one lock timeout, and an orphaned lock adds another. Three would exceed the wait for a key.
-// Carts join none: their rows seldom sell out early, so most of their holds would expire late.
+// A sale of carts joins none: its rows seldom sell out early, so most of its holds would expire late.
 func (l *leader) getDeferralPeriod() time.Duration {
 	saleTime := l.timeout.get(l.now)
 	if l.now < l.orphanForgottenAt {

@@ -23,7 +23,9 @@ type waitQueues struct {
 	// settledQueues have had a lock settle since their waiters were evaluated.
 	settledQueues     []*waitQueue
 	joinsPeriodsUntil time.Duration
-	// hasCartsUntil is two periods after a cart last began to wait.
+	// cartLead is the number of recent waiters of carts, less that of single items.
+	cartLead int
+	// hasCartsUntil is two periods after a cart last began to wait at maxCartLead.
 	hasCartsUntil time.Duration
 }
 
@@ -41,9 +43,7 @@ type waitQueue struct {
 }
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
-	if r.Priority > r.StartTS { // Only a cart has an offset.
-		l.hasCartsUntil = l.now + 2*deferralPeriod
-	}
+	l.countWaiter(r)
 	queue := l.queueByRow[row]
 	if queue == nil {
 		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}
