@@ -114,7 +114,7 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 		target = &queue{queueID: id}
 		a.queues, a.queueByID[id] = append(a.queues, target), target
 	}
-	dispatched.hasQueuedAtKey = dispatched.hasQueuedAtKey || id.window.MayExhaust
+	dispatched.hasQueuedAtKey = id.window.MayExhaust || dispatched.hasQueuedAtKey
 	target.entries.push(dispatched)
 	a.queuedKeyCounts[id.priority] += dispatched.keyCount
 	a.queuedCount++
