@@ -128,8 +128,8 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 func (s *Survey) listSilentVoters(shard keyspace.ShardID, descriptors []keyspace.Descriptor, authority Authority) (addresses []keyspace.Address) {
 	for _, descriptor := range descriptors {
 		for _, voter := range descriptor.ListVoters() {
-			// A server that has left the directory is a member of no group.
-			isSilent := s.Directory == nil || slices.ContainsFunc(s.Directory.Servers, func(server Identity) bool { return server.Address == voter.Address })
+			// The directory excuses no voter, because it may have been recovered from the copy too.
+			isSilent := true
 			if server := s.findServer(voter.Address); server != nil {
 				report := server.findReplica(shard)
 				isSilent = report != nil && report.Condition == ConditionUnavailable

@@ -42,12 +42,16 @@ func TestFirstCommandNamesAFormerVoterOfAStaleReplica(t *testing.T) {
 	c.writeMany(positionCount)
 }
 
-func TestAutomaticRecoveryAwaitsNoDecommissionedVoterOfAStaleReplica(t *testing.T) {
+// Node 0 may run on a copy that has decommissioned node 1, and the directory may come from that copy too.
+func TestAutomaticRecoveryAwaitsAFormerVoterThatTheDirectoryLacks(t *testing.T) {
 	c, former := stopAfterReplacingVoters(t)
 	c.nodes[3].eraseDisk()
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *testNode) bool { return n == former })
 	for _, n := range c.nodes[:3] {
 		n.start()
 	}
+	require.False(t, c.tryWrite(0, 20*time.Second))
+	require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), string(former.Address()))
+	c.declareLost(former)
 	c.writeMany(positionCount)
 }
