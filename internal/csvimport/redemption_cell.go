@@ -87,7 +87,7 @@ func classifyOrderID(cell string) redemptionState {
 // and a date may be a deadline.
 func classifyDetail(cell string) redemptionState {
 	isName := isLocalizedFalse(cell) && cell != strings.ToUpper(cell)
-	if !isName && isAbsenceOfRedemption(strings.Trim(cell, "[]{}()<>")) {
+	if !isName && isAbsenceOfRedemption(cell) || cell == "[]" || cell == "{}" || !isPresent(strings.Trim(cell, "()<>")) {
 		return stateUnredeemed
 	}
 	if timestampPattern.MatchString(cell) {
@@ -176,12 +176,20 @@ func classifyValidity(cell string) redemptionState {
 // A flag, a count or a date could mean either state there.
 func classifyStateWord(cell string) redemptionState {
 	switch phrase := normalizePhrase(cell); {
-	case isBlank(cell), spendableCellPattern.MatchString(phrase):
+	case !isPresent(cell) && !strings.EqualFold(cell, "none"), spendableCellPattern.MatchString(phrase):
 		return stateUnredeemed
 	case redeemedCellPattern.MatchString(phrase) && phrase != "full":
 		return stateRedeemed
 	}
 	return stateUnknown
+}
+
+// classifyUncertainRemainder is classifyStateWord for a column such as "Remaining", under which a dash may mean 0.
+func classifyUncertainRemainder(cell string) redemptionState {
+	if !isPresent(cell) && !isBlank(cell) {
+		return stateUnknown
+	}
+	return classifyStateWord(cell)
 }
 
 // classifyGeneralStatus is for a column such as "status" or "email_status". Text that does not mention

@@ -46,9 +46,10 @@ var (
 	codedNamePattern     = regexp.MustCompile(`\b(status|state|valid|available|active|enabled)\b`)
 	unrelatedWordPattern = regexp.MustCompile(`(pa|ca|cla|ho|ref|foc|stat|bon)use[ds]|disclaim`)
 
-	dateNamePattern   = regexp.MustCompile(`\b(at|on|ts|utc|time|last|latest|first)\b|^(redeemed|used)(at|on)$|date|timestamp`)
-	amountNamePattern = regexp.MustCompile(`\b(amount|value|total|balance)\b|^spent$`)
-	statusNamePattern = regexp.MustCompile(`status$|\bstate$`)
+	remainderWordPattern = regexp.MustCompile(`remain|\b(left|balance)\b`)
+	dateNamePattern      = regexp.MustCompile(`\b(at|on|ts|utc|time|last|latest|first)\b|^(redeemed|used)(at|on)$|date|timestamp`)
+	amountNamePattern    = regexp.MustCompile(`\b(amount|value|total|balance)\b|^spent$`)
+	statusNamePattern    = regexp.MustCompile(`status$|\bstate$`)
 	// countOfLimitPattern matches an unchanged name such as "Usage / Limit" or "Uses (of max)", which has a count.
 	countOfLimitPattern = regexp.MustCompile(`(?i)/|(of|to)[\W_]*(limit|max|allowed)`)
 	// legendPattern matches what joinWords drops from a name, but may invert or qualify its meaning, as in "Used (0 = yes)".
@@ -70,6 +71,9 @@ func selectClassifier(columnName string) cellClassifier {
 	switch {
 	case suspectNamePattern.MatchString(unrelatedWordPattern.ReplaceAllString(words, "")),
 		strings.Contains(columnName, "=") && codedNamePattern.MatchString(words):
+		if remainderWordPattern.MatchString(words) {
+			return classifyUncertainRemainder
+		}
 		return classifyStateWord
 	case statusNamePattern.MatchString(words):
 		return classifyGeneralStatus

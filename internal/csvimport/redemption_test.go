@@ -68,8 +68,8 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		"used_by":                                          "2030-12-31",
 		"times_used":                                       "-1",
 	})
-	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "valid|available|balance": "1|yes"})
-	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed"})
+	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "Order #|claimed_by|Discount applied": "-|—", "valid|available|balance": "1|yes"})
+	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed", "used_by": "[0]|[null]"})
 	checkFiles(t, []fileCase{
 		{Coupons, "coupon_code,note\nA,Used\n", `line 2: column 2 is "Used"`},
 		{Coupons, "coupon_code,,note\nA,redeemed on 5 Jan,\n", `line 2: column 2 is "redeemed on 5 Jan"`},
