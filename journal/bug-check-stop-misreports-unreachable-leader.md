@@ -7,7 +7,7 @@
 **Cause.** The command needs a new connection to each leader, and took an unreachable leader for none.
 
 **Fix.** It says that no server that answers is the leader. The refusal stays, because exit status 0 promises a just-confirmed leader for every group.
-The manual says how to renew an expired certificate.
+The manual says how to renew expired certificates. Its first version restarted the servers one at a time, and an independent check showed that the first then waits for the others.
 
 **Cost.** None.
 

@@ -10,6 +10,7 @@
 or `OutcomeUnknownError` after a send without an answer.
 
 An independent check then showed that a first order, whose reply was lost, could still take another cluster's outcome. With several URLs, the first call now asks each gateway for its cluster, as the Go client does.
+A survey without any answer is repeated by the next call. If a send that named no cluster was lost, another gateway's answer to that call gives `OutcomeUnknownError`.
 
 **Rejected.** Naming the unknown cluster in the first send, which a gateway refuses with its own ID. A silent first gateway then decides nothing either, two running clusters in the list go unnoticed, and a single URL pays a round trip too.
 

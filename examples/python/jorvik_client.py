@@ -103,17 +103,26 @@ class Client:
         """final_codes are the answers which prove that no earlier send can take effect."""
         deadline = time.monotonic() + self._timeout_seconds
         body = json.dumps(fields).encode()
-        if self._needs_survey:
+        if self._needs_survey and CLUSTER_ID_HEADER not in self._headers:
             self._survey_gateways()
         may_take_effect, last_error = False, None
         max_delay_seconds = 0.01
         mismatched_indexes = set()
+        # The gateways at which a send that named no cluster may have taken effect.
+        unidentified_indexes = set()
+
+        def check_same_cluster():
+            if CLUSTER_ID_HEADER in self._headers and unidentified_indexes - {gateway_index}:
+                raise OutcomeUnknownError(f"POST {path} had a send without an answer to a gateway whose cluster is not known")
+
         gateway_index = self._gateway_index
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             request = urllib.request.Request(self._gateway_urls[gateway_index] + path, body, self._headers.copy())
             mismatched_indexes.discard(gateway_index)
             try:
-                return self._send(request, min(self._send_timeout_seconds, remaining_seconds))
+                reply = self._send(request, min(self._send_timeout_seconds, remaining_seconds))
+                check_same_cluster()
+                return reply
             except ClusterMismatchError as error:
                 mismatched_indexes.add(gateway_index)
                 if len(mismatched_indexes) == len(self._gateway_urls):
@@ -123,6 +132,7 @@ class Client:
                 last_error = error
             except RequestError as error:
                 if error.code in STATE_CODES | REFUSAL_CODES:
+                    check_same_cluster()
                     if error.code in final_codes or not may_take_effect:
                         raise
                     raise OutcomeUnknownError(f"POST {path} had a send without an answer, and then: {error}") from error
@@ -131,6 +141,8 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 may_take_effect |= not isinstance(getattr(error, "reason", None), (ConnectionRefusedError, socket.gaierror))
                 last_error = error
+            if may_take_effect and CLUSTER_ID_HEADER not in self._headers:
+                unidentified_indexes.add(gateway_index)
             failed_index, gateway_index = gateway_index, (gateway_index + 1) % len(self._gateway_urls)
             if self._gateway_index == failed_index:
                 self._gateway_index = gateway_index
@@ -144,16 +156,13 @@ class Client:
         timeout_seconds = min(MAX_SURVEY_TIMEOUT_SECONDS, self._send_timeout_seconds / 4)
         headers = {**self._headers, CLUSTER_ID_HEADER: UNKNOWN_CLUSTER_ID}
         replies = {start_send(urllib.request.Request(url + "/v1/status", headers=headers), timeout_seconds): url for url in self._gateway_urls}
-        urls_by_cluster_id = {
-            cluster_id: replies[reply]
-            for reply in concurrent.futures.wait(replies, timeout_seconds).done
-            if not reply.exception() and (cluster_id := reply.result()[1])
-        }
+        answers = [reply for reply in concurrent.futures.wait(replies, timeout_seconds).done if not reply.exception()]
+        urls_by_cluster_id = {cluster_id: replies[reply] for reply in answers if (cluster_id := reply.result()[1])}
         if len(urls_by_cluster_id) > 1:
             raise ClusterMismatchError(f"gateway_urls lead to several clusters: {urls_by_cluster_id}; list the gateways of one")
         for cluster_id in urls_by_cluster_id:
             self._headers.setdefault(CLUSTER_ID_HEADER, cluster_id)
-        self._needs_survey = False
+        self._needs_survey = not answers
 
     def _send(self, request, timeout_seconds):
         """Raises RequestError for any error that a gateway reports, and HTTPException for a reply that is not a gateway's."""

@@ -140,8 +140,8 @@ for _ in range(2):
 		}
 	}
 	// A gateway that has not started yet misses the survey.
-	newLateHandler := func(clusterID string) http.HandlerFunc {
-		handler := newClusterHandler(clusterID, reply{}, 0)
+	newLateHandler := func(clusterID string, failingCall int64) http.HandlerFunc {
+		handler := newClusterHandler(clusterID, reply{}, failingCall)
 		return func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodGet {
 				handler(w, r)
@@ -149,9 +149,10 @@ for _ in range(2):
 		}
 	}
 	for expected, handlers := range map[string][]http.HandlerFunc{
-		"a a": {newClusterHandler("a", newFailure(503, 14), 2), newLateHandler("b")},
+		"a a": {newClusterHandler("a", newFailure(503, 14), 2), newLateHandler("b", 0)},
 		"ClusterMismatchError ClusterMismatchError": {newClusterHandler("a", reply{}, 1), newClusterHandler("b", reply{}, 0)},
-		"a ClusterMismatchError":                    {newReplacedHandler(1), newLateHandler("b")},
+		"a ClusterMismatchError":                    {newReplacedHandler(1), newLateHandler("b", 0)},
+		"OutcomeUnknownError b":                     {newLateHandler("a", 1), newLateHandler("b", 0)},
 		"a OutcomeUnknownError":                     {newReplacedHandler(2)},
 	} {
 		var urls []string
