@@ -155,7 +155,9 @@ class Client:
         """Adopts the cluster of the gateways that answer in time, so that a first send and its retry cannot reach two clusters."""
         timeout_seconds = min(MAX_SURVEY_TIMEOUT_SECONDS, self._send_timeout_seconds / 4)
         headers = {**self._headers, CLUSTER_ID_HEADER: UNKNOWN_CLUSTER_ID}
-        replies = {start_send(urllib.request.Request(url + "/v1/status", headers=headers), timeout_seconds): url for url in self._gateway_urls}
+        # A malformed URL fails only the call that is sent to it.
+        urls = [url for url in self._gateway_urls if "://" in url]
+        replies = {start_send(urllib.request.Request(url + "/v1/status", headers=headers), timeout_seconds): url for url in urls}
         answers = [reply for reply in concurrent.futures.wait(replies, timeout_seconds).done if not reply.exception()]
         urls_by_cluster_id = {cluster_id: replies[reply] for reply in answers if (cluster_id := reply.result()[1])}
         if len(urls_by_cluster_id) > 1:

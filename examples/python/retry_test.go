@@ -165,6 +165,12 @@ for _ in range(2):
 	}
 }
 
+func TestSurveySkipsAMalformedURL(t *testing.T) {
+	server := httptest.NewServer(newHandler(success))
+	defer server.Close()
+	runScript(t, `import sys, jorvik_client; jorvik_client.Client([sys.argv[1], ""]).resolve_order("order")`, server.URL)
+}
+
 func TestTimeoutBoundsTheWholeCall(t *testing.T) {
 	sendEndlessReply := func(w http.ResponseWriter, r *http.Request) {
 		for _, _ = io.Copy(io.Discard, r.Body); r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {

@@ -209,7 +209,7 @@ func TestStageFindsRedemptionsUnderSimilarNames(t *testing.T) {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
 	assert.True(t, hasRedeemedRows("unused", "0") && !hasRedeemedRows("unused", "1"))
-	for name, cell := range map[string]string{"last_used": "—", "last_used_at": "#N/A", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
+	for name, cell := range map[string]string{"last_used": "—", "used_at": "--", "redeemed_flag": "✗", "spent": "unspent"} {
 		assert.False(t, hasRedeemedRows(name, cell), name)
 	}
 	assert.True(t, hasRedeemedRows("redeem_status", "yes") && hasRedeemedRows("redeem_status", "1"))

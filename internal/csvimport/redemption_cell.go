@@ -39,6 +39,8 @@ var (
 	countPattern = regexp.MustCompile(`(?i)^(\d+(?:[.,'\pZ]\d{3})*(?:[.,]\d+)?)(?:E[+-]\d+| ?(?:x|times?|uses?)| ?(?:/|of|out of) ?(?:\d+|∞|unlimited))?$`)
 	// redeemedTextPattern matches "Used" and "redeemed on 5 Jan", but not "Used books".
 	redeemedTextPattern = regexp.MustCompile(`(?i)^((fully|partially|partly|already) )?(redeemed\b|(used|spent|consumed)( up|\W*|( on| at)?\W+\d.*)$)`)
+	// unknownValuePattern matches a failed lookup, and words in brackets that a program may have written for an empty cell.
+	unknownValuePattern = regexp.MustCompile(`^(?i:#N/A)$|^[(<][\pL ]+[)>]$`)
 	// amountPattern matches a number or an accounting format's dash for 0, in group 1, with a currency.
 	amountPattern = regexp.MustCompile(`^(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3}|kr\.?)?\pZ*(-?[\d.,'\pZ]*\d|[-–—])\pZ*(?:\p{Sc}|[A-Z]{3}|kr\.?|zł|Kč|Ft|lei|руб\.?|円|元)?$`)
 )
@@ -86,18 +88,19 @@ func classifyOrderID(cell string) redemptionState {
 // classifyDetail is for a column such as "redeemed_by", whose values are arbitrary. "Faux" is a name there,
 // and a date may be a deadline.
 func classifyDetail(cell string) redemptionState {
+	hasBrackets := strings.ContainsAny(cell, "(<")
 	isName := isLocalizedFalse(cell) && cell != strings.ToUpper(cell)
-	if !isName && isAbsenceOfRedemption(cell) || cell == "[]" || cell == "{}" || !isPresent(strings.Trim(cell, "()<>")) {
+	if !isName && isAbsenceOfRedemption(cell) || cell == "[]" || cell == "{}" || hasBrackets && !isPresent(strings.Trim(cell, "()<>")) {
 		return stateUnredeemed
 	}
-	if timestampPattern.MatchString(cell) {
+	if timestampPattern.MatchString(cell) || unknownValuePattern.MatchString(cell) {
 		return stateUnknown
 	}
 	return stateRedeemed
 }
 
 func isAbsenceOfRedemption(cell string) bool {
-	return !isSet(cell) || unredeemedCellPattern.MatchString(normalizePhrase(cell))
+	return !isSet(cell) && !unknownValuePattern.MatchString(cell) || unredeemedCellPattern.MatchString(normalizePhrase(cell))
 }
 
 // classifyRedemption is for a flag, a count or a date of redemptions.

@@ -64,6 +64,8 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		"valid|Still valid|coupon_valid|available|balance": "0|no",
 		"Balance|remaining_uses|remaining|Valid":           "-|#N/A",
 		"uses|usage|uses_total|Number of uses":             "1|3 times",
+		"redeemed|last_used_at|redeemed_by":                "#N/A",
+		"redeemed_by":                                      "(blank)|(not set)|(empty)|<nil>",
 		"current_status":                                   "complete",
 		"used_by":                                          "2030-12-31",
 		"times_used":                                       "-1",
