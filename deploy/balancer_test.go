@@ -52,8 +52,8 @@ func startNginx(t *testing.T, address string, gateways [2]string) {
 		http {
 			access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 			upstream gateways { server %s max_fails=0; server %s max_fails=0; }
-			server { listen %s; location / { proxy_pass http://gateways; %s; } }
-		}`, gateways[0], gateways[1], address, strings.Join(readDocumentedSettings(t, "nginx", "(?:proxy|grpc|client)_"), "; ")), "nginx", "-e", "stderr", "-p", ".", "-c")
+			server { listen %s; %s; location / { proxy_pass http://gateways; } }
+		}`, gateways[0], gateways[1], address, strings.Join(readDocumentedSettings(t, "nginx", "(?:proxy|grpc|client|large)_"), "; ")), "nginx", "-e", "stderr", "-p", ".", "-c")
 }
 
 func TestDocumentedBalancersNeverRepeatAWrite(t *testing.T) {
@@ -100,4 +100,22 @@ func TestDocumentedBalancersNeverRepeatAWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A resume_token takes about 12 bytes for each order shard.
+func TestDocumentedNginxForwardsALongResumeToken(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer gateway.Close()
+	address, gatewayAddress := freeporttest.ReserveAddress(t), gateway.Listener.Addr().String()
+	startNginx(t, address, [2]string{gatewayAddress, gatewayAddress})
+	var statusCode int
+	require.Eventually(t, func() bool {
+		response, err := http.Get("http://" + address + "/?resume_token=" + strings.Repeat("A", 60_000))
+		if err != nil {
+			return false
+		}
+		statusCode = response.StatusCode
+		return response.Body.Close() == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, http.StatusOK, statusCode)
 }
