@@ -141,7 +141,7 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 may_take_effect |= not isinstance(getattr(error, "reason", None), (ConnectionRefusedError, socket.gaierror))
                 last_error = error
-            if may_take_effect and CLUSTER_ID_HEADER not in self._headers:
+            if may_take_effect and not request.has_header(CLUSTER_ID_HEADER.capitalize()):
                 unidentified_indexes.add(gateway_index)
             failed_index, gateway_index = gateway_index, (gateway_index + 1) % len(self._gateway_urls)
             if self._gateway_index == failed_index:
