@@ -222,8 +222,8 @@ func (f *injector) misplacePath(s *server, name string, maySwap bool) {
 	if isSwap {
 		disk.CopyFrom(sourceName, former, name)
 	}
-	if name == dataDirectory && owner == s {
-		// The source is an earlier state of this disk, so the fault equals that of replaceDisk.
+	if owner == s && sourceName == name && strings.HasPrefix(logDirectory+"/", name+"/") {
+		// The whole log is from an earlier state of this disk. For each shard without a later checkpoint, the fault equals that of replaceDisk.
 		s.markFaulty()
 		s.fault.isOldCopy = true
 	}
