@@ -17,6 +17,7 @@ An independent check of this fix found four more misreads, which now refuse the 
 a mark beside `used` `no`, and a bare number under `uses`, which may be a limit. So do `#N/A` under `balance` or `valid`, and a value under `Uses (of limit)`. `[]` and `(null)` under `used_by` are empty.
 That change had two regressions, which a further check found: `[0]` under `used_by` was empty too, and a dash under `Order #` refused the file. `[0]` is a mark again, and that dash is empty.
 `#N/A` under `redeemed`, and a word such as `(blank)` under `redeemed_by`, refuse the file, because either reading of them can be wrong.
+So do other formula errors and a list of one null, which one check read as a guest's redemption and another as an empty SQL join. Under a name of uncertain meaning, `#N/A` is empty, as in 838b2c3.
 
 **Rejected.** Refusing every unknown column: both releases promise to ignore other columns. So a flag under a name without any known word for a redemption is still ignored and reported, which `TestKnownBugFlagUnderAnUnknownWordIsIgnored` shows.
 Refusing dates in the future would make validation depend on the clock.

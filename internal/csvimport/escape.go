@@ -12,8 +12,11 @@ const formulaCharacters = "=+-@＝＋－＠"
 
 var errAmbiguousApostrophe = errors.New("starts with an apostrophe, which may be a spreadsheet's text marker; remove it, or double it if it is part of the identifier")
 
+// formulaErrorExpression matches what a spreadsheet saves for a formula that has failed.
+const formulaErrorExpression = `#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)`
+
 var (
-	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)|(grand |sub)?totals?:?|coupon[_ ]?code|\x60{3})$`)
+	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|` + formulaErrorExpression + `|(grand |sub)?totals?:?|coupon[_ ]?code|\x60{3})$`)
 	// Shops write these as '007, so that a spreadsheet does not convert them to numbers or dates.
 	numericText = regexp.MustCompile(`^\d[\d .,:/Ee+-]*$`)
 	// In many locales a spreadsheet also starts a new cell after a semicolon.

@@ -39,8 +39,8 @@ var (
 	countPattern = regexp.MustCompile(`(?i)^(\d+(?:[.,'\pZ]\d{3})*(?:[.,]\d+)?)(?:E[+-]\d+| ?(?:x|times?|uses?)| ?(?:/|of|out of) ?(?:\d+|∞|unlimited))?$`)
 	// redeemedTextPattern matches "Used" and "redeemed on 5 Jan", but not "Used books".
 	redeemedTextPattern = regexp.MustCompile(`(?i)^((fully|partially|partly|already) )?(redeemed\b|(used|spent|consumed)( up|\W*|( on| at)?\W+\d.*)$)`)
-	// unknownValuePattern matches a failed lookup, and words in brackets that a program may have written for an empty cell.
-	unknownValuePattern = regexp.MustCompile(`^(?i:#N/A)$|^[(<][\pL ]+[)>]$`)
+	// unknownValuePattern matches a failed formula, a list of one null, and words in brackets that a program may have written for an empty cell.
+	unknownValuePattern = regexp.MustCompile(`^(?i:` + formulaErrorExpression + `|#NV|[\[{]null[\]}])$|^[(<][\pL ]+[)>]$`)
 	// amountPattern matches a number or an accounting format's dash for 0, in group 1, with a currency.
 	amountPattern = regexp.MustCompile(`^(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3}|kr\.?)?\pZ*(-?[\d.,'\pZ]*\d|[-–—])\pZ*(?:\p{Sc}|[A-Z]{3}|kr\.?|zł|Kč|Ft|lei|руб\.?|円|元)?$`)
 )

@@ -66,12 +66,13 @@ func TestStageRefusesColumnsOfUncertainMeaning(t *testing.T) {
 		"uses|usage|uses_total|Number of uses":             "1|3 times",
 		"redeemed|last_used_at|redeemed_by":                "#N/A",
 		"redeemed_by":                                      "(blank)|(not set)|(empty)|<nil>",
+		"used_by|redeemed_by":                              "[null]|{NULL}|#REF!|#VALUE!|#NAME?|#NV",
 		"current_status":                                   "complete",
 		"used_by":                                          "2030-12-31",
 		"times_used":                                       "-1",
 	})
 	checkCouponCells(t, stateUnredeemed, map[string]string{names: "|unused", "Order #|claimed_by|Discount applied": "-|—", "valid|available|balance": "1|yes"})
-	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed", "used_by": "[0]|[null]"})
+	checkCouponCells(t, stateRedeemed, map[string]string{names: "redeemed", "used_by": "[0]|#1001|#A7"})
 	checkFiles(t, []fileCase{
 		{Coupons, "coupon_code,note\nA,Used\n", `line 2: column 2 is "Used"`},
 		{Coupons, "coupon_code,,note\nA,redeemed on 5 Jan,\n", `line 2: column 2 is "redeemed on 5 Jan"`},
