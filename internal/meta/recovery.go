@@ -60,6 +60,10 @@ func newDirectory(status Status) recovery.Directory {
 	}
 	for _, shard := range status.Shards {
 		directory.Shards = append(directory.Shards, shard.Descriptor)
+		// A split keeps the parent's start, so the directory always lists the first shard of each table.
+		if table := shard.Range.Start.Table().Range(); shard.Range.Start == table.Start {
+			directory.TableRanges = append(directory.TableRanges, table)
+		}
 	}
 	return directory
 }

@@ -65,7 +65,7 @@ type Progress struct {
 	GivenUp []keyspace.ShardID
 }
 
-// Execute runs on Loop, and succeeds once every group has a confirmed leader.
+// Execute runs on Loop, and succeeds once every group has a confirmed leader and every key has a group.
 func (d *Declaration) Execute(done func(Progress, error)) {
 	d.deadline, d.hasCommitted = d.Runtime.Now()+d.Timeout, map[keyspace.ShardID]bool{}
 	d.run = Run{Loop: d.Loop, Cluster: d.Cluster, Seeds: d.Seeds, Authority: Authority{IsOperator: true, AcceptsLoss: d.AcceptsLoss}}
@@ -205,16 +205,18 @@ func (d *Declaration) finishRound(done func(Progress, error)) {
 		d.OnRound(d.progress)
 	}
 	results := d.progress.Results
-	if d.blockedCount++; len(results) == 0 || slices.ContainsFunc(results, func(result Result) bool { return GetRemedy(result.Err) == "" }) {
+	// A survey during a split may lack the child, so a missing range takes maxBlockedRounds too.
+	awaitsDirectory := len(results) == 0 && d.progress.Survey.Directory == nil
+	if d.blockedCount++; awaitsDirectory || slices.ContainsFunc(results, func(result Result) bool { return GetRemedy(result.Err) == "" }) {
 		d.blockedCount = 0
 	}
 	switch {
-	case len(results) == 0 && d.progress.Survey.Directory != nil:
+	case len(results) == 0 && d.progress.Survey.checkRanges() == nil:
 		done(d.progress, nil)
 	case d.blockedCount < maxBlockedRounds && d.Runtime.Now() < d.deadline:
 		d.Loop.After(roundInterval, func() { d.run.SurveyAll(func(survey *Survey) { d.runRound(survey, done) }) })
 	case len(results) == 0:
-		done(d.progress, fmt.Errorf("%w: the metadata group does not list the shards", ErrIncomplete))
+		done(d.progress, d.progress.Survey.checkRanges())
 	default:
 		done(d.progress, fmt.Errorf("%w: %d have no leader", ErrIncomplete, len(results)))
 	}

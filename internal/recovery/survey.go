@@ -182,6 +182,8 @@ type Directory struct {
 	Shards  []keyspace.Descriptor
 	// Decommissioning holds the servers whose disks an operator may erase once they have no replica.
 	Decommissioning []keyspace.NodeID
+	// TableRanges holds the range of each table, which the shards must cover.
+	TableRanges []keyspace.Range
 	// ReclaimedTerm is the highest term that the directory has recorded for an accepted loss.
 	ReclaimedTerm uint64
 }
