@@ -107,3 +107,15 @@ func TestKnownBugGivenUpChildWithAnAcceptedLossIsListedDuringASplit(t *testing.T
 	s.reportShard("b", 4, upperRange, 7, forcedTerm+1)
 	require.Equal(t, rangeByShard{2: lowerRange, 3: upperRange}, s.listRanges())
 }
+
+// It passes only while the bug exists. Release 838b2c3 has listed the given-up shard 3 beside its parent, and on other servers.
+func TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement(t *testing.T) {
+	s := newReclaimScenario(t)
+	child := s.copied
+	child.ID, child.Range = 3, upperRange
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: child, Leader: "c"}, Term: 5})
+	s.reportShard("a", 2, wholeRange, 5, forcedTerm+1)
+	require.EqualValues(t, forcedTerm, s.state.findShard(2).Term, "the directory has taken the parent's new leader")
+	require.True(t, s.sessions["a"].hasDeferredShard)
+}

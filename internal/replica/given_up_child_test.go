@@ -128,3 +128,13 @@ func TestAcceptedLossCreatesTheChildOfALeadingOldParentAgain(t *testing.T) {
 	require.NoError(t, err)
 	c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 4, 4, 4, 4})
 }
+
+// It passes only while the bug exists. Node 3's own surveys reach only the child's members, and so no replica of the parent.
+func TestKnownBugServerWithAGivenUpChildAdvisesADeclaration(t *testing.T) {
+	c := giveUpChild(t, func(*cluster) {})
+	c.nodes[3].start()
+	_, err := c.tryDeclareLost(true, c.nodes[1:3]...)
+	require.NoError(t, err)
+	c.RunFor(10 * time.Second)
+	require.ErrorContains(t, c.nodes[3].host.CheckReadiness(), "run `jorvik node declare-lost`")
+}
