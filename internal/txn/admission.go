@@ -30,7 +30,10 @@ type admission struct {
 	scans        flow.ScanLimiter
 	activeCount  int
 	readKeyCount int
-	isPollDue    bool
+	// urgentScanRowCount is the row limits of urgent scans, which flow.ScanLimiter does not
+	// bound. They are not part of readKeyCount, or idle watches would get other reads refused.
+	urgentScanRowCount int
+	isPollDue          bool
 }
 
 // heldWindows is what a started transaction has acquired. The router charges its commands.
@@ -71,7 +74,11 @@ func (w *worker) submit(transactions []transaction) {
 }
 
 func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
-	if read.scan.Limit < flow.MinBulkScanRows || read.scan.IsUrgent {
+	if read.scan.IsUrgent {
+		w.admitUrgentScan(read, done)
+		return
+	}
+	if read.scan.Limit < flow.MinBulkScanRows {
 		w.admitRead(read, read.scan.Limit, done)
 		return
 	}
@@ -82,6 +89,18 @@ func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
 	if !w.scans.Submit(func() { w.admitRead(read, read.scan.Limit, finish) }) {
 		done(ReadResult{Err: errTooManyReads})
 	}
+}
+
+func (w *worker) admitUrgentScan(read *snapshotRead, done func(ReadResult)) {
+	if freeCount := flow.MaxReadKeys - w.readKeyCount - w.urgentScanRowCount; freeCount <= 0 {
+		done(ReadResult{Err: errTooManyReads})
+		return
+	}
+	w.urgentScanRowCount += read.scan.Limit
+	w.admitRead(read, 0, func(result ReadResult) {
+		w.urgentScanRowCount -= read.scan.Limit
+		done(result)
+	})
 }
 
 func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
