@@ -119,3 +119,13 @@ func TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement(t 
 	require.EqualValues(t, forcedTerm, s.state.findShard(2).Term, "the directory has taken the parent's new leader")
 	require.True(t, s.sessions["a"].hasDeferredShard)
 }
+
+// It passes only while the bug exists. The directory is from before the split, and the parent has no leader that could report it.
+func TestKnownBugIntactChildOfASilentParentWithAnAcceptedLossStaysUnlisted(t *testing.T) {
+	s := newReclaimScenario(t)
+	s.reportShard("a", 2, wholeRange, 6, forcedTerm)
+	s.sendHeartbeat("a", nil)
+	s.reportShard("b", 4, upperRange, 7, forcedTerm+1)
+	s.mergeDeferredLeaderships()
+	require.Equal(t, rangeByShard{2: wholeRange}, s.listRanges())
+}
