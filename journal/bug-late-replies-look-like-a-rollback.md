@@ -7,9 +7,11 @@ a directory that named that leader for as long, and no call for the shard after 
 
 **Cause.** The router counted replies of an older term until one of the newest term arrived. An idle shard's leader is not asked, so it sends none.
 
-**Fix.** A reply counts only if the router has probed the shard since the last one that counted. A leader of the newer term answers such a probe, which resets the count.
+**Fix.** Each reply that counts sends a probe to the shard's other replicas. A leader of the newer term answers it, which resets the count.
 
-**What remains.** The false report is still possible if, in addition, the new leader answers once and then no leader answers for 5 s.
+**Failed.** Counting a reply only after a probe. Idle shards get none, so an independent check saw a real rollback of half of the servers reported in 1 of 19 runs instead of 16.
+
+**What remains.** The false report is still possible if, in addition, the new leader answers once and then no leader among the replicas in the directory answers for 5 s.
 
 The review found no ordinary fault that triggers the other checks:
 
@@ -20,6 +22,6 @@ The review found no ordinary fault that triggers the other checks:
 | The directory's version falls within a term | The version is replicated. One fetch runs at a time, and goes to a leader of at least the cached term. |
 | A metadata leader of a superseded term confirms itself | The request follows the newer election, and a replica changes its term and its leader together. |
 
-**Cost.** None.
+**Cost.** Up to ten probes a second for each other replica, while replies of an older term arrive.
 
-**Test.** `TestLateRepliesOfADeposedLeaderAreNoRollback` in `internal/router`.
+**Test.** `TestOlderTermOnAnIdleShardIsARollbackUnlessANewerLeaderAnswers` in `internal/router`.

@@ -37,21 +37,21 @@ func TestOnlyALastingLeaderOfAnOlderTermIsARollback(t *testing.T) {
 	require.ErrorContains(t, h.evidence, "a leads shard 1 in term 4")
 }
 
-func TestLateRepliesOfADeposedLeaderAreNoRollback(t *testing.T) {
-	for name, isDisconnected := range map[string]bool{"idle shard": false, "idle shard whose leader disconnects": true} {
+func TestOlderTermOnAnIdleShardIsARollbackUnlessANewerLeaderAnswers(t *testing.T) {
+	for name, hasNewerLeader := range map[string]bool{"late replies of a deposed leader": true, "rollback": false} {
 		t.Run(name, func(t *testing.T) {
 			h := &rollbackRecorder{harness: newHarness(t, newRoute(1, 0, 100, "a"))}
 			h.router = router.New(router.Config{Loop: h.process.NewLoop("router"), Network: h.process, Directory: h, Session: 1, RunTask: h.runTask})
 			write := h.sendRequest(0)
 			h.RunFor(8 * time.Second) // The replies of "a" to the probes of this interval queue on its link.
 			h.deliverReplies("b", kv.ReplyHeader{Shard: 1, Term: 5}, kv.StatusOK, write)
-			if isDisconnected {
-				h.runTask(func() { h.router.HandleDisconnect("b") })
-			}
 			for deadline := h.Now() + 8*time.Second; h.Now() < deadline; h.RunFor(40 * time.Millisecond) {
 				h.answerProbe("a", kv.ReplyHeader{Shard: 1, Term: 4})
+				if _, isProbed := h.takeBatches(); isProbed["b"] && hasNewerLeader {
+					h.answerProbe("b", kv.ReplyHeader{Shard: 1, Term: 5})
+				}
 			}
-			require.NoError(t, h.evidence)
+			require.Equal(t, hasNewerLeader, h.evidence == nil, "evidence: %v", h.evidence)
 		})
 	}
 }
