@@ -132,32 +132,54 @@ func TestServerDropsItsRoutesAfterAReclamation(t *testing.T) {
 	})
 }
 
-// The parents have moved to added servers and are intact. Some children have stayed on the first three, with the metadata group.
+// loseUnlistedChildren returns the result of an accepted loss. The parents have moved to added servers
+// and are intact. Some children have stayed on the first three, with the metadata group.
+func (c *cluster) loseUnlistedChildren() error {
+	c.bootstrap(3)
+	beforeSplits := c.servers[0].Disk().Clone()
+	c.addServers(5)
+	c.RunFor(2 * time.Minute)
+	c.waitUntilHealthy()
+	_, err := c.acceptLoss()
+	require.NoError(c.t, err)
+	for _, s := range c.servers[:3] {
+		s.Kill()
+	}
+	c.servers[0].ReplaceDisk(beforeSplits)
+	c.start(c.servers[0])
+	c.RunFor(3 * time.Second)
+	_, err = c.acceptLoss(c.servers[1:3]...)
+	c.RunFor(5 * time.Second)
+	return err
+}
+
+func (c *cluster) listMissingRanges() (missing []keyspace.Range) {
+	shards := c.getStatus().Shards
+	for i, shard := range shards[1:] {
+		if gap := (keyspace.Range{Start: shards[i].Range.End, End: shard.Range.Start}); gap.Start < gap.End {
+			missing = append(missing, gap)
+		}
+	}
+	return missing
+}
+
 func TestDeclarationFailsWhileARangeHasNoShard(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
-		c.bootstrap(3)
-		beforeSplits := c.servers[0].Disk().Clone()
-		c.addServers(5)
-		c.RunFor(2 * time.Minute)
-		c.waitUntilHealthy()
-		_, err := c.acceptLoss()
-		require.NoError(t, err)
-		for _, s := range c.servers[:3] {
-			s.Kill()
+		err := c.loseUnlistedChildren()
+		missing := c.listMissingRanges()
+		require.NotEmpty(t, missing)
+		for _, keys := range missing {
+			require.ErrorContains(t, err, keys.String())
 		}
-		c.servers[0].ReplaceDisk(beforeSplits)
-		c.start(c.servers[0])
-		c.RunFor(3 * time.Second)
-		_, err = c.acceptLoss(c.servers[1:3]...)
-		c.RunFor(5 * time.Second)
-		shards, gapCount := c.getStatus().Shards, 0
-		for i, shard := range shards[1:] {
-			if gap := (keyspace.Range{Start: shards[i].Range.End, End: shard.Range.Start}); gap.Start < gap.End {
-				require.ErrorContains(t, err, gap.String())
-				gapCount++
-			}
-		}
-		require.Positive(t, gapCount)
 		require.ErrorIs(t, err, recovery.ErrIncomplete)
+	})
+}
+
+// It passes only while the bug exists: every server becomes ready, and the status has only healthy shards.
+func TestKnownBugClusterLooksHealthyWhileARangeHasNoShard(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		require.Error(t, c.loseUnlistedChildren())
+		c.waitUntilHealthy()
+		require.NotEmpty(t, c.listMissingRanges())
 	})
 }

@@ -33,9 +33,9 @@ func (c *cluster) isolateAfterForce(survivor *testNode) (forced membership) {
 	return survivor.host.replicas[firstShard].membership
 }
 
-// Node 2 forces a membership with node 3, because only its log removes node 1. No other node hears of that before it is declared lost.
-func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
-	c := newCluster(t, clusterOptions{voterCount: 4})
+// declareAfterUnseenRemoval lets node 2 force a membership with node 3, because only its log removes node 1. No other node hears of that
+// before it is declared lost. It returns the number of memberships that the command forces after node 2 has acknowledged a write.
+func (c *cluster) declareAfterUnseenRemoval(isRemovalRecorded bool) uint64 {
 	erased, removed, declared, retained := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
@@ -44,7 +44,12 @@ func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
 	c.RunFor(10 * time.Millisecond)
 	erased.eraseDisk()
 	erased.start()
-	require.True(t, c.isolateAfterForce(declared).HasRemoved(removed.getStatus(firstShard).ReplicaID))
+	require.True(c.t, c.isolateAfterForce(declared).HasRemoved(removed.getStatus(firstShard).ReplicaID))
+	if r := removed.host.replicas[firstShard]; !isRemovalRecorded {
+		r.registration.mayBeRemoved = false
+		r.log.Append(raftlog.Write{Sync: true, Metadata: r.registration.encode()}, func() {})
+		c.RunFor(100 * time.Millisecond)
+	}
 	removed.LosePower()
 	removed.start()
 	c.RunFor(time.Second)
@@ -68,11 +73,21 @@ func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
 	getForceCount := watchPath("recovery_membership_forced")
 	c.Deliver(delayed[0])
 	c.RunFor(100 * time.Millisecond)
-	require.Zero(t, getForceCount(), "a membership was forced on a log that lacks an acknowledged write")
+	return getForceCount()
+}
+
+func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
+	c := newCluster(t, clusterOptions{voterCount: 4})
+	require.Zero(t, c.declareAfterUnseenRemoval(true), "a membership was forced on a log that lacks an acknowledged write")
 	c.Intercept(nil)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
-	c.waitUntil("the deletion of the removed replica", func() bool { return removed.host.tombstones[firstShard].id != 0 })
+	c.waitUntil("the deletion of the removed replica", func() bool { return c.nodes[1].host.tombstones[firstShard].id != 0 })
+}
+
+// It passes only while the bug exists. A server of release 838b2c3 neither requests nor records StopRequest.MayBeRemoved.
+func TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded(t *testing.T) {
+	require.Positive(t, newCluster(t, clusterOptions{voterCount: 4}).declareAfterUnseenRemoval(false))
 }
 
 // Node 1 replaces the damaged nodes 0 and 2 with a spare on node 3. No other node hears of that before their stores are repaired.
