@@ -1,6 +1,6 @@
 # Late replies of a deposed leader looked like a rollback
 
-**Found by** a review of the [checks for a rollback](bug-gateway-hangs-after-rollback-of-all-disks.md). It was reproduced in the router's test, and not with real processes.
+**Found by** a review of the [checks for a rollback](bug-gateway-hangs-after-rollback-of-all-disks.md). It was reproduced in the router's test.
 
 **Symptom.** A gateway exited and reported lost orders, although none was lost. That needed a link with a backlog of over 5 s from a shard's former leader,
 a directory that named that leader for as long, and no call for the shard after its new leader had answered.
@@ -12,6 +12,8 @@ a directory that named that leader for as long, and no call for the shard after 
 **Failed.** Counting a reply only after a probe. Idle shards get none, so an independent check saw a real rollback of half of the servers reported in 1 of 19 runs instead of 16.
 
 **What remains.** The false report is still possible if, in addition, the new leader answers once and then no leader among the replicas in the directory answers for 5 s.
+An independent check showed that on real processes in 2 of 5 runs, with replies 8 s late (`TestKnownBugLateRepliesDuringAPartitionLookLikeARollback`). 838b2c3 has no such check.
+A probe has no ID, so a reply does not show whether its request followed the newer election. Adding one changes the protocol, and was not tried. The check stays, because without it a gateway stays ready after a real rollback.
 
 The review found no ordinary fault that triggers the other checks:
 

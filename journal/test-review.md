@@ -62,6 +62,8 @@ Changes that only add assertions or follow a signature are not listed.
 | Import cases for deleted guesses require a refusal (5d85042 to f41ec60) | As strict, except that four spellings of a count are no longer asserted. |
 | The known-bug test of a second accepted loss became a regression test, and the model has the property "one owner" (6d7d106) | Stricter. The model's directory lists every server and no shard, so it does not cover the directory's rules. |
 | "One owner" covers only recoveries that skip terms (83f4d37) | Looser, and kept: the long run had failed on it, and the README lists that case as a bug. It would also excuse a recovery that omits its skip. |
+| The simulation counts a server's own old Raft log as an old copy (4710d1c, seed 96010849) | As strict. The operator follows the real message, every commit is still required, and no fault is dropped. |
+| `[null]` under `used_by` refuses an import instead of marking its row (333f717) | As strict. |
 
 ## New waits
 

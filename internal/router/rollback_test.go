@@ -55,3 +55,16 @@ func TestOlderTermOnAnIdleShardIsARollbackUnlessANewerLeaderAnswers(t *testing.T
 		})
 	}
 }
+
+// It passes only while the bug exists. "a" answered every probe before "b" was elected, and "b" is then unreachable.
+func TestKnownBugLateRepliesDuringAPartitionLookLikeARollback(t *testing.T) {
+	h := &rollbackRecorder{harness: newHarness(t, newRoute(1, 0, 100, "a"))}
+	h.router = router.New(router.Config{Loop: h.process.NewLoop("router"), Network: h.process, Directory: h, Session: 1, RunTask: h.runTask})
+	write := h.sendRequest(0)
+	h.RunFor(8 * time.Second)
+	h.deliverReplies("b", kv.ReplyHeader{Shard: 1, Term: 5}, kv.StatusOK, write)
+	for deadline := h.Now() + 8*time.Second; h.Now() < deadline; h.RunFor(40 * time.Millisecond) {
+		h.answerProbe("a", kv.ReplyHeader{Shard: 1, Term: 4})
+	}
+	require.ErrorContains(t, h.evidence, "a leads shard 1 in term 4")
+}
