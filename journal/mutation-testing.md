@@ -92,6 +92,8 @@ was therefore run against the scripted tests too:
 | S13, prewrites below the safe point | `TestSafePointRefusesPrewriteOnceRollbackRecordIsCollected` |
 | Acknowledgement before the fsync | `TestVoteRequestWaitsForDurableTerm` and two others |
 
+All 43 mutations were run again on commits e6e6fe6 to 842b297, each up to its first failed seed. All were caught, the latest after 1,524 passing seeds.
+
 ## What the first round showed
 
 The first round ran up to 1,000 seeds each.
