@@ -93,6 +93,8 @@ was therefore run against the scripted tests too:
 | Acknowledgement before the fsync | `TestVoteRequestWaitsForDurableTerm` and two others |
 
 All 43 mutations were run again on commits e6e6fe6 to 842b297, each up to its first failed seed. All were caught, the latest after 1,524 passing seeds.
+The tests caught every mutation of fast commit, flow control and health there, except the health rule "baseline": its trace delayed all servers so much that the rule for an overload
+hid it. `TestFaultsOfNoSingleServerMoveNothing` now also has a smaller delay, which fails with that mutation in 30 of 30 seeds.
 
 ## What the first round showed
 

@@ -172,14 +172,17 @@ func TestLeadershipReturnsAfterProbation(t *testing.T) {
 
 func TestFaultsOfNoSingleServerMoveNothing(t *testing.T) {
 	late := simenv.Degradation{Delay: 30 * time.Millisecond}
+	degradeServers := func(s *sale, degradation simenv.Degradation) {
+		for _, each := range s.servers {
+			each.Degrade(degradation)
+		}
+	}
 	for name, inject := range map[string]func(*sale){
 		"none":             func(*sale) {},
 		"one late gateway": func(s *sale) { s.gateways[0].Degrade(late) },
-		"all servers late": func(s *sale) {
-			for _, each := range s.servers {
-				each.Degrade(late)
-			}
-		},
+		"all servers late": func(s *sale) { degradeServers(s, late) },
+		// The round trips exceed the margin for a late reply, but not the baseline of an overload.
+		"all servers slightly late": func(s *sale) { degradeServers(s, simenv.Degradation{Delay: 7 * time.Millisecond}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSale(t, func(s *sale) {
