@@ -48,7 +48,8 @@ func (l *leader) contactSilentSeeds() {
 	}
 	slices.Sort(seeds)
 	for _, entry := range slices.Compact(seeds) {
-		for _, seed := range slices.DeleteFunc(l.server.client.expandSeed(entry), isLive) {
+		// Only a message to the name itself repeats its lookup.
+		for _, seed := range slices.DeleteFunc(slices.Compact(append(l.server.client.expandSeed(entry), entry)), isLive) {
 			l.server.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: l.server.client.locator.getHint(), AnnouncedTo: announcedToSeed}))
 		}
 	}

@@ -119,3 +119,28 @@ func TestServerJoinsThroughANameWithASilentIPFamily(t *testing.T) {
 		c.waitUntil(c.servers[3].node.CheckReady)
 	})
 }
+
+// The server at the former address has no other seed, so it would join any cluster that contacts it.
+func TestLeaderContactsNoFormerAddressOfAName(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		addresses := c.seeds
+		c.names, c.seeds = nameTable{"all": addresses}, []keyspace.Address{"all"}
+		c.addServers(3)
+		_, err := c.initializeThrough("all")
+		require.NoError(t, err)
+		c.names["all"] = append(slices.Clone(addresses), "other-server")
+		for _, s := range c.servers {
+			s.Kill()
+			c.start(s)
+		}
+		c.waitUntilHealthy()
+		c.RunFor(10 * time.Second)
+		c.names["all"] = addresses
+		c.RunFor(5 * time.Second)
+		other := &server{Host: c.AddHost("other-server")}
+		c.restartEmpty(other, other.Address())
+		c.RunFor(10 * time.Second)
+		require.Len(t, c.getStatus().Nodes, 3)
+		require.ErrorContains(t, other.node.CheckReady(), "has not joined a cluster")
+	})
+}

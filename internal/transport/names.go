@@ -13,6 +13,10 @@ import (
 // attemptDelay is the head start of each address of a name before the next is dialed too (RFC 8305).
 const attemptDelay = 250 * time.Millisecond
 
+// lookupLifetime is how long a name that fails to resolve keeps its IP addresses, which another cluster
+// may reuse. It outlasts aliasLifetime and a probe, so the name still has them when that is answered.
+const lookupLifetime = 5 * time.Second
+
 // SeedExpander is a Network on which one name may stand for several servers.
 type SeedExpander interface {
 	// ExpandSeed returns the IP addresses that seed had at its last dial, if it
@@ -30,7 +34,8 @@ type LookupInspector interface {
 
 // lookupResult is the last successful lookup of an address.
 type lookupResult struct {
-	addresses []string
+	addresses  []string
+	resolvedAt time.Time
 	// rotation counts the dials that have reached a server with another advertised address.
 	rotation int
 }
@@ -110,6 +115,9 @@ func (t *TCP) resolveAddress(address keyspace.Address) ([]string, error) {
 		if err == nil {
 			offset := result.rotation % len(addresses)
 			result.addresses, addresses = addresses, slices.Concat(addresses[offset:], addresses[:offset])
+			result.resolvedAt = time.Now()
+		} else if time.Since(result.resolvedAt) > lookupLifetime {
+			result.addresses = nil
 		}
 	})
 	return addresses, err

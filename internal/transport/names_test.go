@@ -57,3 +57,26 @@ func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
 	}
 	require.False(t, sender.SharesIPAddress(first.LocalAddress(), second.LocalAddress()))
 }
+
+func TestNameThatNoLongerResolvesLosesItsAddresses(t *testing.T) {
+	var lookupErr error
+	sender := startPeer(t, Config{Resolve: func(context.Context, string) ([]string, error) {
+		if lookupErr != nil {
+			return nil, lookupErr
+		}
+		return []string{"10.0.0.1:1", "10.0.0.2:1"}, nil
+	}})
+	expandAfterLookup := func(previousLookupAge time.Duration) []keyspace.Address {
+		sender.updateLookup(sharedName, func(result *lookupResult) { result.resolvedAt = time.Now().Add(-previousLookupAge) })
+		_, err := sender.resolveAddress(sharedName)
+		require.Equal(t, lookupErr, err)
+		return sender.ExpandSeed(sharedName)
+	}
+	require.Len(t, expandAfterLookup(0), 2)
+	lookupErr = &net.DNSError{Err: "no such host", IsNotFound: true}
+	require.Len(t, expandAfterLookup(-time.Hour), 2, "the lookup is within lookupLifetime")
+	require.Equal(t, []keyspace.Address{sharedName}, expandAfterLookup(2*lookupLifetime))
+	require.False(t, sender.SharesIPAddress(sharedName, sharedName))
+	lookupErr = nil
+	require.Len(t, expandAfterLookup(2*lookupLifetime), 2)
+}
