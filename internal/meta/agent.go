@@ -224,6 +224,9 @@ func newLeadershipReport(status replica.Status) *leadershipReport {
 	// Four significant bits keep a growing shard from changing every report.
 	droppedBits := max(bits.Len64(uint64(status.SizeBytes))-4, 0)
 	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, DescriptorTerm: status.DescriptorTerm, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
+	if child := status.Child; child != nil {
+		report.Child = &leadershipReport{Descriptor: child.Descriptor, Term: child.Entry.Term, DescriptorTerm: child.Entry.Term}
+	}
 	for _, follower := range status.Followers {
 		if follower.IsLost {
 			report.Lost = append(report.Lost, follower.ID)

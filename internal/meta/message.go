@@ -167,6 +167,8 @@ type leadershipReport struct {
 	DescriptorTerm uint64 `json:",omitzero"`
 	SizeBytes      int64
 	Lost, Lagging  []keyspace.ReplicaID `json:",omitzero"`
+	// Child has the descriptor and the term of replica.Status.Child, if that is set.
+	Child *leadershipReport `json:",omitzero"`
 }
 
 type heartbeatReply struct {

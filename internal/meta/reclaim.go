@@ -44,6 +44,20 @@ func (s *state) hasOtherOwner(reported keyspace.Descriptor) bool {
 	})
 }
 
+// findUnlistedChild returns the record of led.Child, if led is the first report of its split. One command lists both. Otherwise
+// the child's keys would have no shard until its leader reports, and a given-up child with an accepted loss of its own could get them.
+func (s *state) findUnlistedChild(from keyspace.Address, led *leadershipReport) (record shardRecord, isFound bool) {
+	parent, child := s.findShard(led.Descriptor.ID), led.Child
+	if parent == nil || child == nil || !parent.Range.Contains(child.Descriptor.Range.Start) {
+		return record, false
+	}
+	record = shardRecord{Route: keyspace.Route{Descriptor: child.Descriptor, Leader: from}, Term: child.Term, Reclaimed: s.findReclamation(child)}
+	hasListedChild := slices.ContainsFunc(s.Shards, func(known shardRecord) bool {
+		return known.ID != parent.ID && known.Range.Overlaps(record.Range)
+	})
+	return record, !hasListedChild && s.mayFollow(child.Descriptor)
+}
+
 // getReclaimedTerm returns the highest term of a reclamation, or zero.
 func (s *state) getReclaimedTerm() (term uint64) {
 	for i := range s.Shards {

@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/meta/placement"
 	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
 const forcedTerm = 3 + recovery.UnseenTermCount
@@ -97,15 +99,72 @@ func TestLaterAcceptedLossReplacesAReclamation(t *testing.T) {
 	require.Equal(t, rangeByShard{2: lowerRange, 3: upperRange}, s.listRanges())
 }
 
-// It passes only while the bug exists. README.md lists it under "Known issues". The directory has
-// lost shard 3 and its accepted loss, so the parent's forced term does not exceed that shard's.
-func TestKnownBugGivenUpChildWithAnAcceptedLossIsListedDuringASplit(t *testing.T) {
+// reportSplit sends the report of shard 2's leader after a split in forcedTerm, which has created shard 4.
+func (s reclaimScenario) reportSplit() {
+	parent, child := s.own, s.own
+	parent.Range, parent.Epoch = lowerRange, 7
+	child.ID, child.Range, child.Epoch = 4, upperRange, 7
+	status := replica.Status{
+		Descriptor: parent, Term: forcedTerm, DescriptorTerm: forcedTerm,
+		Child: &recovery.Membership{Descriptor: child, Entry: recovery.EntryID{Index: 9, Term: forcedTerm}},
+	}
+	s.sendHeartbeat("a", []replicaReport{{ShardID: 2, Leadership: newLeadershipReport(status)}})
+}
+
+// The directory has lost shard 3 and its accepted loss, so the parent's forced term does not exceed that shard's.
+func TestGivenUpChildWithAnAcceptedLossIsNotListedDuringASplit(t *testing.T) {
+	for _, givenUp := range []keyspace.Range{upperRange, {Start: 6, End: 8}} {
+		s := newReclaimScenario(t)
+		s.reportShard("a", 2, wholeRange, 6, forcedTerm)
+		s.reportSplit()
+		s.reportShard("c", 3, givenUp, 9, forcedTerm+5)
+		s.reportShard("b", 4, upperRange, 7, forcedTerm+1)
+		s.mergeDeferredLeaderships()
+		require.Equal(t, rangeByShard{2: lowerRange, 4: upperRange}, s.listRanges())
+		require.EqualValues(t, "b", s.state.findShard(4).Leader)
+		require.Equal(t, reclamation{upperRange, forcedTerm}, s.state.findShard(4).Reclaimed)
+	}
+}
+
+// Release 838b2c3 has listed shard 3, which serves its keys. A split that was under way at the upgrade lists no second owner.
+func TestParentsReportListsNoChildOverAListedShard(t *testing.T) {
 	s := newReclaimScenario(t)
-	s.reportShard("a", 2, wholeRange, 6, forcedTerm)
-	s.reportShard("a", 2, lowerRange, 7, forcedTerm)
-	s.reportShard("c", 3, upperRange, 9, forcedTerm+5)
-	s.reportShard("b", 4, upperRange, 7, forcedTerm+1)
+	listed := s.own
+	listed.ID, listed.Range = 3, upperRange
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: listed, Leader: "b"}, Term: 5})
+	s.reportSplit()
 	require.Equal(t, rangeByShard{2: lowerRange, 3: upperRange}, s.listRanges())
+}
+
+// Release 838b2c3 has listed the given-up grandchild 3 beside the oversized shard 2. The test reports each planned split.
+func TestSplitUnlistsNoShardThatAnEarlierReleaseListed(t *testing.T) {
+	s := newReclaimScenario(t)
+	listed := s.own
+	listed.ID, listed.Range = 3, keyspace.Range{Start: 6, End: 8}
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: listed, Leader: "b"}, Term: 5})
+	listSplitPositions := func(shards ...keyspace.Descriptor) (positions []keyspace.Position) {
+		cluster := placement.Cluster{SplitSizeBytes: 1, Shards: []placement.Shard{{Descriptor: s.own, Leader: "a", SizeBytes: 2}}}
+		for _, member := range s.own.Replicas {
+			cluster.Nodes = append(cluster.Nodes, placement.Node{ID: member.NodeID, Address: member.Address, Health: placement.Stable})
+		}
+		for _, shard := range shards {
+			cluster.Shards = append(cluster.Shards, placement.Shard{Descriptor: shard})
+		}
+		for _, step := range placement.Plan(cluster) {
+			if step.Kind == replica.Split {
+				positions = append(positions, step.SplitPosition)
+			}
+		}
+		return positions
+	}
+	require.Equal(t, []keyspace.Position{upperRange.Start}, listSplitPositions())
+	for range listSplitPositions(listed) {
+		s.reportSplit()
+		s.reportShard("b", 4, upperRange, 7, forcedTerm+1)
+	}
+	require.Equal(t, rangeByShard{2: wholeRange, 3: listed.Range}, s.listRanges())
 }
 
 // It passes only while the bug exists. Release 838b2c3 has listed the given-up shard 3 beside its parent, and on other servers.

@@ -96,6 +96,9 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 			default:
 				record.Reclaimed = l.state.findReclamation(led)
 				changed = append(changed, record)
+				if child, isFound := l.state.findUnlistedChild(from, led); isFound {
+					changed = append(changed, child)
+				}
 			}
 		}
 	}

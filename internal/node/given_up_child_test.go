@@ -132,6 +132,22 @@ func TestServerDropsItsRoutesAfterAReclamation(t *testing.T) {
 	})
 }
 
+// A given-up child with an accepted loss of its own would be listed in a range that has no shard.
+func TestSplitAfterAnAcceptedLossLeavesNoRangeUnlisted(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.giveUpChildren()
+		shardCount := len(c.getStatus().Shards)
+		c.addServers(6)
+		for deadline := c.Now() + 2*time.Minute; len(c.getStatus().Shards) < shardCount+3; {
+			require.Less(t, c.Now(), deadline, "the added servers have caused fewer than 3 splits")
+			require.Empty(t, c.listMissingRanges())
+		}
+		c.waitUntilHealthy()
+		c.writtenKeys = nil
+		c.requireRows()
+	})
+}
+
 // loseUnlistedChildren returns the result of an accepted loss. The parents have moved to added servers
 // and are intact. Some children have stayed on the first three, with the metadata group.
 func (c *cluster) loseUnlistedChildren() error {

@@ -192,6 +192,22 @@ func (r *replica) hasUnconfirmedChild() bool {
 	})
 }
 
+// findAdjacentChild returns the first membership of the local child that the parent's last split has created,
+// if that split may follow an accepted loss, or nil. The split of a child that a loss has given up is not in the parent's history.
+func (h *Host) findAdjacentChild(parent publishedState) *membership {
+	if parent.descriptorTerm < recovery.UnseenTermCount {
+		return nil
+	}
+	for _, other := range h.listReplicas() {
+		child := other.getPublishedState()
+		if first := child.firstMembership; child.parent == parent.descriptor.ID && child.phase < phaseExcluded && first.Range.Start == parent.descriptor.Range.End &&
+			first.Entry.Term >= recovery.UnseenTermCount && parent.checkpointHistory.Contains(first.Entry) {
+			return &first
+		}
+	}
+	return nil
+}
+
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
 	node := r.node
 	loaded := loadedStore{record: r.newStateRecord(split.membership.Entry, split.membership, machineState)}

@@ -39,6 +39,8 @@ type Status struct {
 	Obstacle error
 	// Followers lists the other members, on a leader only.
 	Followers []FollowerStatus
+	// Child is the result of findAdjacentChild, on a leader only.
+	Child *recovery.Membership
 }
 
 // FollowerStatus is a leader's view of another member.
@@ -81,6 +83,11 @@ type publishedState struct {
 	required, awaited []keyspace.Replica
 	heldRange         keyspace.Range
 	unconfirmedParent keyspace.ShardID
+	// parent and firstMembership are those of the registration.
+	parent          keyspace.ShardID
+	firstMembership membership
+	// checkpointHistory includes every split that has applied.
+	checkpointHistory recovery.History
 
 	term, commitIndex, appliedIndex, checkpointIndex uint64
 	proposalCount, proposalBytes                     uint64
@@ -129,8 +136,8 @@ func (r *replica) publishState() {
 		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
-		descriptorTerm: r.getHeldTerm(),
-		required:       r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
+		descriptorTerm: r.getHeldTerm(), parent: r.registration.parent, firstMembership: r.registration.membership, checkpointHistory: r.checkpoint.history,
+		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -194,6 +201,9 @@ func (h *Host) GetReplicas() []Status {
 			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
 		}
 		status.Descriptor.ID, status.IsRejoining = r.shard, len(state.required) > 0
+		if status.IsLeader {
+			status.Child = h.findAdjacentChild(state)
+		}
 		for _, f := range followers {
 			peer := h.getPeerStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{

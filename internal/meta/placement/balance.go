@@ -38,11 +38,17 @@ func (p *planner) planSplit(shard *shardState) {
 		tableWidth := int64(spec.Table.Range().End - spec.Table.Range().Start)
 		return spec.Table == shard.getTable() && 2*shard.getWidth()*int64(spec.getShardCount(p.activeNodeCount)) > 3*tableWidth
 	})
-	if isTooWide || shard.SizeBytes > p.SplitSizeBytes {
+	position := shard.Range.Start + keyspace.Position(shard.getWidth()/2)
+	if (isTooWide || shard.SizeBytes > p.SplitSizeBytes) && !p.hasShardBetween(position, shard.Range.End) {
 		step := p.addStep(shard, replica.Split, 0, "")
-		step.SplitPosition = shard.Range.Start + keyspace.Position(shard.getWidth()/2)
-		step.IsBalancing = true
+		step.SplitPosition, step.IsBalancing = position, true
 	}
+}
+
+// hasShardBetween reports whether a shard starts after start and before end. Release 838b2c3 may have listed a
+// given-up descendant there, which serves its keys. The directory would drop it for a new child with that range.
+func (p *planner) hasShardBetween(start, end keyspace.Position) bool {
+	return slices.ContainsFunc(p.shards, func(other *shardState) bool { return start < other.Range.Start && other.Range.Start < end })
 }
 
 // planMove adds a learner where it would replace a voter with advantage.
