@@ -43,7 +43,7 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyR5, func() bool {
 			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
 		})
-		check(propertyOneOwner, func() bool { return !m.recoversGivenUpChild(running, recovery.UnseenTermCount) })
+		check(propertyOneOwner, func() bool { return !m.recoversGivenUpChild(running) })
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount
