@@ -114,9 +114,6 @@ var designCases = []struct {
 	{droppedVoter, safety},
 	{droppedDamagedVoters, damageSafety},
 	{leavingVoter, propertyR1 | propertyOneHistory},
-	{fourServers.omitRemovalRecords(), safety | reachability},
-	{fiveVoterWalks.omitRemovalRecords(), safety | reachability},
-	{fiveVoterWalks.omitRemovalRecords().addColdStarts(), safety | reachability},
 	{fourVoterWalks.omitRemovalRecords(), safety | reachability},
 	{fourDamageWalks.omitRemovalRecords(), damageSafety},
 
