@@ -58,10 +58,11 @@ func (s *Survey) isListed(shard keyspace.ShardID) bool {
 	return s.Directory != nil && slices.ContainsFunc(s.Directory.Shards, func(d keyspace.Descriptor) bool { return d.ID == shard })
 }
 
-// findDivergedOwner returns the listed shard that serves the keys of the unlisted child under a membership from another history, or zero.
+// findDivergedOwner returns the listed shard that has the keys of the unlisted child and a commit that the child's history lacks, or zero.
 // A declaration that saw no loss skips no terms, so findReclaimingShard misses it. A child's history begins with its ancestors'.
 func (s *Survey) findDivergedOwner(child Membership) keyspace.ShardID {
-	if s.Directory == nil || child.Epoch == 0 || child.ID == keyspace.MetaShardID || s.isListed(child.ID) {
+	// The directory is about to list a child that has a leader.
+	if s.Directory == nil || child.Epoch == 0 || child.ID == keyspace.MetaShardID || s.isListed(child.ID) || s.HasLeader(child.ID) {
 		return 0
 	}
 	for _, listed := range s.Directory.Shards {
@@ -71,8 +72,12 @@ func (s *Survey) findDivergedOwner(child Membership) keyspace.ShardID {
 		// Only the listed membership is known to have had a leader. A returned disk may report a higher epoch.
 		for i := range s.Servers {
 			owner := s.Servers[i].findReplica(listed.ID)
-			if owner != nil && owner.Membership.Epoch == listed.Epoch && owner.Membership.Range == listed.Range &&
-				slices.Equal(owner.Membership.Replicas, listed.Replicas) && s.lacksEntry(child, owner.Membership.Entry) {
+			if owner == nil || owner.Membership.Epoch != listed.Epoch || owner.Membership.Range != listed.Range || !slices.Equal(owner.Membership.Replicas, listed.Replicas) {
+				continue
+			}
+			// Two forced entries can have the same index and term, but the next election skips a random number of terms.
+			precedesSplit := owner.Condition == ConditionIntact && owner.CommittedRange.Contains(child.Range.Start)
+			if s.lacksEntry(child, owner.Membership.Entry) || precedesSplit && s.lacksEntry(child, owner.Commit) {
 				return listed.ID
 			}
 		}
