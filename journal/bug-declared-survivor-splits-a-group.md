@@ -18,7 +18,7 @@ Beside a declared voter that has not reported its own loss, a replica with that 
 Keeping C in B's membership fails because its removal may have committed.
 
 **Cost.** If only repaired stores remain beside a dead server, the command needs `--accept-loss`, although nothing may be lost. So does a group of four or five voters with two missing, if only a learner or a leaving voter has the newest log.
-A registration has one more flag. A server of release 838b2c3 does not record it.
+A registration has one more flag. A server of release 838b2c3 [does not record it](bug-earlier-release-records-no-removal.md).
 
 **Limits.** With `--accept-loss`, a declared server that runs can still commit beside the others. If a second command declares the survivor of a first one, whose declared voter is back,
 two disks are faulty, and one of them can be left with another history. The model found no lost commit there.

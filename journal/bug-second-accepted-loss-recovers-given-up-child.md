@@ -31,13 +31,11 @@
 The metadata state, a leader's report and a survey have new fields.
 
 **Limits.** A declared server that runs during the command can still commit, until the directory has the recovered leader's report and the gateways have polled.
-A loss from before cluster version 3 has no record, and a gateway of release 838b2c3 drops no route. A child with an accepted loss of its own, which the directory has lost too, can still be listed between the two reports of a split (`TestKnownBugGivenUpChildWithAnAcceptedLossIsListedDuringASplit`).
-The long model run found a loss that no survey sees: a declared disk or an old copy from a time with two voters returns, and all servers with later commits are declared. Its recovery skips no term, with or without
-`--accept-loss`, so nothing marks the child (`TestKnownBugDeclaredDiskContinuesAParentBesideItsChild`). The property "one owner" therefore covers only recoveries that see a loss. Those disks are
-the disks of an ordinary declaration of one voter of two, and a skip in each of those would keep gateways from reporting a lost commit.
+A loss from before cluster version 3 has no record, and a gateway of release 838b2c3 drops no route.
+Later fixes cover a [child with an accepted loss of its own](bug-given-up-child-is-listed-during-split.md), and a [parent whose recovery sees no loss](bug-declared-disk-continues-parent-beside-child.md).
 A server's own survey of a given-up child reaches no replica of the parent, so its `/readyz` still advises a declaration (`TestKnownBugServerWithAGivenUpChildAdvisesADeclaration`).
 If 838b2c3 has listed such a child, both shards may have commits for its keys, and nothing chooses between them (`TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement`).
-By reading, the record of a later split of that parent could also remove such a listed child.
+A later split of that parent [removed such a listed shard](bug-split-unlists-shard-of-earlier-release.md).
 A returned majority of the former metadata group has its own directory, as any [declared server that runs](bug-overlapping-declarations-lose-orders.md) may.
 
 **Tests.** The model's property "one owner" fails without the survey's rule (`ignores_reclaimed_range`). The model has no directory entries, so simulated servers cover the rest:

@@ -11,7 +11,6 @@ A command that declared the other lost then continued from it without `--accept-
 
 **Cost.** Until that replica has rejoined, a declaration of another voter needs `--accept-loss` if only it has the newest log.
 
-**Limits.** The report does not wait for the write, because that disk may be failing. A recovery that a server of release 838b2c3 runs during an upgrade records nothing on the intact members
-that it removes (`TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded`, which clears the flag to stand for that release). Flagging every member that it stops would make an ordinary declaration need `--accept-loss`.
+**Limits.** The report does not wait for the write, because that disk may be failing. Release 838b2c3 [records no removal](bug-earlier-release-records-no-removal.md).
 
 **Test.** `TestDeclarationBesideAVoterThatWasLostForOneProcessNeedsAcceptedLoss`, which fails without the fix.
