@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/security"
@@ -71,47 +73,52 @@ func (f *fixture) waitUntilOnlyConnectionsAreReserved() {
 	})
 }
 
-// createLargePage returns the least size of the page that sendUnreadList asks for.
-func (f *fixture) createLargePage() (pageSize int64) {
+// createLongCoupons returns their codes, which fill most of a large reply.
+func (f *fixture) createLongCoupons() (couponCodes []string) {
 	const couponCount = 5000
-	request := new(jorvikv1.CreateCouponsRequest)
 	for index := range couponCount {
-		request.CouponCodes = append(request.CouponCodes, fmt.Sprintf("%0*d", jorvikv1.MaxIdentifierSize, index))
+		couponCodes = append(couponCodes, fmt.Sprintf("%0*d", jorvikv1.MaxIdentifierSize, index))
 	}
-	callOK(f, f.CreateCoupons, request)
-	return couponCount * jorvikv1.MaxIdentifierSize
+	callOK(f, f.CreateCoupons, &jorvikv1.CreateCouponsRequest{CouponCodes: couponCodes})
+	return couponCodes
 }
 
-// sendUnreadList returns once the gateway has begun its reply.
-func sendUnreadList(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientStream, error) {
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, jorvikv1.CatalogService_ListCoupons_FullMethodName)
+// sendUnreadCall returns once the gateway has begun its reply.
+func sendUnreadCall(ctx context.Context, connection *grpc.ClientConn, method string, request proto.Message) (grpc.ClientStream, error) {
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, method)
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.SendMsg(&jorvikv1.ListCouponsRequest{PageSize: jorvikv1.MaxBatchSize}); err != nil {
+	if err := stream.SendMsg(request); err != nil {
 		return nil, err
 	}
 	if header, _ := stream.Header(); header == nil {
-		return nil, stream.RecvMsg(new(jorvikv1.ListCouponsResponse))
+		return nil, stream.RecvMsg(new(emptypb.Empty))
 	}
 	return stream, nil
 }
 
+func sendUnreadList(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientStream, error) {
+	return sendUnreadCall(ctx, connection, jorvikv1.CatalogService_ListCoupons_FullMethodName, &jorvikv1.ListCouponsRequest{PageSize: jorvikv1.MaxBatchSize})
+}
+
+// The reply is a snapshot's, because it has every requested row. A page ends early on a slow machine.
 func TestUnreadReplyIsReservedUntilReadOrCancelledOrDisconnected(t *testing.T) {
 	f := startSmallFixture(t)
-	pageSize, connection := f.createLargePage(), f.dialGRPC()
+	request, connection := &jorvikv1.ReadSnapshotRequest{CouponCodes: f.createLongCoupons()}, f.dialGRPC()
+	minReplySize := int64(len(request.CouponCodes) * jorvikv1.MaxIdentifierSize)
 	for _, endCall := range []func(grpc.ClientStream, context.CancelFunc){
 		func(stream grpc.ClientStream, _ context.CancelFunc) {
-			require.NoError(t, stream.RecvMsg(new(jorvikv1.ListCouponsResponse)))
+			require.NoError(t, stream.RecvMsg(new(jorvikv1.ReadSnapshotResponse)))
 		},
 		func(_ grpc.ClientStream, cancel context.CancelFunc) { cancel() },
 		func(grpc.ClientStream, context.CancelFunc) { require.NoError(t, connection.Close()) },
 	} {
 		ctx, cancel := context.WithCancel(f.ctx)
-		stream, err := sendUnreadList(ctx, connection)
+		stream, err := sendUnreadCall(ctx, connection, jorvikv1.OrderService_ReadSnapshot_FullMethodName, request)
 		require.NoError(t, err)
 		waitUntil(t, func() bool { return f.gateway.memory.usedBytes.Load() < scanCost }) // The handler has returned.
-		require.Greater(t, f.gateway.memory.usedBytes.Load(), pageSize)
+		require.Greater(t, f.gateway.memory.usedBytes.Load(), minReplySize)
 		endCall(stream, cancel)
 		f.waitUntilOnlyConnectionsAreReserved()
 		cancel()
@@ -120,7 +127,7 @@ func TestUnreadReplyIsReservedUntilReadOrCancelledOrDisconnected(t *testing.T) {
 
 func TestClientThatReadsNoRepliesIsEvictedWhileOthersCommit(t *testing.T) {
 	f := startSmallFixture(t)
-	f.createLargePage()
+	f.createLongCoupons()
 	connection := f.dialGRPC()
 	first, err := sendUnreadList(f.ctx, connection)
 	require.NoError(t, err)
