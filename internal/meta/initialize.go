@@ -227,8 +227,19 @@ func (i *initializer) callLeader(sent request, explanation error) {
 }
 
 func (i *initializer) addEarlierMembers(err error) error {
-	if members := i.listEarlierMembers(); len(members) > 0 {
-		return fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, i.membership.ClusterID)
+	members := i.listEarlierMembers()
+	if len(members) == 0 {
+		return err
+	}
+	err = fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, i.membership.ClusterID)
+	var pending []keyspace.Address
+	for _, server := range i.survey.servers {
+		if server.Membership.PendingClusterID == i.membership.ClusterID {
+			pending = append(pending, server.Node.Address)
+		}
+	}
+	if len(pending) > 0 {
+		return fmt.Errorf("%w, and then erase the servers %v, which may hold its replicas", err, pending)
 	}
 	return err
 }

@@ -133,7 +133,7 @@ func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 			case len(addresses) == 0:
 				done(nil, fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent))
 			case len(oldAddresses) > 0:
-				done(nil, fmt.Errorf("a server has an older version (%v): %w", oldAddresses, ErrOldServer))
+				done(nil, fmt.Errorf("a server has an older version (%v): %w, or stop it if it is decommissioned or empty", oldAddresses, ErrOldServer))
 			default:
 				if membership.ClusterID != 0 {
 					c.locator.setCluster(membership.ClusterID)

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"path"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -245,6 +247,31 @@ func TestRepeatCompletesInitializationOfOneServerAfterAPowerLossAtAnyTime(t *tes
 			require.NoError(t, err, "power loss after %v", delay)
 			c.waitUntil(s.node.CheckReady)
 		}
+	})
+}
+
+// An upgrade from release 71cff9e gives a new ID to each server that has not joined, as an empty disk does.
+func TestInterruptedInitializationNamesTheServersToEraseOnceTheOthersHaveNewIDs(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.addServers(3)
+		c.RunFor(5 * time.Second)
+		client, host := c.newClient(c.seeds...)
+		client.Initialize(testTables, func(meta.InitResult, error) {})
+		require.True(t, c.RunUntil(c.servers[0].node.metaServer.HasJoined, waitTimeout))
+		host.Kill()
+		for _, s := range c.servers[1:] {
+			c.restartEmpty(s, c.seeds...)
+		}
+		_, err := c.initializeThrough(c.seeds...)
+		require.Error(t, err)
+		named := regexp.MustCompile(`the servers \[(.*)\] already belong to cluster .* erase their disks, and then erase the servers \[(.*)\]`).FindStringSubmatch(err.Error())
+		require.NotNil(t, named, err)
+		for address := range strings.FieldsSeq(named[1] + " " + named[2]) {
+			c.restartEmpty(c.findServer(keyspace.Address(address)), c.seeds...)
+		}
+		_, err = c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		c.waitUntilHealthy()
 	})
 }
 

@@ -102,8 +102,7 @@ func loadIdentity(config *Config) (identity, error) {
 	if address := config.Network.LocalAddress(); loaded.Address != address {
 		clusterID := cmp.Or(loaded.ClusterID, loaded.PendingClusterID)
 		if clusterID == 0 {
-			// The directory may be a copy, as in a machine image, and no two nodes may share an ID.
-			return createIdentity(config)
+			return replaceIdentity(config, loaded)
 		}
 		return identity{}, fmt.Errorf("%w: %s belongs to the node at %s of cluster %s, but this process advertises %s",
 			errWrongAddress, identityFile, loaded.Address, clusterID, address)
@@ -113,6 +112,22 @@ func loadIdentity(config *Config) (identity, error) {
 	}
 	loaded.FormatVersion = formatVersion
 	return loaded, saveIdentity(config.FS, config.Directory, loaded)
+}
+
+// replaceIdentity gives a new ID to a directory that has not joined, and has another address or none. It may be
+// a copy, as in a machine image, and no two nodes may share an ID. Replicas would not open under the new ID.
+func replaceIdentity(config *Config, former identity) (identity, error) {
+	stores, err := config.FS.List(config.FS.PathJoin(config.Directory, hostDirectory, "stores"))
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return identity{}, err
+	case len(stores) == 0:
+		return createIdentity(config)
+	case former.Address == "":
+		return identity{}, fmt.Errorf("%s has no cluster, but %w", identityFile, errUnjoinedReplica)
+	}
+	return identity{}, fmt.Errorf("%w: %s belongs to the node at %s, which has replicas, but this process advertises %s",
+		errWrongAddress, identityFile, former.Address, config.Network.LocalAddress())
 }
 
 func createIdentity(config *Config) (identity, error) {

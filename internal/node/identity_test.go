@@ -95,6 +95,25 @@ func TestDirectoryThatHasNotJoinedKeepsItsNodeIDOnlyAtItsAddress(t *testing.T) {
 	require.Equal(t, otherID, loadNodeID(other))
 }
 
+// An interrupted init leaves replicas in directories that have not joined, which no new node ID could open.
+func TestUnjoinedDirectoryWithAReplicaIsRefusedUnchanged(t *testing.T) {
+	for expected, former := range map[string]identity{
+		"as after an interrupted `jorvik init`": {FormatVersion: 1, NodeID: 12345},
+		"correct --data-dir or --advertise":     {FormatVersion: 2, NodeID: 12345, Address: "other"},
+	} {
+		fileSystem := vfs.NewMem()
+		require.NoError(t, fileSystem.MkdirAll(testDirectory+"/"+hostDirectory+"/stores/1-3", 0o700))
+		require.NoError(t, saveIdentity(fileSystem, testDirectory, former))
+		process := simenv.New(1, simenv.Config{}).AddHost("server").Start()
+		_, err := Open(Config{Runtime: process, Network: process, FS: fileSystem, Engine: storage.NewMemoryEngine(fileSystem), Directory: testDirectory})
+		require.ErrorContains(t, err, expected)
+		encoded, err := durable.ReadFile(fileSystem, testDirectory+"/"+identityFile)
+		require.NoError(t, err)
+		former.Checksum = former.computeChecksum()
+		require.Equal(t, former.encode(), encoded)
+	}
+}
+
 func TestMemoryPlanFitsItsBudget(t *testing.T) {
 	for _, budget := range []int64{MinMemoryBudget, 1 << 30, 64 << 30} {
 		plan := PlanMemory(budget)

@@ -17,6 +17,8 @@ var (
 	errNoHardLinks  = errors.New("its file system has no hard links, which the split of a shard needs")
 	errNewerFormat  = errors.New("unsupported format")
 	errWrongAddress = errors.New("wrong address")
+
+	errUnjoinedReplica = errors.New("release 71cff9e has created a replica in the directory")
 )
 
 // rebuildRemedy is the last resort, because the directory may hold the only copy of a commit.
@@ -48,6 +50,9 @@ func getRemedy(err error) string {
 		return "stop that process, or correct --data-dir"
 	case isAny(errWrongAddress):
 		return "correct --data-dir or --advertise"
+	case isAny(errUnjoinedReplica):
+		return "if the cluster has never held data, as after an interrupted `jorvik init`, empty the directory of every server and repeat that command. " +
+			"Otherwise run that release on the directory until the server is ready, or " + rebuildRemedy
 	case isAny(errNewerFormat, raftlog.ErrFormat):
 		return "use a newer binary. If none has used the directory, the file is corrupt: " + rebuildRemedy
 	case isAny(fs.ErrPermission, syscall.EROFS):
