@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -28,7 +27,7 @@ func (g *Gateway) CheckReady() error {
 		return err
 	}
 	if reachedAt := g.reachedAt.Load(); reachedAt == nil || time.Since(*reachedAt) > unreachableTimeout {
-		return fmt.Errorf("the cluster has not answered in the last %s; %w", unreachableTimeout, cmp.Or(g.metadata.GetObstacle(), errors.New("check --join and the servers")))
+		return fmt.Errorf("the cluster has not answered in the last %s; %w", unreachableTimeout, g.metadata.ExplainSilence("check --join and the servers"))
 	}
 	return nil
 }

@@ -52,10 +52,10 @@ func (s *Server) CheckReady() error {
 	case a.isDraining.Load():
 		return errors.New("the node is shutting down")
 	case s.getMembership().ClusterID == 0:
-		return fmt.Errorf("the node has not joined a cluster; %w", cmp.Or(s.client.GetObstacle(), errors.New("check --join, and run `jorvik init` for a new cluster")))
+		return fmt.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence("check --join, and run `jorvik init` for a new cluster"))
 	}
 	if err := cmp.Or(s.CheckClaim(), s.host.CheckReadiness()); err != nil {
-		return err
+		return s.client.addCertificateFailure(err)
 	}
 	if a.isRecovered.Load() || a.isLeaderUnreachable.Load() && len(s.host.GetReplicas()) > 0 {
 		return nil
@@ -63,7 +63,7 @@ func (s *Server) CheckReady() error {
 	if shard := a.recoveringShard.Load(); shard != 0 {
 		return fmt.Errorf("the node's replica of shard %d is being created or rebuilt", shard)
 	}
-	return errors.New("the metadata leader has not answered yet")
+	return s.client.addCertificateFailure(errors.New("the metadata leader has not answered yet"))
 }
 
 // StartDraining makes the node unready, so that placement sends it no leadership.

@@ -1,5 +1,13 @@
 package meta
 
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-market/jorvik/internal/transport"
+)
+
 // GetObstacle returns the conflict between clusters that has come up since the
 // metadata leader last answered, or nil.
 func (c *Client) GetObstacle() error {
@@ -7,6 +15,19 @@ func (c *Client) GetObstacle() error {
 		return *err
 	}
 	return nil
+}
+
+// ExplainSilence returns the known reason for which the cluster does not answer, or else an error with defaultAdvice.
+func (c *Client) ExplainSilence(defaultAdvice string) error {
+	return cmp.Or(c.GetObstacle(), transport.CheckCertificates(c.config.Network), errors.New(defaultAdvice))
+}
+
+// addCertificateFailure puts a rejected certificate before err, whose advice is meant for a server that is down.
+func (c *Client) addCertificateFailure(err error) error {
+	if cause := transport.CheckCertificates(c.config.Network); cause != nil {
+		return fmt.Errorf("%w; meanwhile %w", cause, err)
+	}
+	return err
 }
 
 // setObstacle runs on the loop. A nil err clears the obstacle.

@@ -177,3 +177,6 @@ func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
 func (m *Monitor) SharesIPAddress(a, b keyspace.Address) bool {
 	return transport.SharesIPAddress(m.Network, a, b)
 }
+
+// CheckCertificates implements transport.CertificateInspector.
+func (m *Monitor) CheckCertificates() error { return transport.CheckCertificates(m.Network) }

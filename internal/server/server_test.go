@@ -95,7 +95,7 @@ func startCluster(t *testing.T, addresses ...keyspace.Address) *testCluster {
 }
 
 func initializeCluster(t *testing.T, configs []Config, seeds []keyspace.Address) *testCluster {
-	c := &testCluster{configs: configs, seeds: seeds, network: transport.NewTCP(transport.Config{Dial: configs[0].Dial})}
+	c := &testCluster{configs: configs, seeds: seeds, network: transport.NewTCP(transport.Config{Dial: configs[0].Dial, TLS: configs[0].Credentials.Member})}
 	t.Cleanup(func() { _ = c.network.Close() })
 	for _, config := range c.configs {
 		config.Seeds = c.seeds

@@ -56,7 +56,7 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 		return err
 	}
 	c, acceptor, err := t.dial(r.peer, Hello{Address: t.address, IsBulk: r.isBulk})
-	if err != nil {
+	if t.recordDialResult(r.peer, err); err != nil {
 		return err
 	}
 	if acceptor.address != r.peer {

@@ -84,14 +84,19 @@ func (c *connection) finishHandshake(err error) error {
 	if err == nil {
 		err = c.stream.SetDeadline(time.Time{})
 	}
-	// This is how crypto/tls reports the alert of a peer that rejects our certificate.
-	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
+	if isTLSAlert(err) {
 		err = fmt.Errorf("%w: %w", errProtocol, err)
 	}
 	if err != nil {
 		c.close(err)
 	}
 	return err
+}
+
+// isTLSAlert reports whether err is how crypto/tls reports the alert of a peer that rejects our certificate.
+func isTLSAlert(err error) bool {
+	alert, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && alert.Op == "remote error"
 }
 
 func (c *connection) startTLS(isDialer bool) error {

@@ -82,6 +82,8 @@ type TCP struct {
 	owners  map[keyspace.Address]incarnation
 	aliases map[keyspace.Address]alias
 	lookups map[keyspace.Address]lookupResult
+
+	certificateFailures map[keyspace.Address]certificateFailure
 }
 
 // route identifies one of the at most two connections to a peer in one direction.
@@ -115,6 +117,8 @@ func NewTCP(config Config) *TCP {
 		owners:   map[keyspace.Address]incarnation{},
 		aliases:  map[keyspace.Address]alias{},
 		lookups:  map[keyspace.Address]lookupResult{},
+
+		certificateFailures: map[keyspace.Address]certificateFailure{},
 
 		incarnation:       incarnation(mathrand.Uint64() | 1),
 		ownAddressChecked: make(chan struct{}),
