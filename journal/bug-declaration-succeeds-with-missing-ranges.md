@@ -9,7 +9,7 @@ the command said that every shard commits. A third of the keys had no shard.
 
 **Fix.** The newest ranges of those shards must cover every table. Otherwise the command names the missing ranges and exits with 1, after three surveys, because one during a split may lack the child.
 
-**Limits.** The keys stay unavailable, as those of a listed shard without a store do: no store has their rows. `status` lists no shard for them and gives no warning, because every split has such a moment (`TestKnownBugClusterLooksHealthyWhileARangeHasNoShard`).
+**Limits.** The keys stay unavailable, as those of a listed shard without a store do: no store has their rows. `status` [names them](bug-cluster-looks-healthy-with-missing-ranges.md).
 
 **Cost.** None.
 

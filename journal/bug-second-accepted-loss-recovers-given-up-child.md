@@ -34,6 +34,7 @@ The metadata state, a leader's report and a survey have new fields.
 A loss from before cluster version 3 has no record, and a gateway of release 838b2c3 drops no route.
 Later fixes cover a [child with an accepted loss of its own](bug-given-up-child-is-listed-during-split.md), and a [parent whose recovery sees no loss](bug-declared-disk-continues-parent-beside-child.md).
 A server's own survey of a given-up child reaches no replica of the parent, so its `/readyz` still advises a declaration (`TestKnownBugServerWithAGivenUpChildAdvisesADeclaration`).
+Another message alone cannot fix that: the server sees the same as a voter of an unlisted child that is needed, and must not be told to replace its directory. The advised command prints the right step.
 If 838b2c3 has listed such a child, both shards may have commits for its keys, and nothing chooses between them (`TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement`).
 A later split of that parent [removed such a listed shard](bug-split-unlists-shard-of-earlier-release.md).
 A returned majority of the former metadata group has its own directory, as any [declared server that runs](bug-overlapping-declarations-lose-orders.md) may.

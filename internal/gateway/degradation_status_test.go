@@ -38,3 +38,11 @@ func TestWarningNamesAZoneWithAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestWarningNamesRangesWithoutAShard(t *testing.T) {
+	require.Empty(t, listRepairWarnings(meta.Status{}))
+	missing := keyspace.Table(1).Range()
+	warnings := listRepairWarnings(meta.Status{MissingRanges: []keyspace.Range{missing}})
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], missing.String())
+}

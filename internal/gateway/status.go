@@ -144,8 +144,12 @@ func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jor
 	}
 }
 
-// listRepairWarnings reports the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
+// listRepairWarnings reports the ranges without a shard, the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
 func listRepairWarnings(cluster meta.Status) (warnings []string) {
+	if len(cluster.MissingRanges) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the ranges %v have no shard, so calls for their keys fail; repair any other fault first, "+
+			"and if this one remains, bring back a disk that has those shards, or restore a backup into a new cluster", cluster.MissingRanges))
+	}
 	demotedCounts := map[keyspace.Address]int{}
 	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
 		if shard.Obstacle != "" {

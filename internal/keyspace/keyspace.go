@@ -53,3 +53,20 @@ func (r Range) Contains(position Position) bool { return r.Start <= position && 
 func (r Range) Overlaps(other Range) bool { return r.Start < other.End && other.Start < r.End }
 
 func (r Range) String() string { return fmt.Sprintf("[%010x, %010x)", uint64(r.Start), uint64(r.End)) }
+
+// ListGaps returns the parts of r that are in none of ranges, which must be sorted by Start.
+func (r Range) ListGaps(ranges []Range) (gaps []Range) {
+	for _, keys := range ranges {
+		if !keys.Overlaps(r) {
+			continue
+		}
+		if keys.Start > r.Start {
+			gaps = append(gaps, Range{Start: r.Start, End: keys.Start})
+		}
+		r.Start = keys.End
+	}
+	if r.Start < r.End {
+		gaps = append(gaps, r)
+	}
+	return gaps
+}

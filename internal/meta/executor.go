@@ -77,7 +77,7 @@ func (l *leader) describeCluster() placement.Cluster {
 		}
 	}
 	l.executor.stalls.markStalls(now, l.config.HeartbeatInterval, cluster)
-	updateLeaderMetrics(cluster, l.state.SafePoint)
+	updateLeaderMetrics(cluster, l.state.SafePoint, len(l.listMissingRanges()))
 	return cluster
 }
 

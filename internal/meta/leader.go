@@ -34,6 +34,8 @@ type leader struct {
 	pendingDecommissions map[keyspace.Address]int
 	// clusterClaim is the result of findClusterClaim at the last tick.
 	clusterClaim addressClaim
+	// unlistedSince holds the ranges that had no shard at the last tick, and the first tick at which each had none.
+	unlistedSince map[keyspace.Range]time.Duration
 
 	executor    executor
 	collector   collector
@@ -78,7 +80,7 @@ func startLeader(m *machine) *leader {
 // pause, the first tick restarts the observation.
 func (l *leader) continueObservation(former *leader) {
 	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
-	l.upgrader.oldGateways = former.upgrader.oldGateways
+	l.upgrader.oldGateways, l.unlistedSince = former.upgrader.oldGateways, former.unlistedSince
 	for _, node := range l.state.Nodes {
 		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
 	}
@@ -124,6 +126,7 @@ func (l *leader) tick() {
 	l.announceToSilentNodes()
 	l.contactSilentSeeds()
 	l.clusterClaim = l.findClusterClaim()
+	l.observeUnlistedRanges()
 	l.updateZoneMetric()
 	l.requestPlan()
 }

@@ -15,7 +15,7 @@ func newLeaderGauge(name, help string) prometheus.Gauge {
 var (
 	isLeaderGauge         = newLeaderGauge("is_leader", "One.")
 	downNodes             = newLeaderGauge("down_nodes", "Nodes that send no heartbeats and are not decommissioned.")
-	leaderlessShards      = newLeaderGauge("leaderless_shards", "Shards without a live leader.")
+	leaderlessShards      = newLeaderGauge("leaderless_shards", "Shards without a live leader, and ranges without a shard.")
 	underReplicatedShards = newLeaderGauge("under_replicated_shards", "Shards with fewer than three live voters.")
 	singleZoneShards      = newLeaderGauge("single_zone_shards", "Shards whose majority is in one of several zones.")
 	safePointSeconds      = newLeaderGauge("safe_point_timestamp_seconds", "Unix time of the garbage collection safe point.")
@@ -28,7 +28,7 @@ var (
 	})
 )
 
-func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp) {
+func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp, missingRangeCount int) {
 	var downCount, leaderlessCount, underReplicatedCount float64
 	isLive := make(map[keyspace.NodeID]bool, len(cluster.Nodes))
 	for _, node := range cluster.Nodes {
@@ -53,7 +53,7 @@ func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp
 	}
 	isLeaderGauge.Set(1)
 	downNodes.Set(downCount)
-	leaderlessShards.Set(leaderlessCount)
+	leaderlessShards.Set(leaderlessCount + float64(missingRangeCount))
 	underReplicatedShards.Set(underReplicatedCount)
 	safePointSeconds.Set(float64(safePoint.Time().Unix()))
 }

@@ -22,6 +22,8 @@ type Status struct {
 	IsForRestore bool `json:",omitzero"`
 	// ReclaimedTerm is recovery.Directory.ReclaimedTerm.
 	ReclaimedTerm uint64 `json:",omitzero"`
+	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
+	MissingRanges []keyspace.Range `json:",omitzero"`
 	// Upgrade is zero from a leader of version 1.
 	Upgrade UpgradeStatus `json:",omitzero"`
 }
@@ -75,6 +77,7 @@ func (l *leader) getStatus() Status {
 	status := Status{
 		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore, Upgrade: l.getUpgradeStatus(),
 		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
+		MissingRanges: l.listMissingRanges(),
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
 	for i := range l.state.Shards {

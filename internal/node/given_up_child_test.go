@@ -190,12 +190,3 @@ func TestDeclarationFailsWhileARangeHasNoShard(t *testing.T) {
 		require.ErrorIs(t, err, recovery.ErrIncomplete)
 	})
 }
-
-// It passes only while the bug exists: every server becomes ready, and the status has only healthy shards.
-func TestKnownBugClusterLooksHealthyWhileARangeHasNoShard(t *testing.T) {
-	runSeeds(t, func(t *testing.T, c *cluster) {
-		require.Error(t, c.loseUnlistedChildren())
-		c.waitUntilHealthy()
-		require.NotEmpty(t, c.listMissingRanges())
-	})
-}

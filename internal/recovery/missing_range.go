@@ -18,19 +18,8 @@ func (s *Survey) listMissingRanges() (missing []keyspace.Range) {
 		}
 	}
 	slices.SortFunc(ranges, func(a, b keyspace.Range) int { return cmp.Compare(a.Start, b.Start) })
-	for _, remaining := range s.Directory.TableRanges {
-		for _, keys := range ranges {
-			if !keys.Overlaps(remaining) {
-				continue
-			}
-			if keys.Start > remaining.Start {
-				missing = append(missing, keyspace.Range{Start: remaining.Start, End: keys.Start})
-			}
-			remaining.Start = keys.End
-		}
-		if remaining.Start < remaining.End {
-			missing = append(missing, remaining)
-		}
+	for _, table := range s.Directory.TableRanges {
+		missing = append(missing, table.ListGaps(ranges)...)
 	}
 	return missing
 }
