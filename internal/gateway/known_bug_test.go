@@ -27,11 +27,20 @@ func TestKnownBugUntaggedCursorOfAnotherClusterIsAccepted(t *testing.T) {
 func TestKnownBugRestoreCallFinishesWithoutAllUnnumberedRows(t *testing.T) {
 	source := startFixture(t)
 	source.createCatalog(1, 1)
-	backup := source.readBackup(new(jorvikv1.BackupRequest))
-	for index, row := range backup.Rows {
-		backup.Rows[index], _ = order.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), row)
-	}
+	snapshotTS, rows := source.readUnnumberedRows()
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
-	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows[1:], Finish: true})
-	require.Len(t, f.readBackup(new(jorvikv1.BackupRequest)).Rows, len(backup.Rows)-1)
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows[1:], Finish: true})
+	_, restoredRows := f.readUnnumberedRows()
+	require.Len(t, restoredRows, len(rows)-1)
+}
+
+// readUnnumberedRows returns a backup as an earlier release gives it, without the row that only marks its end.
+func (f *fixture) readUnnumberedRows() (snapshotTS uint64, rows [][]byte) {
+	backup := f.readBackup(new(jorvikv1.BackupRequest))
+	for _, numberedRow := range backup.Rows {
+		if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), numberedRow); hasData {
+			rows = append(rows, row)
+		}
+	}
+	return backup.SnapshotTs, rows
 }
