@@ -4,7 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/jorvik-market/jorvik/internal/localcluster"
@@ -19,6 +21,9 @@ var (
 
 // clusterSlots bounds the number of clusters that run at once.
 var clusterSlots chan struct{}
+
+// releaseBuilds returns the binary of each release's commit. It is built once, because builds take the CPU from running clusters.
+var releaseBuilds = map[string]func() (path string, err error){}
 
 func TestMain(m *testing.M) {
 	flag.Parse()
@@ -35,15 +40,20 @@ func runTests(m *testing.M) error {
 		minSlotCount, buildFlags = 1, []string{"-race"}
 	}
 	clusterSlots = make(chan struct{}, selectBySize(max(minSlotCount, runtime.NumCPU()/8), max(1, runtime.NumCPU()/16)))
+	directory, err := os.MkdirTemp("", "jorvik-fault-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
 	if *binaryPath == "" {
-		directory, err := os.MkdirTemp("", "jorvik-fault-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
 		if *binaryPath, err = localcluster.BuildBinary(directory, buildFlags...); err != nil {
 			return err
 		}
+	}
+	for _, from := range releases {
+		releaseBuilds[from.commit] = sync.OnceValues(func() (string, error) {
+			return localcluster.BuildCommit(filepath.Join(directory, from.commit), from.commit)
+		})
 	}
 	if status := m.Run(); status != 0 {
 		return fmt.Errorf("the fault tests exited with status %d", status)

@@ -157,15 +157,26 @@ func placeRequiredOrder(ctx context.Context, store *client.Client, request *jorv
 }
 
 // requireCommits places orders until the returned function is called. Each must commit.
+// With config.DisableRetries each gateway has its own client. A client of both would interrupt the orders of
+// a gateway that gets no CPU for FailoverTimeout, and report them as unknown although they commit.
 func (s *scenario) requireCommits(config client.Config) (stop func()) {
-	store, err := client.New(config)
-	require.NoError(s.t, err)
+	addresses, addressesPerClient := config.Addresses, len(config.Addresses)
+	if config.DisableRetries {
+		addressesPerClient = 1
+	}
+	var stores []*client.Client
+	for config.Addresses = range slices.Chunk(addresses, addressesPerClient) {
+		store, err := client.New(config)
+		require.NoError(s.t, err)
+		stores = append(stores, store)
+	}
 	prefix := workload.NewPrefix()
 	s.createCatalog(prefix, 1_000_000_000)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
 	var orderCount atomic.Int64
-	for range 4 {
+	for caller := range 4 {
+		store := stores[caller%len(stores)]
 		group.Go(func() {
 			for ctx.Err() == nil {
 				result := placeRequiredOrder(s.t.Context(), store, newOrder(prefix, int(orderCount.Add(1))))
@@ -178,7 +189,9 @@ func (s *scenario) requireCommits(config client.Config) (stop func()) {
 	return func() {
 		cancel()
 		group.Wait()
-		store.Close()
+		for _, store := range stores {
+			store.Close()
+		}
 		assert.Positive(s.t, orderCount.Load())
 	}
 }

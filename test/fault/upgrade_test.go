@@ -56,7 +56,7 @@ func (r release) buildBinary(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
-	path, err := localcluster.BuildCommit(t.TempDir(), r.commit)
+	path, err := releaseBuilds[r.commit]()
 	if errors.Is(err, localcluster.ErrCommitUnavailable) {
 		prerequisite.ReportMissing(t, "git and a clone with its full history", err)
 	}
