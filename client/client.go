@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
@@ -51,6 +53,9 @@ type Config struct {
 	// is off because retries are safe and hide failovers. Turn it on to measure a gateway's own
 	// behavior, or if the caller has its own retry policy. See journal/client-batching.md.
 	DisableRetries bool
+
+	// extraDialOptions let a test connect in memory, which a simulated clock requires.
+	extraDialOptions []grpc.DialOption
 }
 
 // Client is a connection to a cluster's gateways. It is safe for concurrent use.

@@ -52,7 +52,7 @@ func newGateway(client *Client, address string) (*gateway, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, err
 	}
-	connection, err := client.pin.Dial(address, client.config.GetDialOptions()...)
+	connection, err := client.pin.Dial(address, append(client.config.GetDialOptions(), client.config.extraDialOptions...)...)
 	if err != nil {
 		return nil, err
 	}

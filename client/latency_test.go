@@ -3,6 +3,7 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,17 +14,22 @@ import (
 )
 
 // The gateway passes its health checks, and its quick errors leave it the fewest orders in flight.
+// The clock is simulated, because a busy machine's scheduling delays make either gateway look slow.
 func TestOrdersLeaveAGatewayWithoutOutcomesAndReturn(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, testOrdersLeaveAGatewayWithoutOutcomesAndReturn)
+}
+
+func testOrdersLeaveAGatewayWithoutOutcomesAndReturn(t *testing.T) {
 	var isCutOff atomic.Bool
 	isCutOff.Store(true)
-	bad := startGateway(t, &mockGateway{answerOrder: func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
+	bad := &mockGateway{answerOrder: func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
 		if isCutOff.Load() {
 			return newFailure(codes.Unavailable), nil
 		}
 		return newCommit(order), nil
-	}})
-	store := newClient(t, client.Config{}, bad, startGateway(t, &mockGateway{}))
+	}}
+	store := newInMemoryClient(t, client.Config{}, bad, &mockGateway{})
 	const orderCount = 500
 	countBadOrders := func() int64 {
 		formerCount := bad.orderCount.Load()

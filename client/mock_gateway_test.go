@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -48,6 +50,25 @@ type mockGateway struct {
 func startGateway(t testing.TB, gateway *mockGateway) *mockGateway {
 	listener := freeporttest.Listen(t)
 	gateway.address = listener.Addr().String()
+	return serveGateway(t, gateway, listener)
+}
+
+// newInMemoryClient starts gateways without sockets, which would stop the clock of a synctest bubble.
+func newInMemoryClient(t testing.TB, config client.Config, gateways ...*mockGateway) *client.Client {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble fails if a goroutine of gRPC still waits for a timer at its end.
+	listeners := map[string]*bufconn.Listener{}
+	for index, gateway := range gateways {
+		gateway.address = fmt.Sprint("127.0.0.1:", index+1)
+		listeners[gateway.address] = bufconn.Listen(1 << 20)
+		serveGateway(t, gateway, listeners[gateway.address])
+	}
+	config.AddDialOption(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return listeners[address].DialContext(ctx)
+	}))
+	return newClient(t, config, gateways...)
+}
+
+func serveGateway(t testing.TB, gateway *mockGateway, listener net.Listener) *mockGateway {
 	gateway.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if gateway.isPaused.Load() {
