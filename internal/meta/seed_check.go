@@ -40,17 +40,70 @@ func (c *Client) checkNextSeed() {
 // decommissioned seed could not find it otherwise, and an erased one would allow a second cluster.
 func (l *leader) contactSilentSeeds() {
 	isLive := func(address keyspace.Address) bool { return l.isLive(l.sessions[address]) }
-	var seeds []keyspace.Address
+	var joinLists [][]keyspace.Address
 	for _, s := range l.sessions {
 		if l.isLive(s) && !slices.ContainsFunc(s.report.Seeds, isLive) {
-			seeds = append(seeds, s.report.Seeds...)
+			joinLists = append(joinLists, s.report.Seeds)
 		}
 	}
-	slices.Sort(seeds)
-	for _, entry := range slices.Compact(seeds) {
-		// Only a message to the name itself repeats its lookup.
-		for _, seed := range slices.DeleteFunc(slices.Compact(append(l.server.client.expandSeed(entry), entry)), isLive) {
-			l.server.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: l.server.client.locator.getHint(), AnnouncedTo: announcedToSeed}))
+	slices.SortFunc(joinLists, slices.Compare)
+	var seeds []keyspace.Address
+	var aliasedLists [][]keyspace.Address
+	for _, entries := range slices.CompactFunc(joinLists, slices.Equal) {
+		if slices.ContainsFunc(entries, func(entry keyspace.Address) bool { return l.state.findNode(entry) == nil }) {
+			aliasedLists = append(aliasedLists, entries)
+		} else {
+			seeds = append(seeds, entries...)
 		}
+	}
+	client := l.server.client
+	client.announceToSeeds(seeds)
+	if len(aliasedLists) > 0 {
+		client.loop.Post(func() { client.contactAliasedSeeds(aliasedLists) })
+	}
+}
+
+// contactAliasedSeeds announces the leader to each of joinLists in which no server knows it. Their entries are not
+// all advertised addresses, so only an answer shows a live node. An announcement to the other
+// addresses of its list could claim another cluster's server at a former IP address. It runs on the loop.
+func (c *Client) contactAliasedSeeds(joinLists [][]keyspace.Address) {
+	var addressLists [][]keyspace.Address
+	for _, entries := range joinLists {
+		addressLists = append(addressLists, c.listSeedAddresses(entries))
+	}
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(addressLists...))))
+	own, knowsLeader, openCount := c.locator.getHint(), map[keyspace.Address]bool{}, len(addresses)
+	for _, address := range addresses {
+		c.startCall(address, request{Locate: &locateRequest{}}, probeTimeout, func(r reply, err error) {
+			knowsLeader[address] = err == nil && r.Hint.ClusterID == own.ClusterID && r.Hint.Term >= own.Term
+			if openCount--; openCount > 0 {
+				return
+			}
+			var seeds []keyspace.Address
+			for i, asked := range addressLists {
+				// A name whose lookup has changed may have a live node that was not asked.
+				if slices.Equal(asked, c.listSeedAddresses(joinLists[i])) && !slices.ContainsFunc(asked, func(seed keyspace.Address) bool { return knowsLeader[seed] }) {
+					seeds = append(seeds, asked...)
+				}
+			}
+			c.announceToSeeds(seeds)
+		})
+	}
+}
+
+// listSeedAddresses returns entries and their IP addresses, sorted. Only a message to a name itself repeats its lookup.
+func (c *Client) listSeedAddresses(entries []keyspace.Address) []keyspace.Address {
+	addresses := slices.Clone(entries)
+	for _, entry := range entries {
+		addresses = append(addresses, c.expandSeed(entry)...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// announceToSeeds is safe for concurrent use.
+func (c *Client) announceToSeeds(seeds []keyspace.Address) {
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
+		c.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: c.locator.getHint(), AnnouncedTo: announcedToSeed}))
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -142,5 +143,50 @@ func TestLeaderContactsNoFormerAddressOfAName(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		require.Len(t, c.getStatus().Nodes, 3)
 		require.ErrorContains(t, other.node.CheckReady(), "has not joined a cluster")
+	})
+}
+
+// The nodes' --join has a live node, but not under its advertised address.
+func TestLeaderClaimsNoFormerAddressBesideALiveSeed(t *testing.T) {
+	for name, formerNames := range map[string]nameTable{
+		"stale name of several servers": {"name-0": {"other-server", "server-0"}},
+		"stale name of one server":      {"name-2": {"other-server"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.names = nameTable{"name-0": {"server-0"}, "name-1": {"server-1"}, "name-2": {"server-2"}}
+				c.seeds = []keyspace.Address{"name-0", "name-1", "name-2"}
+				c.addServers(3)
+				_, err := c.initializeThrough(c.seeds...)
+				require.NoError(t, err)
+				c.waitUntilHealthy()
+				maps.Copy(c.names, formerNames)
+				other := c.addOtherCluster()
+				for range 2 {
+					require.Len(t, c.getStatus().Nodes, 3)
+					status, err := c.getStatusThrough(other)
+					require.NoError(t, err)
+					require.NotEqual(t, c.getStatus().ClusterID, status.ClusterID)
+					c.transferMetaLeadership(c.servers[(slices.Index(c.servers, c.getMetaLeader())+1)%3])
+					c.RunFor(5 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.names, c.seeds = nameTable{"alias": {"server-0"}}, []keyspace.Address{"alias"}
+		c.addServers(4)
+		c.RunFor(2 * time.Second)
+		created, err := c.initializeThrough("alias")
+		require.NoError(t, err)
+		c.waitUntilHealthy()
+		c.decommissionAndStop(c.servers[0])
+		c.restartEmpty(c.servers[0], "server-0")
+		result, err := c.initializeThrough("alias")
+		require.NoError(t, err)
+		require.Equal(t, created.ClusterID, result.ClusterID)
 	})
 }
