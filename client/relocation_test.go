@@ -1,0 +1,245 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
+	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
+)
+
+const (
+	ownClusterID     = "00000000000000aa"
+	foreignClusterID = "00000000000000bb"
+	// relocationTimeout is never reached by a passing test.
+	relocationTimeout = 2 * time.Minute
+)
+
+// namedGateway is a mockGateway at one of the addresses of a host name.
+type namedGateway struct {
+	mockGateway
+	grpc_health_v1.UnimplementedHealthServer
+	ip [4]byte
+	// clusterID is empty for a gateway below version 3.
+	clusterID        atomic.Value
+	healthCheckCount atomic.Int64
+	// beforeAnswer, unless nil, runs for each admitted order.
+	beforeAnswer atomic.Pointer[func()]
+}
+
+func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	g.healthCheckCount.Add(1)
+	if g.isPaused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if id := g.clusterID.Load().(string); id != "" {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, id))
+	}
+	if g.isUnready.Load() {
+		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
+}
+
+func (g *namedGateway) checkCluster(ctx context.Context) error {
+	if id := g.clusterID.Load().(string); id != "" {
+		return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], id)
+	}
+	return nil
+}
+
+func (g *namedGateway) GetOutcome(ctx context.Context, _ *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
+	if err := g.checkCluster(ctx); err != nil {
+		return nil, err
+	}
+	if g.isUnready.Load() {
+		return nil, status.Error(codes.ResourceExhausted, "injected")
+	}
+	return &jorvikv1.GetOutcomeResponse{}, nil
+}
+
+// gatewayName is a host name that initially has only the address of gateways[0].
+type gatewayName struct {
+	address  string
+	gateways []*namedGateway
+	records  atomic.Pointer[[][4]byte]
+}
+
+func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
+	_, port, err := net.SplitHostPort(freeporttest.ReserveAddress(t))
+	require.NoError(t, err)
+	name := &gatewayName{address: net.JoinHostPort("gateway.test.", port)}
+	for index, id := range clusterIDs {
+		g := &namedGateway{ip: [4]byte{127, 0, 0, byte(index + 1)}}
+		g.clusterID.Store(id)
+		g.authorize = g.checkCluster
+		g.answerOrder = func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
+			if g.isUnready.Load() {
+				return newFailure(codes.ResourceExhausted), nil
+			}
+			if run := g.beforeAnswer.Load(); run != nil {
+				(*run)()
+			}
+			return newCommit(order), nil
+		}
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", net.JoinHostPort(netip.AddrFrom4(g.ip).String(), port))
+		require.NoError(t, err)
+		g.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}))
+		jorvikv1.RegisterOrderServiceServer(g.server, g)
+		grpc_health_v1.RegisterHealthServer(g.server, g)
+		go func() { _ = g.server.Serve(listener) }()
+		t.Cleanup(g.server.Stop)
+		name.gateways = append(name.gateways, g)
+	}
+	name.setRecords(0)
+	dialingtest.SetNameserver(t, 0, func() [][4]byte {
+		return *name.records.Load()
+	})
+	return name
+}
+
+func (n *gatewayName) setRecords(gatewayIndexes ...int) {
+	var records [][4]byte
+	for _, index := range gatewayIndexes {
+		records = append(records, n.gateways[index].ip)
+	}
+	n.records.Store(&records)
+}
+
+// connectClient returns a Client that is connected to gateways[0] and has adopted its cluster.
+func (n *gatewayName) connectClient(t *testing.T, config client.Config) *client.Client {
+	config.Addresses, config.Timeout = []string{n.address}, relocationTimeout
+	store := newClient(t, config)
+	_, err := store.GetOutcome(t.Context(), "order")
+	require.NoError(t, err)
+	return store
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, relocationTimeout, 10*time.Millisecond)
+}
+
+// Regression tests of journal/bug-go-client-stays-on-unusable-address-of-name.md.
+func TestClientLeavesAnUnreadyOrSilentGatewayOfAName(t *testing.T) {
+	for caseName, getFault := range map[string]func(*namedGateway) *atomic.Bool{
+		"unready": func(g *namedGateway) *atomic.Bool { return &g.isUnready },
+		"silent":  func(g *namedGateway) *atomic.Bool { return &g.isPaused },
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			name := startGatewayName(t, ownClusterID, foreignClusterID, ownClusterID)
+			store := name.connectClient(t, client.Config{})
+			requireAllCommitted(t, startOrders(store, 1)())
+			getFault(name.gateways[0]).Store(true)
+			name.setRecords(0, 1, 2)
+			// The mock answers pings, so an order that the move has not cancelled would wait for its deadline.
+			waitUntil(t, func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				store.PlaceOrder(ctx, newOrder(0))
+				return name.gateways[2].orderCount.Load() > 0
+			})
+			requireAllCommitted(t, startOrders(store, 10)())
+			require.Zero(t, name.gateways[1].orderCount.Load())
+		})
+	}
+}
+
+func TestClientLeavesAForeignGatewayOfAName(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	store := name.connectClient(t, client.Config{FailoverTimeout: relocationTimeout})
+	name.gateways[0].clusterID.Store(foreignClusterID)
+	result := store.PlaceOrder(t.Context(), newOrder(0))
+	require.Equal(t, client.StatusRefused, result.Status)
+	require.ErrorIs(t, result.Err, client.ErrClusterMismatch)
+	require.Equal(t, codes.PermissionDenied, status.Code(result.Err))
+
+	name.setRecords(1)
+	waitUntil(t, func() bool {
+		return !errors.Is(store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
+	})
+	requireAllCommitted(t, startOrders(store, 10)())
+	require.Zero(t, name.gateways[0].orderCount.Load())
+}
+
+func TestForeignGatewayFailsNoCallIfTheNameHasAnother(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	store := name.connectClient(t, client.Config{FailoverTimeout: relocationTimeout})
+	name.setRecords(0, 1)
+	name.gateways[0].clusterID.Store(foreignClusterID)
+	requireAllCommitted(t, startOrders(store, 10)())
+}
+
+func TestOrderInFlightFinishesOnThePreviousGatewayOfAName(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	store := name.connectClient(t, client.Config{DisableRetries: true, FailoverTimeout: relocationTimeout})
+	admitted, release := make(chan struct{}), make(chan struct{})
+	name.gateways[0].beforeAnswer.Store(new(func() {
+		close(admitted)
+		<-release
+	}))
+	waitForResults := startOrders(store, 1)
+	<-admitted
+	name.setRecords(1)
+	name.gateways[0].isUnready.Store(true)
+	waitUntil(t, func() bool {
+		_, err := store.GetOutcome(t.Context(), "order")
+		return err == nil
+	})
+	close(release)
+	requireAllCommitted(t, waitForResults())
+	require.Zero(t, name.gateways[1].orderCount.Load())
+}
+
+func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
+	for caseName, clusterIDs := range map[string][]string{
+		"foreign":             {ownClusterID, foreignClusterID},
+		"unidentified target": {ownClusterID, ""},
+		"unidentified source": {"", foreignClusterID},
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			name := startGatewayName(t, clusterIDs...)
+			store := name.connectClient(t, client.Config{})
+			name.setRecords(1)
+			name.gateways[0].isUnready.Store(true)
+			// Without calls, each health check is the monitor's, and follows the previous one's probes.
+			checkCount := name.gateways[0].healthCheckCount.Load()
+			waitUntil(t, func() bool { return name.gateways[0].healthCheckCount.Load() >= checkCount+2 })
+			name.gateways[0].isUnready.Store(false)
+			requireAllCommitted(t, startOrders(store, 10)())
+			require.Zero(t, name.gateways[1].orderCount.Load())
+		})
+	}
+}
+
+func TestPoolLeavesAnUnreadyGatewayOfAName(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
+	require.NoError(t, err)
+	defer pool.Close()
+	getOutcome := func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+		_, err := gateway.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{})
+		return err
+	}
+	require.NoError(t, pool.Retry(t.Context(), getOutcome))
+	name.gateways[0].isUnready.Store(true)
+	name.setRecords(1)
+	require.NoError(t, pool.Retry(t.Context(), getOutcome))
+}
