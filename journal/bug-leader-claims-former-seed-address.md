@@ -18,6 +18,7 @@ so a name of several servers, or an IP address of a server that advertises a nam
 **Cost.** Beside a silent address, the announcements to such a list start up to 3 s later after its last live node has stopped.
 
 **Limits.** An empty server still joins if it advertises the address of a node that is not decommissioned, or if it is in a node's `--join` in which no server of the cluster runs.
-It looks like a replaced disk, and a second cluster there would get the first one's gateways.
+It looks like a replaced disk, and a second cluster there would get the first one's gateways. `TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster` shows it.
+An erased seed and an unrelated new server have the same address, flags and empty disk, so no rule can separate them without a cluster name in the flags.
 
 **Tests.** In `internal/node`: `TestLeaderClaimsNoFormerAddressBesideALiveSeed`, which fails without the fix, and `TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster`.

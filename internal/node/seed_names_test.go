@@ -190,3 +190,16 @@ func TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster(t
 		require.Equal(t, created.ClusterID, result.ClusterID)
 	})
 }
+
+// The operator gives the address to a server that names only itself, and initializes it as a new cluster.
+func TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(4)
+		original, reused := c.getStatus().ClusterID, c.servers[3]
+		c.restartEmpty(reused, reused.Address())
+		result, err := c.initializeThrough(reused.Address())
+		require.NoError(t, err)
+		require.Equal(t, original, result.ClusterID, "the limit is gone; update the README")
+		c.waitUntil(reused.node.CheckReady)
+	})
+}
