@@ -97,3 +97,49 @@ func TestCommandBesideAnOldCopyAndALaggingVoterMustNameTheOldCopy(t *testing.T) 
 	require.ErrorIs(t, err, recovery.ErrNoWitness)
 	require.Equal(t, serverD, m.findOldCopies(g))
 }
+
+// findLaggingVoterWithLateCommit returns a server that lacks a cold start, and whose last commit is a membership that
+// the preceding voters may have committed only in that cold start. It is empty unless those have a quorum with that term.
+func (m *model) findLaggingVoterWithLateCommit(g *group, running serverSet) serverSet {
+	for i := range running.all() {
+		r := &g.replicas[i]
+		commit, term := m.get(r.commit), m.findMissedColdStart(r.last, g.acknowledged)
+		if !r.isIntact() || term == 0 || commit.membership != r.commit || commit.isForced {
+			continue
+		}
+		var holders serverSet
+		for j := range m.serverCount {
+			// A removed voter has deleted its log.
+			if m.get(g.replicas[j].last).id.Term >= term || !commit.getMembers().has(j) {
+				holders |= makeSet(j)
+			}
+		}
+		if isQuorum(holders, m.get(commit.parent).voters) {
+			return makeSet(i)
+		}
+	}
+	return 0
+}
+
+// It passes only while the bug exists. B, D and E have committed the removal of E after a cold start that A and C lack, and B is dead.
+// See journal/bug-lagging-voters-dispute-a-late-membership.md.
+func TestKnownBugLaggingVotersDisputeAColdStartThatCommittedTheirMembership(t *testing.T) {
+	c := weakenedCase{"known_membership_committed_in_cold_start", noWeakening, fiveVoterWalks.addColdStarts(), safety | reachability}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	g, running := &m.groups[parentGroup], m.getServers()&^serverB
+	require.False(t, m.commitAgain(g, running))
+	r := m.newRun(g, running, true, serverB)
+	r.acceptsLoss = true
+	_, err := m.planRun(&r, true)
+	require.ErrorIs(t, err, recovery.ErrNoWitness)
+	require.Zero(t, m.findOldCopies(g))
+	require.Equal(t, serverA, m.findLaggingVoterWithLateCommit(g, running))
+}

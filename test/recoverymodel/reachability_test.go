@@ -310,14 +310,14 @@ func (m *model) recoverAutomatically(g *group, running serverSet) bool {
 
 // recoverByCommand is an operator who names the silent servers. The operator also names the voters if the
 // command shows a newer log on another member, or a replica reports that it has no witness, and accepts a loss if it asks for that.
-// If the command itself finds no witness, the operator stops and names the old copy, and no other server.
+// If the command itself finds no witness, the operator stops and names the old copy or, if there is none, the result of findLaggingVoterWithLateCommit.
 func (m *model) recoverByCommand(g *group, running serverSet) bool {
 	named := m.getServers() &^ running
 	r := m.newRun(g, running, true, named)
 	r.acceptsLoss = true
 	plan, err := m.planRun(&r, true)
 	if errors.Is(err, recovery.ErrNoWitness) {
-		named |= m.findOldCopies(g)
+		named |= cmp.Or(m.findOldCopies(g), m.findLaggingVoterWithLateCommit(g, running))
 		running &^= named
 		r = m.newRun(g, running, true, named)
 		r.acceptsLoss = true
