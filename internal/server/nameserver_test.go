@@ -18,6 +18,7 @@ func TestLookupMayOutlastTheDialAndProbeTimeouts(t *testing.T) {
 	dialingtest.SetNameserver(t, 4*time.Second, dialingtest.GetLoopback)
 	config := newConfig(t, t.TempDir(), string(reserveAddresses(t)[0]))
 	startServer(t, config)
+	waitForReadiness(t, config, "jorvik init")
 	_, port, err := net.SplitHostPort(config.Listener.Addr().String())
 	require.NoError(t, err)
 

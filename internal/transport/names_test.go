@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,21 +42,29 @@ func TestSeedNameSkipsDeadAndPausedAddresses(t *testing.T) {
 	require.Equal(t, sender.LocalAddress(), receiveValue(t, server.messages).from)
 }
 
+// On a real clock, a handshake that outlasts attemptDelay lets the other server answer first.
 func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
-	first, second := startServer(t, Config{}), startServer(t, Config{})
-	sender := startPeer(t, Config{Resolve: newResolveFunc(string(first.LocalAddress()), string(second.LocalAddress()))})
-	for _, server := range []*testPeer{first, second} {
-		sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
-		receiveValue(t, server.messages)
-		time.Sleep(aliasLifetime)
-	}
-	require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
-	for _, address := range sender.ExpandSeed(sharedName) {
-		_, err := sender.resolveAddress(address)
-		require.NoError(t, err)
-		require.True(t, sender.SharesIPAddress(sharedName, address))
-	}
-	require.False(t, sender.SharesIPAddress(first.LocalAddress(), second.LocalAddress()))
+	synctest.Test(t, func(t *testing.T) {
+		listeners := map[string]channelListener{"10.0.0.1:1": make(channelListener), "10.0.0.2:1": make(channelListener)}
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			return listeners[address].dialPipe(ctx, network, address)
+		}
+		first := startPeer(t, Config{Listener: listeners["10.0.0.1:1"], Advertise: "10.0.0.1:1", Dial: dial})
+		second := startPeer(t, Config{Listener: listeners["10.0.0.2:1"], Advertise: "10.0.0.2:1", Dial: dial})
+		sender := startPeer(t, Config{Resolve: newResolveFunc(string(first.LocalAddress()), string(second.LocalAddress())), Dial: dial})
+		for _, server := range []*testPeer{first, second} {
+			sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
+			receiveValue(t, server.messages)
+			time.Sleep(aliasLifetime)
+		}
+		require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
+		for _, address := range sender.ExpandSeed(sharedName) {
+			_, err := sender.resolveAddress(address)
+			require.NoError(t, err)
+			require.True(t, sender.SharesIPAddress(sharedName, address))
+		}
+		require.False(t, sender.SharesIPAddress(first.LocalAddress(), second.LocalAddress()))
+	})
 }
 
 func TestNameThatNoLongerResolvesLosesItsAddresses(t *testing.T) {
