@@ -20,12 +20,16 @@ const cursorReportInterval = time.Second
 
 // followOrders writes changed orders until the command is interrupted. A cursor is printed only after its orders.
 func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], filter client.OrderFilter, flags *clientFlags) error {
+	filters := &jorvikv1.ListOrdersRequest{ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State}
+	// The feed has no filters, so no gateway checks them.
+	if err := order.ValidateOrderFilters(filters); err != nil {
+		return err
+	}
 	if !flags.outputJSON {
 		if err := csv.NewWriter(cmd.OutOrStdout()).WriteAll([][]string{table.header}); err != nil {
 			return err
 		}
 	}
-	filters := &jorvikv1.ListOrdersRequest{ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State}
 	cursor, reportedAt := filter.ChangedAfterTS, time.Now()
 	reportCursor := func() {
 		reportedAt = time.Now()

@@ -45,6 +45,15 @@ func TestExportResumesFromItsCursor(t *testing.T) {
 	require.Regexp(t, `resolved_ts \d+\n$`, stderr.String())
 }
 
+func TestExportRefusesAnInvalidFilterAlsoWithFollow(t *testing.T) {
+	s := newShell(t)
+	for flag, field := range map[string]string{"--shopper-id": "shopper_id", "--item-id": "item_id", "--sale-id": "sale_id"} {
+		for _, command := range []string{"export orders", "export orders --follow"} {
+			require.Contains(t, s.run(1, command, flag, strings.Repeat("x", 200)).stderr, field)
+		}
+	}
+}
+
 func TestExportToADashWritesStandardOutput(t *testing.T) {
 	s := newShell(t)
 	s.importCatalog()

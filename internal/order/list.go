@@ -43,7 +43,7 @@ func (s *Service) ListHolds(request *jorvikv1.ListHoldsRequest, done func(*jorvi
 
 // ListOrders implements OrderService.ListOrders.
 func (s *Service) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jorvikv1.ListOrdersResponse, error)) {
-	if err := validateOrderFilters(request); err != nil {
+	if err := ValidateOrderFilters(request); err != nil {
 		done(nil, err)
 		return
 	}
@@ -130,7 +130,8 @@ func joinOrders(request *jorvikv1.ListOrdersRequest, holdRange keyRange, holds p
 	return response, nil
 }
 
-func validateOrderFilters(request *jorvikv1.ListOrdersRequest) error {
+// ValidateOrderFilters returns an INVALID_ARGUMENT error unless the filters of request are well formed.
+func ValidateOrderFilters(request *jorvikv1.ListOrdersRequest) error {
 	if _, isKnown := jorvikv1.OrderState_name[int32(request.State)]; !isKnown {
 		return newInvalidError("state %d is not an OrderState", request.State)
 	}
