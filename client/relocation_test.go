@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -227,6 +228,41 @@ func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
 			require.Zero(t, name.gateways[1].orderCount.Load())
 		})
 	}
+}
+
+// startOtherService serves only gRPC's standard health checks at address, or no service at all.
+func startOtherService(t *testing.T, address string, hasHealthService bool) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	if hasHealthService {
+		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+}
+
+func TestClientLeavesAnotherServiceAtTheFormerAddressOfAName(t *testing.T) {
+	for caseName, hasHealthService := range map[string]bool{"with health checks": true, "without": false} {
+		t.Run(caseName, func(t *testing.T) {
+			name := startGatewayName(t, ownClusterID, ownClusterID)
+			store := name.connectClient(t, client.Config{})
+			name.gateways[0].server.Stop()
+			_, port, _ := net.SplitHostPort(name.address)
+			startOtherService(t, net.JoinHostPort("127.0.0.1", port), hasHealthService)
+			_, err := store.GetOutcome(t.Context(), "order")
+			require.Equal(t, codes.Unimplemented, status.Code(err))
+			name.setRecords(1)
+			waitUntil(t, func() bool { return store.PlaceOrder(t.Context(), newOrder(0)).Status == client.StatusCommitted })
+		})
+	}
+}
+
+func TestKnownBugAnotherServiceAtAGatewayAddressFailsCalls(t *testing.T) {
+	address := freeporttest.ReserveAddress(t)
+	startOtherService(t, address, true)
+	store := newClient(t, client.Config{Addresses: []string{address}}, startGateway(t, &mockGateway{}))
+	waitUntil(t, func() bool { return status.Code(store.PlaceOrder(t.Context(), newOrder(0)).Err) == codes.Unimplemented })
 }
 
 func TestPoolLeavesAnUnreadyGatewayOfAName(t *testing.T) {

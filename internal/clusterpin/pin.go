@@ -211,7 +211,7 @@ func (p *Pin) fetchID(ctx context.Context, connection *grpc.ClientConn) string {
 
 // fetchHealthID returns the ID in the header of a health check's response, which gateways below version 3 omit.
 func (p *Pin) fetchHealthID(ctx context.Context, connection *grpc.ClientConn) (id string, isOldGateway bool) {
-	_, header, err := fetchHealth(ctx, connection, p.surveyTimeout)
+	_, header, err := fetchHealth(ctx, connection, "", p.surveyTimeout)
 	if ids := header.Get(Header); len(ids) > 0 {
 		return ids[0], false
 	}

@@ -3,6 +3,7 @@ package clusterpin
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/dialing"
 )
 
@@ -24,6 +26,12 @@ const (
 	// probeTimeout includes the handshake.
 	probeTimeout = 5 * time.Second
 )
+
+// checkedService has a health state in every release. Another gRPC program gives NotFound or Unimplemented for it.
+var checkedService = jorvikv1.OrderService_ServiceDesc.ServiceName
+
+// unusableCodes are a health check's errors that justify a move. Any other comes from a proxy or a limit.
+var unusableCodes = []codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.NotFound, codes.Unimplemented}
 
 // Connection is a connection of a Pin. gRPC keeps a connection for as long as its peer answers pings. So if the
 // address has a host name, a monitor moves it from an unusable gateway to a ready one of the same cluster.
@@ -65,10 +73,9 @@ func (c *Connection) monitorGateway() {
 
 // checkGateway tries to leave the current gateway if it is unready, silent or of another cluster. It reports whether it was usable.
 func (c *Connection) checkGateway(ctx context.Context) bool {
-	isServing, header, err := fetchHealth(ctx, c.ClientConn, c.pin.surveyTimeout)
+	isServing, header, err := fetchHealth(ctx, c.ClientConn, checkedService, c.pin.surveyTimeout)
 	code, isForeign := status.Code(err), c.pin.IsForeign(header)
-	// Any other error comes from a proxy or a limit, and says nothing about the gateway.
-	isUsable := isServing && !isForeign || code != codes.OK && code != codes.Unavailable && code != codes.DeadlineExceeded
+	isUsable := isServing && !isForeign || err != nil && !slices.Contains(unusableCodes, code)
 	hasMoved := !isUsable && c.moveToReadyGateway(ctx, header)
 	c.hasOnlyForeignGateway.Store(isForeign && !hasMoved)
 	if hasMoved && c.onMove != nil {
@@ -118,15 +125,15 @@ func (c *Connection) probeGateway(ctx context.Context, ipAddress string) string 
 		return UnknownID
 	}
 	defer func() { _ = connection.Close() }() // It fails only when called twice.
-	if isServing, _, _ := fetchHealth(ctx, connection, probeTimeout); !isServing {
+	if isServing, _, _ := fetchHealth(ctx, connection, checkedService, probeTimeout); !isServing {
 		return UnknownID
 	}
 	return c.pin.fetchID(ctx, connection)
 }
 
-func fetchHealth(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) (isServing bool, header metadata.MD, err error) {
+func fetchHealth(ctx context.Context, connection *grpc.ClientConn, service string, timeout time.Duration) (isServing bool, header metadata.MD, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Header(&header))
+	response, err := healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{Service: service}, grpc.Header(&header))
 	return response.GetStatus() == healthpb.HealthCheckResponse_SERVING, header, err
 }
