@@ -3,7 +3,7 @@
 **Found by** a long run of the recovery model, with five voters and cold starts. It has not been shown on servers, which use the same plan.
 
 **Symptom.** A proposes the removal of E, and only B gets the entry. After a cold start B, D and E commit it, while A and C lag. B dies and D restarts.
-`declare-lost` of B reports another history, even with `--accept-loss`, although no disk is a copy. Nothing is lost. Stopping A and naming it too keeps every commit.
+`declare-lost` of B reports another history, even with `--accept-loss`, although no disk is a copy. An automatic recovery of an empty disk waits likewise. Nothing is lost. Stopping A and naming it too keeps every commit.
 
 **Cause.** A hears that its last entry has committed, and so reports only the four voters. Every quorum of those has A or C, so the
 [witness rule](../docs/histories.md#witnesses) concludes that the cold start ran in a copy. But the five earlier voters have committed it.
@@ -12,4 +12,4 @@
 in a cluster that had committed the change. A command could then continue from a copy that has run, which trades a wait with a remedy for a wrong answer. No change was built.
 
 **Test.** `TestKnownBugLaggingVotersDisputeAColdStartThatCommittedTheirMembership` in `test/recoverymodel`. The model's operator names the lagging
-voter in this case only (`findLaggingVoterWithLateCommit`), and R5 still requires every commit afterwards.
+voter in this case only (`findLaggingVoterWithLateCommit`), and both R5 and the automatic recovery still require every commit afterwards.

@@ -70,64 +70,38 @@ func TestSecondAcceptedLossRecoversNoChildThatTheFirstGaveUp(t *testing.T) {
 	}
 }
 
-// Node 0's copy is from a time with two voters, so the declaration that continues from it sees no loss, and skips no terms.
-func TestDeclarationRecoversNoChildBesideAParentFromAnOldCopy(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 6, voterCount: 2})
-	c.writeMany(positionCount)
-	c.RunFor(time.Second)
-	beforeSplit, retained := c.nodes[0].copyDisk(), c.history
-	c.writeMany(positionCount)
-	c.splitShard(idlePosition, idleShard)
-	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-	c.changeMemberAt(idlePosition, TransferLeadership, c.nodes[3])
-	c.changeMemberAt(idlePosition, Remove, c.nodes[0])
-	c.write(idlePosition)
-	c.RunFor(time.Second)
-	for _, n := range c.nodes[:4] {
-		n.Kill()
-	}
-	c.history, c.nodes[3].isStray = retained, true
-	c.nodes[0].restoreDisk(beforeSplit)
-	c.nodes[0].start()
-	c.declareLost(c.nodes[1:4]...)
-	c.requireShards(unsplitShards)
-	c.listInDirectory(0)
-
-	c.nodes[3].start()
-	getForceCount := watchPath("recovery_membership_forced")
-	progress, err := c.tryDeclareLost(false, c.nodes[1:3]...)
-	require.NoError(t, err)
-	require.Equal(t, []keyspace.ShardID{idleShard}, progress.GivenUp)
-	require.Zero(t, getForceCount())
-	require.Len(t, c.listLeaders(idlePosition), 1)
-	c.requireShards(unsplitShards)
-}
-
-// The directory is from before the split, and the only replica of the parent that answers lacks it.
-func TestDeclarationRecoversAnUnlistedChildBesideALaggingParent(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 5})
-	c.changeMember(Demote, c.nodes[2])
-	c.changeMember(Promote, c.nodes[2])
+// Node 0's disk and the directory are from the history that the first accepted loss has abandoned. The child is from the later one.
+func TestChildKeepsItsKeysBesideAParentFromAnAbandonedHistory(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 6})
 	c.writeMany(positionCount)
 	c.listInDirectory(0)
 	c.RunFor(time.Second)
-	beforeSplit := c.nodes[0].copyDisk()
-	c.splitShard(idlePosition, idleShard)
-	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-	c.write(idlePosition)
+	lagging, retained := c.nodes[2].copyDisk(), c.history
+	c.writeMany(positionCount)
 	c.RunFor(time.Second)
 	for _, n := range c.nodes[:3] {
 		n.Kill()
 	}
-	c.nodes[0].restoreDisk(beforeSplit)
+	c.history = retained
+	c.nodes[2].restoreDisk(lagging)
+	c.nodes[2].start()
+	_, err := c.tryDeclareLost(true, c.nodes[:2]...)
+	require.NoError(t, err)
+	c.splitShard(idlePosition, idleShard)
+	c.changeMemberAt(idlePosition, AddLearner, c.nodes[5])
+	c.changeMemberAt(idlePosition, Promote, c.nodes[5])
+	c.write(idlePosition)
+	c.RunFor(time.Second)
+
+	for _, n := range c.nodes[2:5] {
+		n.Kill()
+	}
+	c.nodes[0].isStray = true
 	c.nodes[0].start()
-	progress, err := c.tryDeclareLost(true, c.nodes[1:3]...)
+	progress, err := c.tryDeclareLost(true, c.nodes[1:5]...)
 	require.NoError(t, err)
 	require.Empty(t, progress.GivenUp)
 	require.Equal(t, idleShard, c.waitForLeader(idlePosition).group.Descriptor().ID)
-	c.write(idlePosition)
 }
 
 // The returned child is no sign that the parent's log lacks a split, and gets no keys back from it.

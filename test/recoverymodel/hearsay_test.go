@@ -109,8 +109,8 @@ func (m *model) findLaggingVoterWithLateCommit(g *group, running serverSet) serv
 		}
 		var holders serverSet
 		for j := range m.serverCount {
-			// A removed voter has deleted its log.
-			if m.get(g.replicas[j].last).id.Term >= term || !commit.getMembers().has(j) {
+			// A removed voter has deleted its log, and an erased one has lost it.
+			if m.get(g.replicas[j].last).id.Term >= term || !commit.getMembers().has(j) || g.replicas[j].last == 0 {
 				holders |= makeSet(j)
 			}
 		}
@@ -119,6 +119,26 @@ func (m *model) findLaggingVoterWithLateCommit(g *group, running serverSet) serv
 		}
 	}
 	return 0
+}
+
+// commitWithoutLaggingVoter reports whether a group reports a missing witness because of findLaggingVoterWithLateCommit,
+// and every commit is kept once that server is stopped and named.
+func (m *model) commitWithoutLaggingVoter() bool {
+	for _, g := range m.getGroups() {
+		if lagging := m.findLaggingVoterWithLateCommit(g, m.getServers()); lagging != 0 && m.reportsNoWitness(g, m.getServers()) {
+			return m.commitAll(m.getServers()&^lagging, m.recoverByCommand)
+		}
+	}
+	return false
+}
+
+// The same wait stops the automatic recovery of D's empty disk.
+func TestWaitOfLaggingVotersBesideAnEmptyDiskEndsWithACommand(t *testing.T) {
+	c := weakenedCase{"known_membership_committed_beside_empty_disk", noWeakening, fiveVoterWalks.addColdStarts(), safety | reachability}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
 }
 
 // It passes only while the bug exists. B, D and E have committed the removal of E after a cold start that A and C lack, and B is dead.

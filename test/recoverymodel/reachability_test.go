@@ -31,7 +31,7 @@ func (m *model) findUnreachable() (violated property) {
 		m.state = start
 	}
 	check(propertyAutomatic, func() bool {
-		return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() || m.commitWithoutOldCopy()
+		return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() || m.commitWithoutOldCopy() || m.commitWithoutLaggingVoter()
 	})
 	check(propertyPrefix, m.continuesFromBestPrefix)
 	for dead := range m.serverCount {
@@ -43,7 +43,7 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyR5, func() bool {
 			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
 		})
-		check(propertyOneOwner, func() bool { return !m.recoversGivenUpChild(running) })
+		check(propertyOneOwner, func() bool { return !m.recoversGivenUpChild(running, recovery.UnseenTermCount) })
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount

@@ -157,8 +157,6 @@ type model struct {
 	state
 	weakening weakening
 	checked   property
-	// listedParent, unless zero, is the membership that the directory lists. Only recoversGivenUpChild sets it.
-	listedParent entryID
 }
 
 // newModel starts with A as the leader of term 1, and the first entry on every member.

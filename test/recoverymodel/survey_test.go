@@ -70,7 +70,7 @@ func (m *model) getAuthority(r *run) recovery.Authority {
 	return authority
 }
 
-// buildSurvey gives a directory that lists every server and, as it may lag, no shard except listedParent.
+// buildSurvey gives a directory that lists every server and, as it may lag, no shard.
 func (m *model) buildSurvey(r *run) *recovery.Survey {
 	survey := &recovery.Survey{Servers: make([]recovery.ServerReport, 0, m.serverCount)}
 	for i := range r.surveyed.all() {
@@ -92,9 +92,6 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 	}
 	if !m.includes(withMetadataGroup) {
 		survey.Directory = &recovery.Directory{Servers: make([]recovery.Identity, m.serverCount)}
-		if m.listedParent != 0 {
-			survey.Directory.Shards = []keyspace.Descriptor{m.getMembership(m.listedParent).Descriptor}
-		}
 		for i := range m.serverCount {
 			survey.Directory.Servers[i] = recovery.Identity{Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, m.servers[i].disk.identity))}
 		}
@@ -107,17 +104,12 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	if view.known == 0 {
 		return reports
 	}
-	history := m.getHistory(view.commit, view.known)
-	// A server's history of a child begins with the parent's. Only a survey with a listed parent compares the two.
-	if m.listedParent != 0 && m.get(view.known).group == childGroup {
-		history = recovery.History{Log: m.get(m.get(m.findRoot(view.known)).origin).log}.Extend(history.Log)
-	}
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows, MayBeRemoved: view.mayBeRemoved,
 		Hearsay:        m.buildHearsay(view),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
-		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: history,
+		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
 }
 
