@@ -32,7 +32,7 @@ The metadata state, a leader's report and a survey have new fields.
 
 **Limits.** A declared server that runs during the command can still commit, until the directory has the recovered leader's report and the gateways have polled.
 A loss from before cluster version 3 has no record, and a gateway of release 838b2c3 drops no route.
-Later fixes cover a [child with an accepted loss of its own](bug-given-up-child-is-listed-during-split.md), and a [parent whose recovery sees no loss](bug-declared-disk-continues-parent-beside-child.md).
+A later fix covers a [child with an accepted loss of its own](bug-given-up-child-is-listed-during-split.md). Nothing marks the child of a [parent whose recovery sees no loss](bug-declared-disk-continues-parent-beside-child.md).
 A server's own survey of a given-up child reaches no replica of the parent, so its `/readyz` still advises a declaration (`TestKnownBugServerWithAGivenUpChildAdvisesADeclaration`).
 Another message alone cannot fix that: the server sees the same as a voter of an unlisted child that is needed, and must not be told to replace its directory. The advised command prints the right step.
 If 838b2c3 has listed such a child, both shards may have commits for its keys, and nothing chooses between them (`TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement`).
