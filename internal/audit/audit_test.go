@@ -1,13 +1,17 @@
 package audit
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -77,6 +81,25 @@ func TestAuditPagesThroughConsistentStore(t *testing.T) {
 	report = auditEdited(t, store, func(page *jorvikv1.ListHoldsResponse) { page.Holds = nil })
 	assert.Len(t, report.Violations, maxNamedViolations)
 	assert.True(t, report.IsTruncated)
+}
+
+func TestAuditShrinksAPageThatTimesOut(t *testing.T) {
+	const orderCount, maxTimelyCount = 1000, 400
+	var timeoutCount atomic.Int32
+	address, _ := newStore(t, orderCount).Serve(t, referencestore.EditResponses(func(response proto.Message) error {
+		if page, ok := response.(*jorvikv1.ListOrdersResponse); !ok || len(page.Orders) <= maxTimelyCount {
+			return nil
+		}
+		if timeoutCount.Add(1) > 5 {
+			return status.Error(codes.Internal, "the page that timed out was requested again")
+		}
+		return status.FromContextError(context.DeadlineExceeded).Err()
+	})...)
+	report, err := Run(t.Context(), Config{Connection: client.Config{Addresses: []string{address}}, Concurrency: 1})
+	require.NoError(t, err)
+	assert.Positive(t, timeoutCount.Load())
+	assert.Empty(t, report.Violations)
+	assert.EqualValues(t, orderCount, report.Rows.Orders)
 }
 
 func TestAuditNamesEachViolation(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // visitInternalRows is the pageFunc of the rows that only a backup shows.
 func visitInternalRows(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-	page, err := gateway.GetAdminService().Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+	page, err := gateway.GetAdminService().Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 	for _, row := range page.GetRows() {
 		if err := order.VisitInternalRow(keyspace.Timestamp(r.snapshotTS), row, v); err != nil {
 			return nil, err

@@ -6,17 +6,23 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
-const pageSize = 5000
+const (
+	pageSize    = 5000
+	minPageSize = 50
+)
 
 // pageRequest has the fields that all List requests share.
 type pageRequest struct {
 	snapshotTS   uint64
 	token        string
+	size         int32
 	index, count uint32 // The partition.
 }
 
@@ -34,27 +40,27 @@ var tables = []struct {
 	visitPage pageFunc
 }{
 	{"orders", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-		page, err := gateway.ListOrders(ctx, &jorvikv1.ListOrdersRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListOrders(ctx, &jorvikv1.ListOrdersRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 		visitRows(page.GetOrders(), v.visitOrder)
 		return page, err
 	}},
 	{"holds", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-		page, err := gateway.ListHolds(ctx, &jorvikv1.ListHoldsRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListHolds(ctx, &jorvikv1.ListHoldsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 		visitRows(page.GetHolds(), v.visitHold)
 		return page, err
 	}},
 	{"coupons", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-		page, err := gateway.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 		visitRows(page.GetCoupons(), v.visitCoupon)
 		return page, err
 	}},
 	{"accounts", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-		page, err := gateway.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 		visitRows(page.GetAccounts(), v.visitAccount)
 		return page, err
 	}},
 	{"items", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
-		page, err := gateway.ListItems(ctx, &jorvikv1.ListItemsRequest{SnapshotTs: r.snapshotTS, PageSize: pageSize, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListItems(ctx, &jorvikv1.ListItemsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 		visitRows(page.GetItems(), v.visitItem)
 		return page, err
 	}},
@@ -99,12 +105,15 @@ func (s *scanner) scanTables(ctx context.Context, c collector, bounds *boundChec
 }
 
 func (s *scanner) scanPartition(ctx context.Context, visitPage pageFunc, partition int, v *visitor) error {
-	request := pageRequest{snapshotTS: s.snapshotTS, index: uint32(partition), count: uint32(s.Concurrency)}
+	request := pageRequest{snapshotTS: s.snapshotTS, size: pageSize, index: uint32(partition), count: uint32(s.Concurrency)}
 	for {
 		var page pageHeader
 		previousCount := v.counts.GetTotal()
 		err := s.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) (err error) {
 			page, err = visitPage(ctx, gateway, request, v)
+			if status.Code(err) == codes.DeadlineExceeded { // On a slow link, the same page would time out again.
+				request.size = max(request.size/4, minPageSize)
+			}
 			return err
 		})
 		if err != nil {
