@@ -139,7 +139,6 @@ func (c *Client) Close() {
 	c.closeOnce.Do(func() {
 		c.cancel()
 		c.goroutines.Wait()
-		c.pin.Close()
 		for _, gateway := range c.gateways {
 			_ = gateway.connection.Close() // It fails only when called twice.
 		}

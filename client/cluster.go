@@ -17,7 +17,7 @@ import (
 var ErrClusterMismatch = clusterpin.ErrMismatch
 
 // convertClusterRefusal returns err, unless g has refused a call because it serves another cluster. The
-// result is then retried while another gateway is available, or may be at another address of g's name.
+// result is then retried while another gateway is available.
 func (g *gateway) convertClusterRefusal(err error) error {
 	if actualID, isRefusal := clusterpin.ParseRefusal(err); !isRefusal || actualID == clusterpin.UnknownID {
 		return err
@@ -26,7 +26,7 @@ func (g *gateway) convertClusterRefusal(err error) error {
 	}
 	g.isAvailable.Store(false)
 	message := fmt.Sprintf("%s: %s", g.address, status.Convert(err).Message())
-	if g.client.selectGateway(g).isAvailable.Load() || g.connection.MayLeaveForeignGateway() {
+	if g.client.selectGateway(g).isAvailable.Load() {
 		return clusterpin.NewMismatchError(codes.ResourceExhausted, message)
 	}
 	return clusterpin.NewMismatchError(codes.PermissionDenied, message)

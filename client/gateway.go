@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 type gateway struct {
 	client     *Client
 	address    string
-	connection *clusterpin.Connection
+	connection *grpc.ClientConn
 	sender     *orderSender
 
 	isAvailable  atomic.Bool  // A preference in selectGateway, never a requirement.
@@ -39,7 +38,6 @@ type gateway struct {
 	needsTrials  atomic.Bool  // The gateway is slow, and may have recovered.
 	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
 	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
-	moveCount    atomic.Int64 // How often the connection to a name has left an unusable gateway.
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
 	silentSince atomic.Pointer[time.Time]
 
@@ -54,25 +52,16 @@ func newGateway(client *Client, address string) (*gateway, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, err
 	}
-	g := &gateway{client: client, address: address}
+	connection, err := client.pin.Dial(address, append(client.config.GetDialOptions(), client.config.extraDialOptions...)...)
+	if err != nil {
+		return nil, err
+	}
+	connection.Connect()
+	g := &gateway{client: client, address: address, connection: connection}
 	g.sender = newOrderSender(g)
 	g.session, g.cancelSession = context.WithCancel(client.lifetime)
 	g.isAvailable.Store(true)
-	var err error
-	if g.connection, err = client.pin.Dial(address, g.handleMove, append(client.config.GetDialOptions(), client.config.extraDialOptions...)...); err != nil {
-		return nil, err
-	}
-	g.connection.Connect()
 	return g, nil
-}
-
-// handleMove makes the sender open a new stream. Requests in flight stay with the previous gateway, unless it
-// answers neither them nor health checks.
-func (g *gateway) handleMove(wasSilent bool) {
-	g.moveCount.Add(1)
-	if wasSilent && g.silentSince.Load() != nil && !g.hasResponded.Load() {
-		g.cancelRequests()
-	}
 }
 
 // GetDialOptions returns the client's TLS, token, codec and flow control settings, for callers that

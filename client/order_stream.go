@@ -27,7 +27,6 @@ type orderStream struct {
 	cancel              context.CancelFunc
 	message             encodedMessage // The sender's buffer.
 	supportsHoldTimeout bool           // The sender has checked it.
-	moveCount           int64          // The gateway's, before the stream was opened.
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
 
@@ -59,14 +58,13 @@ func (b *sentBatch) removeOrder(index int) *pendingOrder {
 
 func openOrderStream(gateway *gateway) (*orderStream, error) {
 	ctx, cancel := context.WithCancel(gateway.getSession())
-	moveCount := gateway.moveCount.Load()
 	stream, err := jorvikv1.NewOrderServiceClient(gateway.connection).PlaceOrders(ctx)
 	if err != nil {
 		cancel()
 		return nil, err
 	}
 	_ = stream.Context() // It disables gRPC's own retry, which could otherwise race with the first send.
-	s := &orderStream{client: gateway.client, gateway: gateway, stream: stream, cancel: cancel, moveCount: moveCount}
+	s := &orderStream{client: gateway.client, gateway: gateway, stream: stream, cancel: cancel}
 	s.client.goroutines.Go(s.receiveResults)
 	return s, nil
 }

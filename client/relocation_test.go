@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -22,7 +21,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -40,8 +38,6 @@ type namedGateway struct {
 	// clusterID is empty for a gateway below version 3.
 	clusterID        atomic.Value
 	healthCheckCount atomic.Int64
-	// beforeAnswer, unless nil, runs for each admitted order.
-	beforeAnswer atomic.Pointer[func()]
 }
 
 func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
@@ -95,9 +91,6 @@ func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 			if g.isUnready.Load() {
 				return newFailure(codes.ResourceExhausted), nil
 			}
-			if run := g.beforeAnswer.Load(); run != nil {
-				(*run)()
-			}
 			return newCommit(order), nil
 		}
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", net.JoinHostPort(netip.AddrFrom4(g.ip).String(), port))
@@ -138,96 +131,15 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, relocationTimeout, 10*time.Millisecond)
 }
 
-// Regression tests of journal/bug-go-client-stays-on-unusable-address-of-name.md.
-func TestClientLeavesAnUnreadyOrSilentGatewayOfAName(t *testing.T) {
-	for caseName, getFault := range map[string]func(*namedGateway) *atomic.Bool{
-		"unready": func(g *namedGateway) *atomic.Bool { return &g.isUnready },
-		"silent":  func(g *namedGateway) *atomic.Bool { return &g.isPaused },
-	} {
-		t.Run(caseName, func(t *testing.T) {
-			name := startGatewayName(t, ownClusterID, foreignClusterID, ownClusterID)
-			store := name.connectClient(t, client.Config{})
-			requireAllCommitted(t, startOrders(store, 1)())
-			getFault(name.gateways[0]).Store(true)
-			name.setRecords(0, 1, 2)
-			// The mock answers pings, so an order that the move has not cancelled would wait for its deadline.
-			waitUntil(t, func() bool {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-				defer cancel()
-				store.PlaceOrder(ctx, newOrder(0))
-				return name.gateways[2].orderCount.Load() > 0
-			})
-			requireAllCommitted(t, startOrders(store, 10)())
-			require.Zero(t, name.gateways[1].orderCount.Load())
-		})
-	}
-}
-
-func TestClientLeavesAForeignGatewayOfAName(t *testing.T) {
+func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
 	name := startGatewayName(t, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{FailoverTimeout: relocationTimeout})
+	store := name.connectClient(t, client.Config{})
 	name.gateways[0].clusterID.Store(foreignClusterID)
-	result := store.PlaceOrder(t.Context(), newOrder(0))
-	require.Equal(t, client.StatusRefused, result.Status)
-	require.ErrorIs(t, result.Err, client.ErrClusterMismatch)
-	require.Equal(t, codes.PermissionDenied, status.Code(result.Err))
-
 	name.setRecords(1)
-	waitUntil(t, func() bool {
-		return !errors.Is(store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
-	})
-	requireAllCommitted(t, startOrders(store, 10)())
-	require.Zero(t, name.gateways[0].orderCount.Load())
-}
-
-func TestForeignGatewayFailsNoCallIfTheNameHasAnother(t *testing.T) {
-	name := startGatewayName(t, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{FailoverTimeout: relocationTimeout})
-	name.setRecords(0, 1)
-	name.gateways[0].clusterID.Store(foreignClusterID)
-	requireAllCommitted(t, startOrders(store, 10)())
-}
-
-func TestOrderInFlightFinishesOnThePreviousGatewayOfAName(t *testing.T) {
-	name := startGatewayName(t, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{DisableRetries: true, FailoverTimeout: relocationTimeout})
-	admitted, release := make(chan struct{}), make(chan struct{})
-	name.gateways[0].beforeAnswer.Store(new(func() {
-		close(admitted)
-		<-release
-	}))
-	waitForResults := startOrders(store, 1)
-	<-admitted
-	name.setRecords(1)
-	name.gateways[0].isUnready.Store(true)
-	waitUntil(t, func() bool {
-		_, err := store.GetOutcome(t.Context(), "order")
-		return err == nil
-	})
-	close(release)
-	requireAllCommitted(t, waitForResults())
-	require.Zero(t, name.gateways[1].orderCount.Load())
-}
-
-func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
-	for caseName, clusterIDs := range map[string][]string{
-		"foreign":             {ownClusterID, foreignClusterID},
-		"unidentified target": {ownClusterID, ""},
-		"unidentified source": {"", foreignClusterID},
-	} {
-		t.Run(caseName, func(t *testing.T) {
-			name := startGatewayName(t, clusterIDs...)
-			store := name.connectClient(t, client.Config{})
-			name.setRecords(1)
-			name.gateways[0].isUnready.Store(true)
-			// Without calls, each health check is the monitor's, and follows the previous one's probes.
-			checkCount := name.gateways[0].healthCheckCount.Load()
-			waitUntil(t, func() bool { return name.gateways[0].healthCheckCount.Load() >= checkCount+2 })
-			name.gateways[0].isUnready.Store(false)
-			requireAllCommitted(t, startOrders(store, 10)())
-			require.Zero(t, name.gateways[1].orderCount.Load())
-		})
-	}
+	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
+	checkCount := name.gateways[0].healthCheckCount.Load()
+	waitUntil(t, func() bool { return name.gateways[0].healthCheckCount.Load() >= checkCount+10 })
+	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
 }
 
 // startOtherService serves only gRPC's standard health checks at address, or no service at all.
@@ -242,40 +154,9 @@ func startOtherService(t *testing.T, address string, hasHealthService bool) {
 	t.Cleanup(server.Stop)
 }
 
-func TestClientLeavesAnotherServiceAtTheFormerAddressOfAName(t *testing.T) {
-	for caseName, hasHealthService := range map[string]bool{"with health checks": true, "without": false} {
-		t.Run(caseName, func(t *testing.T) {
-			name := startGatewayName(t, ownClusterID, ownClusterID)
-			store := name.connectClient(t, client.Config{})
-			name.gateways[0].server.Stop()
-			_, port, _ := net.SplitHostPort(name.address)
-			startOtherService(t, net.JoinHostPort("127.0.0.1", port), hasHealthService)
-			_, err := store.GetOutcome(t.Context(), "order")
-			require.Equal(t, codes.Unimplemented, status.Code(err))
-			name.setRecords(1)
-			waitUntil(t, func() bool { return store.PlaceOrder(t.Context(), newOrder(0)).Status == client.StatusCommitted })
-		})
-	}
-}
-
 func TestKnownBugAnotherServiceAtAGatewayAddressFailsCalls(t *testing.T) {
 	address := freeporttest.ReserveAddress(t)
 	startOtherService(t, address, true)
 	store := newClient(t, client.Config{Addresses: []string{address}}, startGateway(t, &mockGateway{}))
 	waitUntil(t, func() bool { return status.Code(store.PlaceOrder(t.Context(), newOrder(0)).Err) == codes.Unimplemented })
-}
-
-func TestPoolLeavesAnUnreadyGatewayOfAName(t *testing.T) {
-	name := startGatewayName(t, ownClusterID, ownClusterID)
-	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
-	require.NoError(t, err)
-	defer pool.Close()
-	getOutcome := func(ctx context.Context, gateway *gatewaypool.Gateway) error {
-		_, err := gateway.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{})
-		return err
-	}
-	require.NoError(t, pool.Retry(t.Context(), getOutcome))
-	name.gateways[0].isUnready.Store(true)
-	name.setRecords(1)
-	require.NoError(t, pool.Retry(t.Context(), getOutcome))
 }

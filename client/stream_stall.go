@@ -58,12 +58,9 @@ func (s *streamStall) getDuration(now time.Time, hasPendingOrders bool) time.Dur
 	return duration
 }
 
-// needsReplacement reports whether the connection has moved, or the stream has stalled while its address leads to a
-// ready gateway. Otherwise a new stream would turn refusals into a balancer's errors, whose effect is unknown.
+// needsReplacement reports whether the stream has stalled while its address leads to a ready gateway.
+// Otherwise a new stream would turn refusals into a balancer's errors, whose effect is unknown.
 func (s *orderStream) needsReplacement() bool {
-	if s.moveCount != s.gateway.moveCount.Load() {
-		return true
-	}
 	s.mutex.Lock()
 	hasStalled := s.stall.getDuration(time.Now(), len(s.batches) > 0) > maxStreamStall
 	s.mutex.Unlock()

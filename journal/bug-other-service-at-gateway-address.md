@@ -6,12 +6,10 @@
 
 **Cause.** The health check named no service, so any program with health checks passed it, and an error other than `Unavailable` or a timeout counted as a response.
 
-**Fix.** The [monitor of a name](bug-go-client-stays-on-unusable-address-of-name.md) asks for the health of `OrderService`, which every release reports,
-and looks for another address after `NotFound` or `Unimplemented`.
+**Failed attempt.** The [monitor of a name](bug-go-client-stays-on-unusable-address-of-name.md) asked for the health of `OrderService`, and looked for
+another address after `NotFound` or `Unimplemented`. It was removed because of its regressions.
 
 **Still open.** Calls are not retried on another gateway while an address leads to that service. `Unimplemented` is also the final answer of an earlier release
 to a newer call, and only the message, which differs between gRPC libraries, tells the two apart.
 
-**Cost.** Behind a proxy that does not forward health checks, the client probes the name's addresses every 3 to 4 s without moving.
-
-**Tests.** `TestClientLeavesAnotherServiceAtTheFormerAddressOfAName` and `TestKnownBugAnotherServiceAtAGatewayAddressFailsCalls` in `client`.
+**Test.** `TestKnownBugAnotherServiceAtAGatewayAddressFailsCalls` in `client`.

@@ -3,7 +3,6 @@ package clusterpin
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,38 +28,18 @@ type Pin struct {
 	id         atomic.Pointer[string]
 	isSurveyed atomic.Bool
 	surveys    singleflight.Group
-
-	lifetime context.Context // Cancelled by Close.
-	cancel   context.CancelFunc
-	monitors sync.WaitGroup
 }
 
 // New returns a Pin that waits up to surveyTimeout for a silent gateway.
-func New(surveyTimeout time.Duration) *Pin {
-	p := &Pin{surveyTimeout: surveyTimeout}
-	p.lifetime, p.cancel = context.WithCancel(context.Background())
-	return p
-}
-
-// Close stops the monitors of the connections, which the caller closes.
-func (p *Pin) Close() {
-	p.cancel()
-	p.monitors.Wait()
-}
+func New(surveyTimeout time.Duration) *Pin { return &Pin{surveyTimeout: surveyTimeout} }
 
 // Dial returns a connection whose calls name the cluster. Every Dial must precede the first call.
-// onMove, unless nil, is called after the connection to a name has left an unusable gateway.
-func (p *Pin) Dial(address string, onMove func(wasSilent bool), options ...grpc.DialOption) (*Connection, error) {
-	connection, route, err := dialing.NewGRPCClient(address, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))...)
-	if err != nil {
-		return nil, err
+func (p *Pin) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	connection, err := dialing.NewGRPCClient(address, append(options, grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))...)
+	if err == nil {
+		p.connections, p.addresses = append(p.connections, connection), append(p.addresses, address)
 	}
-	p.connections, p.addresses = append(p.connections, connection), append(p.addresses, address)
-	c := &Connection{ClientConn: connection, pin: p, address: address, options: options, route: route, onMove: onMove}
-	if route != nil {
-		p.monitors.Go(c.monitorGateway)
-	}
-	return c, nil
+	return connection, err
 }
 
 // GetID returns the cluster's ID, or UnknownID.
@@ -211,7 +190,10 @@ func (p *Pin) fetchID(ctx context.Context, connection *grpc.ClientConn) string {
 
 // fetchHealthID returns the ID in the header of a health check's response, which gateways below version 3 omit.
 func (p *Pin) fetchHealthID(ctx context.Context, connection *grpc.ClientConn) (id string, isOldGateway bool) {
-	_, header, err := fetchHealth(ctx, connection, "", p.surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
+	defer cancel()
+	var header metadata.MD
+	_, err := healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Header(&header))
 	if ids := header.Get(Header); len(ids) > 0 {
 		return ids[0], false
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
@@ -32,13 +33,12 @@ type Gateway struct {
 	jorvikv1.OrderServiceClient
 	jorvikv1.CatalogServiceClient
 	Index      int // In the pool.
-	connection *clusterpin.Connection
+	connection *grpc.ClientConn
 }
 
 // Pool is a set of connections that are used in rotation. Their calls stay with one cluster.
 type Pool struct {
 	all  []*Gateway
-	pin  *clusterpin.Pin
 	next atomic.Uint32
 	// timeout bounds a call with its retries.
 	timeout time.Duration
@@ -52,10 +52,10 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	if err := config.CheckTokenTransport(); err != nil {
 		return nil, err
 	}
-	pool := &Pool{timeout: cmp.Or(config.Timeout, retryTimeout), pin: clusterpin.New(surveyTimeout)}
+	pool, pin := &Pool{timeout: cmp.Or(config.Timeout, retryTimeout)}, clusterpin.New(surveyTimeout)
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
-			connection, err := pool.pin.Dial(address, nil, config.GetDialOptions()...)
+			connection, err := pin.Dial(address, config.GetDialOptions()...)
 			if err != nil {
 				pool.Close()
 				return nil, fmt.Errorf("gateway %s: %w", address, err)
@@ -74,7 +74,6 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 
 // Close closes every connection.
 func (p *Pool) Close() {
-	p.pin.Close()
 	for _, gateway := range p.all {
 		_ = gateway.connection.Close() // Fails only if it is already closed.
 	}
