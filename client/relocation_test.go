@@ -138,7 +138,11 @@ func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
 	name.setRecords(1)
 	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
 	checkCount := name.gateways[0].healthCheckCount.Load()
-	waitUntil(t, func() bool { return name.gateways[0].healthCheckCount.Load() >= checkCount+10 })
+	// Each refusal starts the health checks again, which a late response to an earlier check can have ended.
+	waitUntil(t, func() bool {
+		store.PlaceOrder(t.Context(), newOrder(0))
+		return name.gateways[0].healthCheckCount.Load() >= checkCount+10
+	})
 	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
 }
 

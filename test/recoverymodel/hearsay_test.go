@@ -139,6 +139,13 @@ func TestWaitOfLaggingVotersBesideAnEmptyDiskEndsWithACommand(t *testing.T) {
 	taken, violated := c.replayTrace(noWeakening, trace)
 	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
 	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	require.False(t, m.commitAll(m.getServers(), m.recoverAutomatically), "the wait is gone; remove commitWithoutLaggingVoter")
+	require.True(t, m.commitWithoutLaggingVoter())
 }
 
 // It passes only while the bug exists. B, D and E have committed the removal of E after a cold start that A and C lack, and B is dead.
