@@ -3,7 +3,7 @@
 An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
 for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
 A second review read the changes from 8d28d20 to 637d32b that the first had not covered.
-The tester of each later fix read its changes.
+The tester of each later fix read its changes. A third review read those from 05b60d3 to cfd0a2c.
 Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
@@ -64,6 +64,16 @@ Changes that only add assertions or follow a signature are not listed.
 | "One owner" covers only recoveries that skip terms (83f4d37) | Looser, and kept: the long run had failed on it, and the README lists that case as a bug. It would also excuse a recovery that omits its skip. |
 | The simulation counts a server's own old Raft log as an old copy (4710d1c, seed 96010849) | As strict. The operator follows the real message, every commit is still required, and no fault is dropped. |
 | `[null]` under `used_by` refuses an import instead of marking its row (333f717) | As strict. |
+| Two tests moved their steps into helpers (91b38e6), and all servers are also 7 ms late (18d1125) | As strict, and stricter for the added case. |
+| The test of an unread reply calls `ReadSnapshot` instead of `ListCoupons` (ee7d7d3) | As strict. Both forms fail if the reply is not charged, is released early, or is never released. |
+| `.ci/run` runs the simulated packages first, and then four packages at a time (ee7d7d3) | As strict. Every package runs with and without `-race`, and a failure of any step fails the script. The real-time tests meet less load. |
+| The known-bug test of `Restore` drops the end marker (109489d) | As strict. It still requires one missing row. |
+| Fault tests without retries give each gateway its own client (7bc3b2c) | Stricter in that no order can move to the other gateway. Looser, and kept: a gateway that is silent for `FailoverTimeout` during a server's restart no longer fails them. The client cannot tell that from a starved CPU. Every order must still commit. |
+| Two tests run on `synctest`'s clock over in-memory connections, and one waits for its server (e352c1b, 142fa42) | As strict, with the same assertions. The transport's test fails without the rotation of addresses. |
+| The model's operator names a lagging voter (ff23721), also where the recovery was automatic (c3683e2) | Looser, and kept: it is a [known wait](bug-lagging-voters-dispute-a-late-membership.md), and every commit is still required. No state of the default searches with cold starts uses the exception, and a witness rule without its exemption for forced entries fails the same nine searches as before. The trace with an empty disk did not require the wait, and now does. |
+| The model's authority and the replica tests' declarations know of an upgrade (d9fa1e5) | As strict. The former known-bug case now requires a refusal, and the known-bug test has the case that remains. |
+| The known-bug tests of a missing range and of a given-up child during a split became regression tests (8f66de6, adfa2c3) | Stricter. |
+| The model's "one owner" covered every recovery of a parent (934bea5) | Undone with its fix (c3683e2). It is as strict as after 83f4d37. |
 
 ## New waits
 
