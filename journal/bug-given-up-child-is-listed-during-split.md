@@ -10,6 +10,7 @@ given-up child out of that range, and the child's own loss had raised its term.
 
 **Fix.** After an accepted loss, a leader's report includes the first membership of the child that its last split has created. The directory lists both in one command, so
 the range always has an owner. The server takes the child from its own replicas, and only if the parent's history has that split entry.
+An independent check found two gaps by reading, which are closed: a child that has split again is not named, because its first range would hide its children, and neither is one whose entry precedes the recorded history.
 
 | Rejected option | Why |
 |---|---|
@@ -23,3 +24,4 @@ the range always has an owner. The server takes the child from its own replicas,
 A given-up child with an accepted loss that runs at that time is a declared server that runs during the command.
 
 **Test.** `TestGivenUpChildWithAnAcceptedLossIsNotListedDuringASplit`, and `TestSplitAfterAnAcceptedLossLeavesNoRangeUnlisted` on simulated servers. Both fail without the fix.
+`TestLeaderNamesOnlyAnUnsplitChildOfItsOwnHistory` covers the two gaps.

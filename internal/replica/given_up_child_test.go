@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,26 @@ func TestChildKeepsItsKeysBesideAParentFromAnAbandonedHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, progress.GivenUp)
 	require.Equal(t, idleShard, c.waitForLeader(idlePosition).group.Descriptor().ID)
+}
+
+func TestLeaderNamesOnlyAnUnsplitChildOfItsOwnHistory(t *testing.T) {
+	c := giveUpChild(t, func(*cluster) {})
+	c.splitShard(4, 9)
+	c.write(4)
+	c.write(0)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.isRunning() && n.getStatus(firstShard).IsLeader })]
+	child, parent := leader.getStatus(firstShard).Child, leader.host.replicas[firstShard].getPublishedState()
+	require.NotNil(t, child)
+	require.EqualValues(t, 9, child.ID)
+
+	// Below cluster version 3, a restart leaves only the checkpoint's entry.
+	truncated := parent
+	truncated.checkpointHistory = recovery.History{Log: recovery.Log{Start: entryID{Index: child.Entry.Index + 1, Term: child.Entry.Term}}}
+	require.Nil(t, leader.host.findAdjacentChild(truncated))
+
+	require.NoError(t, c.tryChange(c.waitForLeader(4).node, Change{Kind: Split, ShardID: 9, SplitPosition: 6, ChildID: 10}))
+	c.waitUntil("the second split", func() bool { return leader.getStatus(9).Descriptor.Range.End == 6 })
+	require.Nil(t, leader.host.findAdjacentChild(parent))
 }
 
 // The returned child is no sign that the parent's log lacks a split, and gets no keys back from it.

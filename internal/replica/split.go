@@ -200,8 +200,13 @@ func (h *Host) findAdjacentChild(parent publishedState) *membership {
 	}
 	for _, other := range h.listReplicas() {
 		child := other.getPublishedState()
-		if first := child.firstMembership; child.parent == parent.descriptor.ID && child.phase < phaseExcluded && first.Range.Start == parent.descriptor.Range.End &&
-			first.Entry.Term >= recovery.UnseenTermCount && parent.checkpointHistory.Contains(first.Entry) {
+		first := child.firstMembership
+		// The first range of a child that has split would hide its own children in the directory.
+		if child.parent != parent.descriptor.ID || child.phase >= phaseExcluded || first.Range.Start != parent.descriptor.Range.End || child.membership.Range != first.Range {
+			continue
+		}
+		// Contains is exact only from Start on.
+		if history := parent.checkpointHistory; first.Entry.Term >= recovery.UnseenTermCount && first.Entry.Index >= history.Start.Index && history.Contains(first.Entry) {
 			return &first
 		}
 	}
