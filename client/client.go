@@ -123,6 +123,7 @@ func New(config Config) (*Client, error) {
 	}
 	for _, gateway := range c.gateways {
 		c.goroutines.Go(gateway.monitorHealth)
+		c.goroutines.Go(gateway.followName)
 		c.goroutines.Go(gateway.sender.run)
 	}
 	if len(c.gateways) > 1 {

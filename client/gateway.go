@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -24,6 +25,7 @@ import (
 const (
 	maxResponseBytes   = 256 << 20 // A page of 10,000 orders of the largest size.
 	receiveWindowBytes = 16 << 20
+	lookupInterval     = time.Second
 )
 
 // gateway is the connection to one gateway and its health.
@@ -41,6 +43,9 @@ type gateway struct {
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
 	silentSince atomic.Pointer[time.Time]
 
+	// unusablePeers passes the peer of a failed health check to followName, unless that is busy.
+	unusablePeers chan net.Addr
+
 	latencies latencyMeter
 
 	sessionMutex  sync.Mutex
@@ -57,7 +62,7 @@ func newGateway(client *Client, address string) (*gateway, error) {
 		return nil, err
 	}
 	connection.Connect()
-	g := &gateway{client: client, address: address, connection: connection}
+	g := &gateway{client: client, address: address, connection: connection, unusablePeers: make(chan net.Addr)}
 	g.sender = newOrderSender(g)
 	g.session, g.cancelSession = context.WithCancel(client.lifetime)
 	g.isAvailable.Store(true)
@@ -124,13 +129,28 @@ func (g *gateway) monitorHealth() {
 	}
 }
 
+// followName leaves an unusable gateway that its host name no longer lists, because gRPC resolves a name again only
+// after a connection has closed. It has its own goroutine, so that a slow lookup delays no health check.
+func (g *gateway) followName() {
+	for {
+		select {
+		case address := <-g.unusablePeers:
+			g.client.pin.LeaveRemovedAddress(g.client.lifetime, g.connection, address)
+			sleep(g.client.lifetime, lookupInterval)
+		case <-g.client.lifetime.Done():
+			return
+		}
+	}
+}
+
 // checkHealth leaves two of monitorHealth's intervals of FailoverTimeout for noticing the silence.
 func (g *gateway) checkHealth() {
 	ctx, cancel := context.WithTimeout(g.client.lifetime, g.client.config.FailoverTimeout/4*3)
 	defer cancel()
 	var header metadata.MD
+	var checkedPeer peer.Peer
 	startTime := time.Now()
-	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
+	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header), grpc.Peer(&checkedPeer))
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 		g.silentSince.CompareAndSwap(nil, &startTime)
 	} else {
@@ -154,5 +174,11 @@ func (g *gateway) checkHealth() {
 		}
 	default:
 		g.isAvailable.Store(true) // Any other error is a response.
+	}
+	if !g.isAvailable.Load() && checkedPeer.Addr != nil {
+		select {
+		case g.unusablePeers <- checkedPeer.Addr:
+		default:
+		}
 	}
 }

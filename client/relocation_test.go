@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/gatewaypool"
 )
 
 const (
@@ -38,10 +40,38 @@ type namedGateway struct {
 	// clusterID is empty for a gateway below version 3.
 	clusterID        atomic.Value
 	healthCheckCount atomic.Int64
+	callCount        atomic.Int64 // Without health checks.
+	connectionCount  atomic.Int64
+	connections      sync.Map // Its keys are the accepted net.Conn values.
+	// failsEverySecondCheck imitates a balancer with one unready gateway.
+	failsEverySecondCheck atomic.Bool
+	// release, unless nil, delays each admitted order until it is closed.
+	release atomic.Pointer[chan struct{}]
+}
+
+// recordingListener records the connections of gateway.
+type recordingListener struct {
+	net.Listener
+	gateway *namedGateway
+}
+
+func (l recordingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.gateway.connectionCount.Add(1)
+		l.gateway.connections.Store(connection, nil)
+	}
+	return connection, err
+}
+
+func (g *namedGateway) closeConnections() {
+	for connection := range g.connections.Range {
+		_ = connection.(net.Conn).Close()
+	}
 }
 
 func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	g.healthCheckCount.Add(1)
+	checkCount := g.healthCheckCount.Add(1)
 	if g.isPaused.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -49,13 +79,14 @@ func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckR
 	if id := g.clusterID.Load().(string); id != "" {
 		_ = grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, id))
 	}
-	if g.isUnready.Load() {
+	if g.isUnready.Load() || g.failsEverySecondCheck.Load() && checkCount%2 == 0 {
 		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
 }
 
 func (g *namedGateway) checkCluster(ctx context.Context) error {
+	g.callCount.Add(1)
 	if id := g.clusterID.Load().(string); id != "" {
 		return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], id)
 	}
@@ -74,9 +105,10 @@ func (g *namedGateway) GetOutcome(ctx context.Context, _ *jorvikv1.GetOutcomeReq
 
 // gatewayName is a host name that initially has only the address of gateways[0].
 type gatewayName struct {
-	address  string
-	gateways []*namedGateway
-	records  atomic.Pointer[[][4]byte]
+	address    string
+	gateways   []*namedGateway
+	records    atomic.Pointer[[][4]byte]
+	queryCount atomic.Int64
 }
 
 func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
@@ -91,6 +123,9 @@ func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 			if g.isUnready.Load() {
 				return newFailure(codes.ResourceExhausted), nil
 			}
+			if release := g.release.Load(); release != nil {
+				<-*release
+			}
 			return newCommit(order), nil
 		}
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", net.JoinHostPort(netip.AddrFrom4(g.ip).String(), port))
@@ -98,12 +133,13 @@ func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 		g.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}))
 		jorvikv1.RegisterOrderServiceServer(g.server, g)
 		grpc_health_v1.RegisterHealthServer(g.server, g)
-		go func() { _ = g.server.Serve(listener) }()
+		go func() { _ = g.server.Serve(recordingListener{listener, g}) }()
 		t.Cleanup(g.server.Stop)
 		name.gateways = append(name.gateways, g)
 	}
 	name.setRecords(0)
 	dialingtest.SetNameserver(t, 0, func() [][4]byte {
+		name.queryCount.Add(1)
 		return *name.records.Load()
 	})
 	return name
@@ -131,19 +167,121 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, relocationTimeout, 10*time.Millisecond)
 }
 
+// waitForLookups waits until the client has acted on at least one lookup that began after the call.
+func (n *gatewayName) waitForLookups(t *testing.T) {
+	// A lookup has two queries, for IPv4 and IPv6.
+	expectedCount := n.queryCount.Load() + 5
+	waitUntil(t, func() bool { return n.queryCount.Load() >= expectedCount })
+}
+
+// Regression test of journal/bug-go-client-stays-on-unusable-address-of-name.md.
+func TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists(t *testing.T) {
+	for caseName, injectFault := range map[string]func(*namedGateway){
+		"unready": func(g *namedGateway) { g.isUnready.Store(true) },
+		"silent":  func(g *namedGateway) { g.isPaused.Store(true) },
+		"foreign": func(g *namedGateway) { g.clusterID.Store(foreignClusterID) },
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			name := startGatewayName(t, ownClusterID, foreignClusterID, "", ownClusterID)
+			store := name.connectClient(t, client.Config{})
+			injectFault(name.gateways[0])
+			name.setRecords(1, 2, 3)
+			waitUntil(t, func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				store.PlaceOrder(ctx, newOrder(0))
+				return name.gateways[3].orderCount.Load() > 0
+			})
+			requireAllCommitted(t, startOrders(store, 10)())
+			require.Zero(t, name.gateways[1].orderCount.Load()+name.gateways[2].orderCount.Load())
+		})
+	}
+}
+
+// requireClientStays makes gateways[0] unready for several lookups, and requires that it then commits all orders on the same connection.
+func (n *gatewayName) requireClientStays(t *testing.T, store *client.Client) {
+	connectionCount := n.gateways[0].connectionCount.Load()
+	n.gateways[0].isUnready.Store(true)
+	waitForResults := startOrders(store, 3)
+	n.waitForLookups(t)
+	n.gateways[0].isUnready.Store(false)
+	requireAllCommitted(t, waitForResults())
+	_, err := store.GetOutcome(t.Context(), "order")
+	require.NoError(t, err)
+	require.Equal(t, connectionCount, n.gateways[0].connectionCount.Load())
+	for _, g := range n.gateways[1:] {
+		require.Zero(t, g.callCount.Load())
+	}
+}
+
+func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
+	for caseName, records := range map[string][]int{"foreign": {1}, "unidentified": {2}, "failed lookup": {}} {
+		t.Run(caseName, func(t *testing.T) {
+			name := startGatewayName(t, ownClusterID, foreignClusterID, "")
+			store := name.connectClient(t, client.Config{})
+			name.setRecords(records...)
+			name.requireClientStays(t, store)
+		})
+	}
+}
+
 func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
 	name := startGatewayName(t, ownClusterID, ownClusterID)
 	store := name.connectClient(t, client.Config{})
-	name.gateways[0].clusterID.Store(foreignClusterID)
+	name.setRecords(1, 0)
+	name.requireClientStays(t, store)
+}
+
+func TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
+	require.NoError(t, err)
+	defer pool.Close()
+	getOutcome := func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+		_, err := gateway.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{})
+		return err
+	}
+	require.NoError(t, pool.Retry(t.Context(), getOutcome))
+	name.gateways[0].isUnready.Store(true)
 	name.setRecords(1)
-	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
-	checkCount := name.gateways[0].healthCheckCount.Load()
-	// Each refusal starts the health checks again, which a late response to an earlier check can have ended.
-	waitUntil(t, func() bool {
-		store.PlaceOrder(t.Context(), newOrder(0))
-		return name.gateways[0].healthCheckCount.Load() >= checkCount+10
-	})
-	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	require.Error(t, pool.Retry(ctx, getOutcome))
+}
+
+// Regression test of journal/bug-health-check-moves-healthy-order-stream.md.
+func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
+	name := startGatewayName(t, ownClusterID)
+	balancer := name.gateways[0]
+	balancer.failsEverySecondCheck.Store(true)
+	store := name.connectClient(t, client.Config{})
+	connectionCount := balancer.connectionCount.Load()
+	release := make(chan struct{})
+	releaseOrders := sync.OnceFunc(func() { close(release) })
+	defer releaseOrders()
+	balancer.release.Store(&release)
+	waitForResults := startOrders(store, 1) // A pending order causes health checks.
+	name.waitForLookups(t)
+	releaseOrders()
+	requireAllCommitted(t, waitForResults())
+	require.Equal(t, connectionCount, balancer.connectionCount.Load())
+	require.EqualValues(t, 1, balancer.orderCount.Load())
+}
+
+// Regression test of journal/bug-moved-client-keeps-preferred-address.md.
+func TestMovedClientReconnectsInTheOrderOfTheLookup(t *testing.T) {
+	name := startGatewayName(t, ownClusterID, ownClusterID, ownClusterID)
+	store := name.connectClient(t, client.Config{})
+	name.gateways[0].isUnready.Store(true)
+	name.setRecords(1)
+	requireAllCommitted(t, startOrders(store, 1)())
+	name.setRecords(2, 1)
+	// Frequent closes would make gateways[1] look dead, which leads to gateways[2] in any order.
+	require.Eventually(t, func() bool {
+		name.gateways[1].closeConnections()
+		_, _ = store.GetOutcome(t.Context(), "order")
+		return name.gateways[2].callCount.Load() > 0
+	}, relocationTimeout, 1700*time.Millisecond)
 }
 
 // startOtherService serves only gRPC's standard health checks at address, or no service at all.

@@ -1,4 +1,4 @@
-# The Go client stays with an unusable gateway after its name has been corrected
+# The Go client stayed with an unusable gateway after its name had been corrected
 
 **Found by** an independent check of the clients.
 
@@ -13,8 +13,16 @@ probed each of the name's addresses, and moved to a ready gateway of the same cl
 [healthy streams were replaced behind a balancer](bug-health-check-moves-healthy-order-stream.md), and
 [a moved client kept its address](bug-moved-client-keeps-preferred-address.md).
 
-**Still open.** The Python example resolves the name for every send, so it follows a correction. It stays with the first address that accepts a connection.
+**Fix.** After a failed health check, `gateway.followName` resolves the name. Only if the lookup succeeds and lacks the connected IP address does it probe the
+new addresses. It gives gRPC those that report the client's cluster, because a foreign gateway below version 3 would not refuse calls. It replaces no stream and stores no preference.
+
+**Cost.** Up to one lookup per second while health checks fail, and one connection to each new address per lookup until one is accepted.
+An order through an unready gateway took 9 s, because refusals start a health check only after the stream has stalled.
+
+**Still open.** The client stays while the name still has the address, or its cluster is unknown. `internal/gatewaypool` has no health checks, and stays too.
+The Python example resolves the name for every send, so it follows a correction. It stays with the first address that accepts a connection.
 Trying the others without a probe could replace an unready gateway by a foreign one.
 
-**Tests.** `TestKnownBugClientStaysWithAnUnusableGatewayOfAName` in `client`. In `examples/python`,
+**Tests.** In `client`, `TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists`, `TestClientMovesToNoGatewayThatMayBeOfAnotherCluster`,
+`TestKnownBugClientStaysWithAnUnusableGatewayOfAName` and `TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists`. In `examples/python`,
 `TestRetryFollowsACorrectedName` and `TestKnownBugPythonClientTriesOnlyTheFirstListeningAddressOfAName`.

@@ -8,3 +8,5 @@
 A gRPC balancer routes each call separately. After a failed check the connection moved to the same balancer, which could give the new stream to the failed gateway.
 
 **Fix.** The monitor was removed.
+
+**Test.** `TestFailedHealthChecksBehindABalancerKeepTheConnection` in `client`.

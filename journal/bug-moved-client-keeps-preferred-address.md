@@ -7,3 +7,5 @@
 **Cause.** The [monitor of a name](bug-go-client-stays-on-unusable-address-of-name.md) put the address of its last move first in every later lookup.
 
 **Fix.** The monitor was removed. The client uses the resolver's order.
+
+**Test.** `TestMovedClientReconnectsInTheOrderOfTheLookup` in `client`.

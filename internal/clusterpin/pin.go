@@ -3,6 +3,8 @@ package clusterpin
 import (
 	"context"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,7 @@ type Pin struct {
 	surveyTimeout time.Duration
 	connections   []*grpc.ClientConn
 	addresses     []string
+	names         []*dialing.Name
 
 	id         atomic.Pointer[string]
 	isSurveyed atomic.Bool
@@ -35,11 +38,25 @@ func New(surveyTimeout time.Duration) *Pin { return &Pin{surveyTimeout: surveyTi
 
 // Dial returns a connection whose calls name the cluster. Every Dial must precede the first call.
 func (p *Pin) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	connection, err := dialing.NewGRPCClient(address, append(options, grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))...)
+	connection, name, err := dialing.NewGRPCClient(address, append(options, grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))...)
 	if err == nil {
-		p.connections, p.addresses = append(p.connections, connection), append(p.addresses, address)
+		p.connections, p.addresses, p.names = append(p.connections, connection), append(p.addresses, address), append(p.names, name)
 	}
 	return connection, err
+}
+
+// LeaveRemovedAddress moves connection, a result of Dial, if its host name no longer has peer's IP address. It moves
+// only to gateways that report the cluster's ID, because one below version 3 would not refuse another cluster's calls.
+func (p *Pin) LeaveRemovedAddress(ctx context.Context, connection *grpc.ClientConn, peer net.Addr) {
+	name, expectedID := p.names[slices.Index(p.connections, connection)], p.GetID()
+	if name == nil || expectedID == UnknownID {
+		return
+	}
+	name.LeaveRemovedAddress(ctx, peer, func(probe *grpc.ClientConn) bool {
+		ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
+		defer cancel()
+		return p.fetchID(ctx, probe) == expectedID
+	})
 }
 
 // GetID returns the cluster's ID, or UnknownID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,13 +18,20 @@ const (
 )
 
 // NewGRPCClient is grpc.NewClient for a host:port. It resolves a name again after every failed
-// or closed connection, which gRPC's own DNS resolver does at most every 30 s.
-func NewGRPCClient(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+// or closed connection, which gRPC's own DNS resolver does at most every 30 s. The Name is nil for an IP address or a proxy.
+func NewGRPCClient(address string, options ...grpc.DialOption) (*grpc.ClientConn, *Name, error) {
 	// A proxy gets the name, which only it may be able to resolve.
 	if _, _, isName := splitHostName(address); !isName || FindProxy(address) != nil {
-		return grpc.NewClient("passthrough:///"+address, options...)
+		connection, err := grpc.NewClient("passthrough:///"+address, options...)
+		return connection, nil, err
 	}
-	return grpc.NewClient(grpcScheme+":///"+address, append(options, grpc.WithResolvers(resolverBuilder{ResolveAddress}))...)
+	return dialName(address, ResolveAddress, options)
+}
+
+func dialName(address string, resolve ResolveFunc, options []grpc.DialOption) (*grpc.ClientConn, *Name, error) {
+	name := &Name{address: address, options: slices.Clone(options)}
+	connection, err := grpc.NewClient(grpcScheme+":///"+address, append(slices.Clip(options), grpc.WithResolvers(resolverBuilder{resolve, name}))...)
+	return connection, name, err
 }
 
 // FindProxy returns the proxy through which gRPC connects to address, or nil.
@@ -33,13 +41,17 @@ func FindProxy(address string) *url.URL {
 	return proxy
 }
 
-type resolverBuilder struct{ resolve ResolveFunc }
+type resolverBuilder struct {
+	resolve ResolveFunc
+	name    *Name
+}
 
 func (resolverBuilder) Scheme() string { return grpcScheme }
 
 func (b resolverBuilder) Build(target resolver.Target, connection resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &grpcResolver{resolve: b.resolve, address: target.Endpoint(), connection: connection, requests: make(chan struct{}, 1), cancel: cancel}
+	b.name.resolver.Store(r)
 	r.goroutines.Go(func() { r.runLookups(ctx) })
 	return r, nil
 }
@@ -75,6 +87,10 @@ func (r *grpcResolver) updateAddresses(ctx context.Context) error {
 		r.connection.ReportError(err)
 		return err
 	}
+	return r.publishAddresses(addresses)
+}
+
+func (r *grpcResolver) publishAddresses(addresses []string) error {
 	var state resolver.State
 	for _, address := range addresses {
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: address})
