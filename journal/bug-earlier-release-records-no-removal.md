@@ -7,19 +7,16 @@ continued from the removed voter without `--accept-loss`. The shard had two hist
 
 **Cause.** That release neither asks for the record nor writes it, so its absence shows nothing.
 
-**Fix.** The earlier recovery had a cause: another voter was missing or damaged, and it still is. So below cluster version 3, a declaration needs `--accept-loss` for a
-group with a declared voter that may run and a second missing or damaged one. The message names the upgrade, and says to stop the declared servers first.
+**Not fixed.** Two rules were built, and both were undone. Each asks for `--accept-loss`, which applies to all shards, where it also permits losses that the command would have
+reported, and replaces intact replicas. Neither stops a declared server that runs.
 
-**Cost.** During an upgrade, `--accept-loss` is needed for two declared voters of four or five, and for a declared voter beside a damaged store, although nothing may be lost.
-A declaration of one voter beside sound disks is unchanged.
+1. **The flag for every declared voter below cluster version 3.** It refused every form of the bug. But a dead server keeps the cluster below version 3,
+   so the most common declaration needed the flag.
+2. **The flag for a declared voter beside a second missing or damaged one** (d9fa1e5). The earlier recovery had such a cause. The rule passed the model without any record,
+   and held on real processes with 838b2c3. But simulation seeds 100001261, 100001386, 100002621 and 100003527 failed, and pass without it:
+   the declared server had stopped, and a shard that had lost nothing waited for the flag. The bug also remained whenever the cause had vanished, as when a log reads again after a restart.
 
-**Still open.** The cause can vanish: the removed voter's log was unreadable for one process only, a declared voter has returned, or the recovery was an accepted loss of commits that a gateway knew.
-The remaining disks are then the same as after a power loss in which the declared server stayed down, because a stop by 838b2c3 only syncs the log.
-The declared server is silent in both cases, so any rule that refuses one refuses the other. `TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded` shows the first form.
+**Why no exact rule exists.** A stop by 838b2c3 only syncs the log. The remaining disks are thus the same as after a power loss in which the declared server stayed down.
+The declared server is silent in both cases, so any rule that refuses one refuses the other.
 
-**Failed attempt.** A build required `--accept-loss` for every declared voter below version 3. It ended the open case, and failed `TestDeclarationOfOneVoterNeedsNoAcceptedLossDuringAnUpgrade` in every seed.
-A dead server keeps the cluster below version 3, so the most common declaration would need that flag. It applies to all shards, where it also permits losses
-that the command would have reported, and replaces intact replicas. It does not stop a declared server that runs either.
-
-**Test.** `TestDeclarationAfterARemovalByAnEarlierReleaseNeedsAcceptedLoss` and `TestDeclarationOfTwoOfFiveVotersNeedsAcceptedLossDuringAnUpgrade` fail without the fix.
-The model's cases `*_without_removal_records` check the rule with no record at all, and `TestUpgradeRuleReplacesTheRecordOfAPlannedRemoval` replays the counterexample.
+**Test.** `TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded`.

@@ -109,8 +109,6 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 		run := &recovery.Declaration{
 			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds,
 			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: finishRound,
-			// Each answer to a survey has its server's versions.
-			IsUpgrading: func() bool { return c.GetClusterVersion() < keyspace.ClusterVersion3 },
 		}
 		run.Execute(finish)
 	})

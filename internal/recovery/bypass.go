@@ -21,17 +21,7 @@ var (
 // does, unless a recovery has stopped that voter in order to remove it.
 func (g *group) mayBeBypassed(survivor Member) bool {
 	mayBeRemoved := survivor.IsLearner || g.isLeavingIn(survivor, survivor.ID) || survivor.isDamaged() || survivor.Report.MayBeRemoved
-	return mayBeRemoved && g.hasNamedVoterThatMayRun()
-}
-
-func (g *group) hasNamedVoterThatMayRun() bool {
-	return slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isLost(voter) })
-}
-
-// mayLackRemovalRecord reports whether a named voter may have survived an earlier recovery that has removed a member without
-// StopRequest.MayBeRemoved, which release 838b2c3 lacks. The cause of that recovery is another missing or damaged voter.
-func (g *group) mayLackRemovalRecord() bool {
-	return g.authority.IsUpgrading && g.hasNamedVoterThatMayRun() && (len(g.missing) > 1 || g.hasDamagedVoter())
+	return mayBeRemoved && slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isLost(voter) })
 }
 
 // compareBypasses is positive if only b may be bypassed, and negative if only a may.

@@ -37,8 +37,6 @@ type Declaration struct {
 	// Addresses are those of the servers that are declared lost.
 	Addresses   []keyspace.Address
 	AcceptsLoss bool
-	// IsUpgrading, unless nil, returns Authority.IsUpgrading, after each first survey.
-	IsUpgrading func() bool
 	// Timeout bounds the wait for the groups to commit.
 	Timeout time.Duration
 	// OnRound, unless nil, receives the progress after each attempt.
@@ -176,7 +174,7 @@ func (d *Declaration) resolveRemainingAddresses(survey *Survey) {
 func (d *Declaration) runRound(survey *Survey, done func(Progress, error)) {
 	d.resolveRemainingAddresses(survey)
 	attempt := d.run
-	attempt.ID, attempt.Authority.IsUpgrading = d.Runtime.Uint64(), d.IsUpgrading != nil && d.IsUpgrading()
+	attempt.ID = d.Runtime.Uint64()
 	var skipped []Result
 	d.progress.GivenUp = nil
 	for _, shard := range survey.ListShards() {

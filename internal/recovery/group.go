@@ -15,8 +15,6 @@ type Authority struct {
 	NamedSeeds []keyspace.Address
 	// AcceptsLoss lets a survivor proceed without a commit that is known to exist (R4), or without a majority of the voters.
 	AcceptsLoss bool
-	// IsUpgrading reports a cluster below version 3, in which release 838b2c3 may have taken part in a recovery.
-	IsUpgrading bool
 }
 
 // Member is a replica that has answered a survey from its log.
@@ -144,11 +142,8 @@ func (g *group) isRequired(id keyspace.ReplicaID) bool {
 
 // isRecoveryNeeded reports whether a required voter will never answer S15, or no voter may campaign.
 func (g *group) isRecoveryNeeded() bool {
-	return len(g.missing) > 0 || g.hasDamagedVoter() || g.awaitsMissingLearner() || g.hasUnreplicatedEntry()
-}
-
-func (g *group) hasDamagedVoter() bool {
-	return slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) })
+	return len(g.missing) > 0 || slices.ContainsFunc(g.members, func(m Member) bool { return m.isDamaged() && g.isRequired(m.ID) }) ||
+		g.awaitsMissingLearner() || g.hasUnreplicatedEntry()
 }
 
 // awaitsMissingLearner reports whether a voter needs a learner that will never answer S15, and no silent one.

@@ -85,7 +85,7 @@ func (g *group) plan() (Plan, error) {
 	}
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
 	incompleteShard := g.findOldCopy()
-	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0 || isFound && g.mayBeBypassed(survivor) || g.mayLackRemovalRecord()
+	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0 || isFound && g.mayBeBypassed(survivor)
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
 		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
@@ -112,8 +112,6 @@ func (g *group) plan() (Plan, error) {
 		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
 	case incompleteShard != 0 && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: its replica of shard %d lacks a reported commit", ErrOldCopy, incompleteShard)
-	case g.mayLackRemovalRecord() && !g.authority.AcceptsLoss:
-		return plan, fmt.Errorf("%w: a second voter is missing or damaged, and until the upgrade has finished, no disk shows whether release 838b2c3 has already recovered the shard for that", ErrSurvivorMayBeRemoved)
 	case plan.LosesCommits && !g.authority.AcceptsLoss:
 		return plan, fmt.Errorf("%w: that replica is at %s", ErrSurvivorMayBeRemoved, survivor.Address)
 	case !plan.LosesCommits && !g.isRecoveryNeeded():

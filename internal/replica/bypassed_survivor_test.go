@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/raftlog"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
@@ -34,20 +33,9 @@ func (c *cluster) isolateAfterForce(survivor *testNode) (forced membership) {
 	return survivor.host.replicas[firstShard].membership
 }
 
-// clearPlannedRemoval leaves the node's disk as release 838b2c3 would, which records no StopRequest.MayBeRemoved.
-func (n *testNode) clearPlannedRemoval() {
-	r := n.host.replicas[firstShard]
-	r.registration.mayBeRemoved = false
-	r.log.Append(raftlog.Write{Sync: true, Metadata: r.registration.encode()}, func() {})
-	n.cluster.RunFor(100 * time.Millisecond)
-}
-
-func useClusterVersion2(config *Config) {
-	config.GetClusterVersion = func() keyspace.ClusterVersion { return keyspace.ClusterVersion2 }
-}
-
-// forceUnseenRemoval lets node 2 force a membership with node 3, because only its log removes node 1. No other node hears of that.
-func (c *cluster) forceUnseenRemoval(isRemovalRecorded bool) {
+// declareAfterUnseenRemoval lets node 2 force a membership with node 3, because only its log removes node 1. No other node hears of that
+// before it is declared lost. It returns the number of memberships that the command forces after node 2 has acknowledged a write.
+func (c *cluster) declareAfterUnseenRemoval(isRemovalRecorded bool) uint64 {
 	erased, removed, declared, retained := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
@@ -57,19 +45,15 @@ func (c *cluster) forceUnseenRemoval(isRemovalRecorded bool) {
 	erased.eraseDisk()
 	erased.start()
 	require.True(c.t, c.isolateAfterForce(declared).HasRemoved(removed.getStatus(firstShard).ReplicaID))
-	if !isRemovalRecorded {
-		removed.clearPlannedRemoval()
+	if r := removed.host.replicas[firstShard]; !isRemovalRecorded {
+		r.registration.mayBeRemoved = false
+		r.log.Append(raftlog.Write{Sync: true, Metadata: r.registration.encode()}, func() {})
+		c.RunFor(100 * time.Millisecond)
 	}
 	removed.LosePower()
 	removed.start()
 	c.RunFor(time.Second)
-}
 
-// declareAfterUnseenRemoval declares node 2 lost after forceUnseenRemoval. It returns the number
-// of memberships that the command forces after node 2 has acknowledged a write.
-func (c *cluster) declareAfterUnseenRemoval() uint64 {
-	c.forceUnseenRemoval(true)
-	declared, retained := c.nodes[2], c.nodes[3]
 	var delayed []simenv.Message
 	c.Intercept(func(message simenv.Message) bool {
 		if message.Channel == transport.ChannelMetaRequest && c.decodeCall(message.Data).Request.Force != nil {
@@ -94,45 +78,16 @@ func (c *cluster) declareAfterUnseenRemoval() uint64 {
 
 func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
 	c := newCluster(t, clusterOptions{voterCount: 4})
-	require.Zero(t, c.declareAfterUnseenRemoval(), "a membership was forced on a log that lacks an acknowledged write")
+	require.Zero(t, c.declareAfterUnseenRemoval(true), "a membership was forced on a log that lacks an acknowledged write")
 	c.Intercept(nil)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	c.waitUntil("the deletion of the removed replica", func() bool { return c.nodes[1].host.tombstones[firstShard].id != 0 })
 }
 
-func TestDeclarationAfterARemovalByAnEarlierReleaseNeedsAcceptedLoss(t *testing.T) {
-	for name, isDead := range map[string]bool{"the declared node runs": false, "the declared node is dead": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, clusterOptions{voterCount: 4, tune: useClusterVersion2})
-			c.forceUnseenRemoval(false)
-			declared, getForceCount := c.nodes[2], watchPath("recovery_membership_forced")
-			progress, err := c.tryDeclareLost(false, declared)
-			require.Zero(t, getForceCount())
-			require.ErrorIs(t, err, recovery.ErrIncomplete)
-			require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSurvivorMayBeRemoved)
-			require.ErrorContains(t, progress.Results[0].Err, "until the upgrade has finished")
-
-			if isDead {
-				declared.Kill()
-				_, err := c.tryDeclareLost(true, declared)
-				require.NoError(t, err)
-			}
-			c.Intercept(nil)
-			c.writeMany(positionCount)
-		})
-	}
-}
-
-// It passes only while the bug exists. Node 0's disk is the same as if node 1 had merely died, which needs no accepted loss.
+// It passes only while the bug exists. A server of release 838b2c3 neither requests nor records StopRequest.MayBeRemoved.
 func TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2, tune: useClusterVersion2})
-	c.replaceVoterLostForOneProcess(false)
-	c.Intercept(func(message simenv.Message) bool {
-		return c.nodes[1].isEndpointOf(message) == c.nodes[2].isEndpointOf(message)
-	})
-	c.declareLost(c.nodes[1])
-	c.waitUntil("a leader on each side", func() bool { return len(c.listLeaders(0)) == 2 })
+	require.Positive(t, newCluster(t, clusterOptions{voterCount: 4}).declareAfterUnseenRemoval(false))
 }
 
 // Node 1 replaces the damaged nodes 0 and 2 with a spare on node 3. No other node hears of that before their stores are repaired.
@@ -198,27 +153,20 @@ func TestRejoinEndsThePlannedRemovalOfAnAbandonedRecovery(t *testing.T) {
 	require.False(t, isReportedAfterRestart())
 }
 
-// replaceVoterLostForOneProcess fails a read of node 0's log, and node 1 replaces it with a spare. Node 0 restarts before it hears of that.
-func (c *cluster) replaceVoterLostForOneProcess(isRemovalRecorded bool) {
+// A read of node 0's log fails in one process only, and node 1 replaces it with a spare. Node 0 restarts before it hears of that.
+func TestDeclarationBesideAVoterThatWasLostForOneProcessNeedsAcceptedLoss(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2})
 	lost, declared := c.nodes[0], c.nodes[1]
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
 	// A recovery prefers a spare on a server that reports no disk fault.
 	lost.host.storeFailureEndTick.Store(math.MaxInt64)
 	lost.failMachine(firstShard, raftlog.ErrCorrupt)
-	require.Equal(c.t, c.nodes[2].id, c.isolateAfterForce(declared).Replicas[1].NodeID)
-	if !isRemovalRecorded {
-		lost.clearPlannedRemoval()
-	}
+	require.Equal(t, c.nodes[2].id, c.isolateAfterForce(declared).Replicas[1].NodeID)
 	lost.LosePower()
 	lost.start()
 	c.RunFor(time.Second)
-}
-
-func TestDeclarationBesideAVoterThatWasLostForOneProcessNeedsAcceptedLoss(t *testing.T) {
-	c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2})
-	c.replaceVoterLostForOneProcess(true)
-	progress, err := c.tryDeclareLost(false, c.nodes[1])
+	progress, err := c.tryDeclareLost(false, declared)
 	require.ErrorIs(t, err, recovery.ErrIncomplete)
 	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSurvivorMayBeRemoved)
 

@@ -106,7 +106,6 @@ func (c *cluster) startDeclaration(acceptsLoss bool, lost []*testNode, done func
 	process := c.AddHost(keyspace.Address(fmt.Sprintf("operator-%d", c.commandCount))).Start()
 	client := c.newRecoveryClient(process)
 	declaration := &recovery.Declaration{Runtime: process, Loop: client.loop, Cluster: client, AcceptsLoss: acceptsLoss, Timeout: waitTimeout / 2}
-	declaration.IsUpgrading = func() bool { return !c.nodes[0].host.usesVersion3() }
 	for _, n := range c.nodes {
 		declaration.Seeds = append(declaration.Seeds, n.Address())
 	}

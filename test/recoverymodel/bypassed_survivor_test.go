@@ -3,9 +3,6 @@ package recoverymodel
 import (
 	"fmt"
 	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 // A command names a voter that runs, and that alone knows a membership without one of the other members.
@@ -50,14 +47,6 @@ var (
 		D asks A
 		D asks E`)
 )
-
-// The steps give the group two histories if no stop records a planned removal, unless the command knows of the upgrade.
-func TestUpgradeRuleReplacesTheRecordOfAPlannedRemoval(t *testing.T) {
-	c := weakenedCases[forgetsPlannedRemoval-1]
-	c.scenario = c.scenario.omitRemovalRecords()
-	_, violated := c.replayTrace(c.weakening, c.loadTrace(t))
-	require.Zero(t, violated)
-}
 
 func (s scenario) startAfter(steps string) scenario {
 	s.initialSteps = steps

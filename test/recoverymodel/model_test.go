@@ -114,8 +114,6 @@ var designCases = []struct {
 	{droppedVoter, safety},
 	{droppedDamagedVoters, damageSafety},
 	{leavingVoter, propertyR1 | propertyOneHistory},
-	{fourVoterWalks.omitRemovalRecords(), safety | reachability},
-	{fourDamageWalks.omitRemovalRecords(), damageSafety},
 
 	{runCopy, propertyNoCopiedEntry},
 	{runCopyCommand, propertyNoCopiedEntry},

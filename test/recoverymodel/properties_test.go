@@ -101,7 +101,7 @@ func (m *model) recordCommit(g *group, i int, id entryID, holders serverSet) {
 // checkPlan compares a confirmed plan with its survey, and counts the named replicas as faulty.
 func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 	g, log, survivor := &m.groups[r.group], r.views[source].replica, r.views[getServer(plan.Survivor.Address)].replica
-	named := m.getAuthority(r).Named
+	named := r.getAuthority().Named
 	for _, voter := range plan.Missing {
 		i := getServer(voter.Address)
 		view := r.views[i].replica

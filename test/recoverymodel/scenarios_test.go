@@ -79,8 +79,6 @@ type scenario struct {
 	walkCount int
 	// initialSteps, one a line, lead to the state in which the search starts. They count toward limits.
 	initialSteps string
-	// isUpgrading makes every stop one of release 838b2c3, which records no planned removal, and sets Authority.IsUpgrading.
-	isUpgrading bool
 }
 
 func (s *scenario) includes(f feature) bool { return s.features&f != 0 }
@@ -106,11 +104,6 @@ func (s scenario) limitEntries(entryCount uint8) scenario {
 
 func (s scenario) omitFeatures(omitted feature) scenario {
 	s.features &^= omitted
-	return s
-}
-
-func (s scenario) omitRemovalRecords() scenario {
-	s.name, s.isUpgrading = s.name+"_without_removal_records", true
 	return s
 }
 

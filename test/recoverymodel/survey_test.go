@@ -60,8 +60,8 @@ type forceRequest struct {
 	token, restartCount        uint8
 }
 
-func (m *model) getAuthority(r *run) recovery.Authority {
-	authority := recovery.Authority{IsOperator: r.isOperator, AcceptsLoss: r.acceptsLoss, IsUpgrading: m.isUpgrading}
+func (r *run) getAuthority() recovery.Authority {
+	authority := recovery.Authority{IsOperator: r.isOperator, AcceptsLoss: r.acceptsLoss}
 	for i, count := range r.namedCounts {
 		for identity := range count {
 			authority.Named = append(authority.Named, keyspace.NodeID(makeID(i, identity)))
@@ -158,7 +158,7 @@ func (m *model) completeSurvey(r *run, isAtomic bool) {
 func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
 	next := *r
 	m.completeSurvey(&next, isAtomic)
-	plan, err := m.weakening.createPlan(recovery.NewPlan, m.getShard(r.group), m.buildSurvey(&next), m.getAuthority(r))
+	plan, err := m.weakening.createPlan(recovery.NewPlan, m.getShard(r.group), m.buildSurvey(&next), r.getAuthority())
 	if err != nil {
 		return plan, err
 	}
@@ -189,7 +189,7 @@ func (m *model) stopReplica(r *run, i int) bool {
 	if target.role == roleDamaged {
 		target.disk.isRetired = m.weakening != neverRetires
 	} else {
-		target.disk.mayBeRemoved = target.disk.mayBeRemoved || request.mayBeRemoved && m.weakening != forgetsPlannedRemoval && !m.isUpgrading
+		target.disk.mayBeRemoved = target.disk.mayBeRemoved || request.mayBeRemoved && m.weakening != forgetsPlannedRemoval
 		m.syncDisk(target)
 		m.leaveRaft(g, i, roleStopped, recovery.Excuse{Voter: keyspace.ReplicaID(r.excusedID), Epoch: uint64(r.excusedEpoch)})
 	}
@@ -233,7 +233,7 @@ func (m *model) confirmRun(r *run, isAtomic bool) error {
 	if m.weakening == acceptsRunningMembers {
 		confirm = recovery.NewPlan
 	}
-	plan, err := m.weakening.createPlan(confirm, shard, second, m.getAuthority(r))
+	plan, err := m.weakening.createPlan(confirm, shard, second, r.getAuthority())
 	if err = cmp.Or(m.weakening.filterPlan(&plan, err), plan.CheckRemovals(removed)); err != nil {
 		return err
 	}
