@@ -71,7 +71,7 @@ Changes that only add assertions or follow a signature are not listed.
 | Fault tests without retries give each gateway its own client (7bc3b2c) | Stricter in that no order can move to the other gateway. Looser, and kept: a gateway that is silent for `FailoverTimeout` during a server's restart no longer fails them. The client cannot tell that from a starved CPU. Every order must still commit. |
 | Two tests run on `synctest`'s clock over in-memory connections, and one waits for its server (e352c1b, 142fa42) | As strict, with the same assertions. The transport's test fails without the rotation of addresses. |
 | The model's operator names a lagging voter (ff23721), also where the recovery was automatic (c3683e2) | Looser, and kept: it is a [known wait](bug-lagging-voters-dispute-a-late-membership.md), and every commit is still required. No state of the default searches with cold starts uses the exception, and a witness rule without its exemption for forced entries fails the same nine searches as before. The trace with an empty disk did not require the wait, and now does. |
-| The model's authority and the replica tests' declarations know of an upgrade (d9fa1e5) | As strict. The former known-bug case now requires a refusal, and the known-bug test has the case that remains. |
+| The model's authority and the replica tests' declarations know of an upgrade (d9fa1e5) | As strict, and undone with that rule. |
 | The known-bug tests of a missing range and of a given-up child during a split became regression tests (8f66de6, adfa2c3) | Stricter. |
 | The model's "one owner" covered every recovery of a parent (934bea5) | Undone with its fix (c3683e2). It is as strict as after 83f4d37. |
 
