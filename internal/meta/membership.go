@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replica"
 )
 
 // maxVerifiedSeeds bounds the seeds that a starting node compares its cluster with.
@@ -165,6 +166,7 @@ func (s *Server) verifyCluster(hasClaimed bool) {
 			case r.Hint.ClusterID != 0:
 				foreignCount, foreign = foreignCount+1, r.Hint
 			}
+			isOpening := slices.ContainsFunc(s.host.GetReplicas(), func(status replica.Status) bool { return status.IsOpening })
 			switch answerCount++; {
 			case answerCount < len(seeds) || matchingCount > 0:
 			case len(s.listOtherSeedAddresses()) > addressCount:
@@ -172,6 +174,9 @@ func (s *Server) verifyCluster(hasClaimed bool) {
 				s.verifyCluster(hasClaimed)
 			case !hasClaimed && len(foreign.Members) == 1 && s.announceToMember(foreign.Members[0]):
 				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(true) })
+			case !hasClaimed && len(foreign.Members) == 1 && isOpening:
+				// The peers are not known yet, and an exit without the claim would let the other cluster serve.
+				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(false) })
 			case 2*foreignCount > len(seeds)-ownAddressCount:
 				s.config.OnFatal(fmt.Errorf("%w: the data directory belongs to cluster %s, but the servers in --join to cluster %s; correct --join or --data-dir",
 					ErrWrongCluster, own, foreign.ClusterID))

@@ -182,6 +182,27 @@ func TestOneServerClusterStopsServingOnceAnotherClaimsItsAddress(t *testing.T) {
 	}
 }
 
+func TestServerOpensItsStoresAndClaimsAOneServerClusterBeforeItExits(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		original, seed, restarted := c.getStatus().ClusterID.String(), c.servers[0], c.servers[1]
+		restarted.Kill()
+		c.servers[2].Kill()
+		c.restartEmpty(seed, c.seeds...)
+		_, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		c.dropForeignMessages(seed)
+		c.RunFor(time.Second)
+
+		restarted.StallDisk(2 * time.Second)
+		c.start(restarted)
+		c.RunFor(5 * time.Second)
+		require.ErrorIs(t, restarted.fatalErr, meta.ErrWrongCluster)
+		require.ErrorContains(t, seed.node.CheckReady(), original)
+	})
+}
+
 func TestFirstServerWithoutItsStoreCreatesNoReplica(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrapGrownCluster()

@@ -32,6 +32,8 @@ type Status struct {
 	AwaitedVoters []keyspace.Replica
 	// IsRejoining reports that the replica has yet to hear from every voter, or to reach its floor (S15).
 	IsRejoining bool
+	// IsOpening reports that the replica's store is being opened for the first time, so Descriptor has only its ID.
+	IsOpening bool
 	// IsCorrupt reports that the replica's data is unusable.
 	IsCorrupt bool
 	// Obstacle is why a group without a leader cannot recover by itself, or nil.
@@ -200,7 +202,7 @@ func (h *Host) GetReplicas() []Status {
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
 			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
 		}
-		status.Descriptor.ID, status.IsRejoining = r.shard, len(state.required) > 0
+		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
 		if status.IsLeader {
 			status.Child = h.findAdjacentChild(state)
 		}
