@@ -12,3 +12,6 @@ Any other unready server reports it first, and keeps its own reason, because a t
 **Cost.** None.
 
 **Tests.** `TestReadinessNamesExpiredCertificatesOfPeers` in `internal/server`, which fails without the fix, and `certificate_failure_test.go` in `internal/transport`.
+
+**Follow-up.** An independent check read two faults in the message. One peer with another CA hid the advice to run `jorvik init`, and one expired certificate made all rejected peers "running and not lost".
+The advice now follows such a failure, and that remedy lists only peers with expired certificates: `TestCertificateOfAnotherAuthorityKeepsTheDefaultAdvice`, `TestOnlyPeersWithExpiredCertificatesAreReportedAsRunning`.

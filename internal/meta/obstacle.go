@@ -19,7 +19,12 @@ func (c *Client) GetObstacle() error {
 
 // ExplainSilence returns the known reason for which the cluster does not answer, or else an error with defaultAdvice.
 func (c *Client) ExplainSilence(defaultAdvice string) error {
-	return cmp.Or(c.GetObstacle(), transport.CheckCertificates(c.config.Network), errors.New(defaultAdvice))
+	cause := transport.CheckCertificates(c.config.Network)
+	if cause != nil && !transport.IsCertificateExpired(cause) {
+		// That peer may belong to another cluster, and be unrelated to the silence.
+		cause = fmt.Errorf("%w; otherwise %s", cause, defaultAdvice)
+	}
+	return cmp.Or(c.GetObstacle(), cause, errors.New(defaultAdvice))
 }
 
 // addCertificateFailure puts a rejected certificate before err, whose advice is meant for a server that is down.

@@ -43,11 +43,17 @@ func (t *TCP) CheckCertificates() error {
 	if len(peers) == 0 {
 		return nil
 	}
-	err, remedy := t.certificateFailures[peers[0]].err, "check those addresses, and --cert-dir at both ends"
-	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
-		remedy = "those servers are running and not lost, so check the clocks, or renew their certificates and restart them"
+	remedy := "check those addresses, and --cert-dir at both ends"
+	if expired := slices.DeleteFunc(slices.Clone(peers), func(peer keyspace.Address) bool { return !IsCertificateExpired(t.certificateFailures[peer].err) }); len(expired) > 0 {
+		peers, remedy = expired, "those servers are running and not lost, so check the clocks, or renew their certificates and restart them"
 	}
-	return fmt.Errorf("the TLS handshake with %v fails (%w); %s", peers, err, remedy)
+	return fmt.Errorf("the TLS handshake with %v fails (%w); %s", peers, t.certificateFailures[peers[0]].err, remedy)
+}
+
+// IsCertificateExpired reports whether err rejects a certificate that is outside its validity period.
+func IsCertificateExpired(err error) bool {
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	return isInvalid && invalid.Reason == x509.Expired
 }
 
 // recordDialResult keeps err for CheckCertificates if it rejects a certificate, and otherwise clears the failure of peer.

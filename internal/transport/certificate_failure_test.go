@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -39,4 +42,15 @@ func TestRejectionOfTheOwnCertificateIsReported(t *testing.T) {
 	senderTLS := memberTLS.Clone()
 	senderTLS.Certificates = createMemberTLS(t, t.TempDir()).Certificates
 	waitForCertificateFailure(t, startPeer(t, Config{TLS: senderTLS}), startServer(t, Config{TLS: memberTLS}), "--cert-dir at both ends")
+}
+
+func TestOnlyPeersWithExpiredCertificatesAreReportedAsRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := NewTCP(Config{})
+		defer sender.Close()
+		sender.recordDialResult("expired:1", &tls.CertificateVerificationError{Err: x509.CertificateInvalidError{Reason: x509.Expired}})
+		sender.recordDialResult("foreign:1", &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}})
+		require.ErrorContains(t, sender.CheckCertificates(), "with [expired:1] fails")
+		require.ErrorContains(t, sender.CheckCertificates(), "running and not lost")
+	})
 }
