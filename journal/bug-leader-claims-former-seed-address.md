@@ -8,14 +8,20 @@ With three such servers, half of the shards moved to them, and deleting them los
 **Cause.** The leader announces itself to a node's `--join` if that has no live node. It compared the entries with advertised addresses,
 so a name of several servers, or an IP address of a server that advertises a name, never counted as live.
 
-**Fix.** If a list has such an entry, the leader first asks all its addresses. It announces itself only if none of them knows it within 3 s, and the lookups have not changed meanwhile.
+**Fix.** If a list has such an entry, the leader first asks all its addresses. After 0.5 s it announces itself, unless the lookups have changed, one address knows it,
+or a silent one last led to a node whose heartbeat is at most 1.25 s old. A new leader starts after 0.5 s, so its first announcement is not delayed.
+`maxSeedClaimHeartbeats` in `internal/meta/seed_check.go` is the worst delay, and the build fails unless it is below the 2.5 s for which `init` waits.
 
 | Rejected option | Why |
 |---|---|
 | Only [repeat the lookup](bug-stale-lookup-leads-to-other-cluster.md) | On real processes a stale record, and a former IP address in `--join`, still showed the bug. |
+| Wait 3 s for every answer (d638f47) | An independent check found two faults. Beside a silent address the claim came after `init` had created a second cluster. With lookups of 4 s, live seeds counted as silent. |
+| Only the last dial's target, without probes | Nothing would dial a name again once it leads to another server. |
+| Accept a heartbeat for the 3.5 s of liveness | After a power loss of the last live seed, the claim came too late. |
+| A longer wait in `init` | Every new cluster would pay for it. |
 | The receiver requires the entry in its own `--join` | An erased seed that spells its address differently would allow a second cluster. |
 
-**Cost.** Beside a silent address, the announcements to such a list start up to 3 s later after its last live node has stopped.
+**Cost.** The announcements to such a list start up to 1.5 s after its last live node has exited, instead of 1 s, and up to 2.25 s after it has become silent.
 
 **Limits.** An empty server still joins if it advertises the address of a node that is not decommissioned, or if it is in a node's `--join` in which no server of the cluster runs.
 It looks like a replaced disk, and a second cluster there would get the first one's gateways. `TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster` shows it.

@@ -70,6 +70,8 @@ func startLeader(m *machine) *leader {
 		m.publishHint()
 		l.tick()
 	})
+	// The first tick has no sessions. This keeps the probes from delaying the first announcement to seeds beyond the second.
+	l.group.Loop().After(l.config.convertHeartbeats(1-seedProbeHeartbeats), l.whileLeading(l.contactSilentSeeds))
 	l.repeat(l.config.GCInterval, l.collectGarbage)
 	l.repeat(l.config.BatchRetention, l.expireBatches)
 	return l

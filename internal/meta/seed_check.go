@@ -13,6 +13,18 @@ const (
 	seedCheckTimeout  = time.Second
 )
 
+// These bound the delay of contactAliasedSeeds, in heartbeat intervals.
+const (
+	// seedProbeHeartbeats is the time from the probes to the announcements.
+	seedProbeHeartbeats = 0.5
+	// seedSilenceHeartbeats is how long a node's heartbeat substitutes for its answer to a probe.
+	seedSilenceHeartbeats = 1.25
+	// maxSeedClaimHeartbeats is the longest time from the stop of a list's last node to an announcement, with one tick per interval.
+	maxSeedClaimHeartbeats = 1 + max(seedProbeHeartbeats, seedSilenceHeartbeats)
+	// This does not compile unless the announcement precedes the end of an initialization's wait by a quarter of an interval.
+	_ = uint(4*(contactHeartbeats-maxSeedClaimHeartbeats) - 1)
+)
+
 // seedCheck warns of a --join that a running process no longer needs, and its next start would.
 type seedCheck struct {
 	nextIndex, failureCount int
@@ -56,39 +68,51 @@ func (l *leader) contactSilentSeeds() {
 			seeds = append(seeds, entries...)
 		}
 	}
-	client := l.server.client
-	client.announceToSeeds(seeds)
+	l.server.client.announceToSeeds(seeds)
 	if len(aliasedLists) > 0 {
-		client.loop.Post(func() { client.contactAliasedSeeds(aliasedLists) })
+		l.contactAliasedSeeds(aliasedLists)
 	}
 }
 
-// contactAliasedSeeds announces the leader to each of joinLists in which no server knows it. Their entries are not
-// all advertised addresses, so only an answer shows a live node. An announcement to the other
-// addresses of its list could claim another cluster's server at a former IP address. It runs on the loop.
-func (c *Client) contactAliasedSeeds(joinLists [][]keyspace.Address) {
+// contactAliasedSeeds announces the leader to each of joinLists in which no node runs. Their entries are not
+// all advertised addresses, so it probes them first. An announcement beside a live
+// node could claim another cluster's server at a former IP address.
+func (l *leader) contactAliasedSeeds(joinLists [][]keyspace.Address) {
+	c := l.server.client
 	var addressLists [][]keyspace.Address
 	for _, entries := range joinLists {
 		addressLists = append(addressLists, c.listSeedAddresses(entries))
 	}
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(addressLists...))))
-	own, knowsLeader, openCount := c.locator.getHint(), map[keyspace.Address]bool{}, len(addresses)
-	for _, address := range addresses {
-		c.startCall(address, request{Locate: &locateRequest{}}, probeTimeout, func(r reply, err error) {
-			knowsLeader[address] = err == nil && r.Hint.ClusterID == own.ClusterID && r.Hint.Term >= own.Term
-			if openCount--; openCount > 0 {
-				return
-			}
-			var seeds []keyspace.Address
-			for i, asked := range addressLists {
-				// A name whose lookup has changed may have a live node that was not asked.
-				if slices.Equal(asked, c.listSeedAddresses(joinLists[i])) && !slices.ContainsFunc(asked, func(seed keyspace.Address) bool { return knowsLeader[seed] }) {
-					seeds = append(seeds, asked...)
+	own, answers := c.locator.getHint(), map[keyspace.Address]leaderHint{}
+	c.loop.Post(func() {
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(addressLists...)))) {
+			c.startCall(address, request{Locate: &locateRequest{}}, l.config.convertHeartbeats(seedProbeHeartbeats), func(r reply, err error) {
+				if err == nil {
+					l.group.Loop().Post(func() { answers[address] = r.Hint })
 				}
-			}
-			c.announceToSeeds(seeds)
-		})
+			})
+		}
+	})
+	hasLiveNode := func(seed keyspace.Address) bool {
+		if hint, hasAnswer := answers[seed]; hasAnswer && (hint.ClusterID != own.ClusterID || hint.Term >= own.Term) {
+			return hint.ClusterID == own.ClusterID
+		}
+		// A slow lookup delays the answer of a live node, but not its heartbeats.
+		s := l.sessions[transport.GetAliasTarget(c.config.Network, seed)]
+		return l.isLive(s) && l.runtime.Now()-s.heardAt <= l.config.convertHeartbeats(seedSilenceHeartbeats)
 	}
+	// A first lookup extends the calls' timeouts, so the announcements have their own timer. It outlasts
+	// the leadership, because a successor's first announcement could be too late.
+	l.group.Loop().After(l.config.convertHeartbeats(seedProbeHeartbeats), func() {
+		var seeds []keyspace.Address
+		for i, asked := range addressLists {
+			// A name whose lookup has changed may have a live node that was not asked.
+			if slices.Equal(asked, c.listSeedAddresses(joinLists[i])) && !slices.ContainsFunc(asked, hasLiveNode) {
+				seeds = append(seeds, asked...)
+			}
+		}
+		c.announceToSeeds(seeds)
+	})
 }
 
 // listSeedAddresses returns entries and their IP addresses, sorted. Only a message to a name itself repeats its lookup.
@@ -106,4 +130,8 @@ func (c *Client) announceToSeeds(seeds []keyspace.Address) {
 	for _, seed := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
 		c.config.Network.SendToSeed(seed, transport.ChannelMetaReply, encode(reply{Hint: c.locator.getHint(), AnnouncedTo: announcedToSeed}))
 	}
+}
+
+func (c *Config) convertHeartbeats(intervalCount float64) time.Duration {
+	return time.Duration(intervalCount * float64(c.HeartbeatInterval))
 }

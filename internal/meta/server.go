@@ -101,7 +101,7 @@ func NewServer(config ServerConfig) *Server {
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
-	s.contactDeadline = s.config.Runtime.Now() + time.Duration(contactHeartbeats*float64(s.config.HeartbeatInterval))
+	s.contactDeadline = s.config.Runtime.Now() + s.config.convertHeartbeats(contactHeartbeats)
 	host.StartRecovery(recoveryCluster{s.client})
 	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
 		// Decoding here would grow the stack of every connection's goroutine.

@@ -44,7 +44,18 @@ func (n nameNetwork) SharesIPAddress(a, b keyspace.Address) bool {
 	return slices.ContainsFunc(n.lookups[a], func(address keyspace.Address) bool { return slices.Contains(n.lookups[b], address) })
 }
 
+func (n nameNetwork) GetAliasTarget(seed keyspace.Address) keyspace.Address {
+	if len(n.lookups[seed]) == 0 {
+		return seed
+	}
+	return n.lookups[seed][0]
+}
+
 func (n nameNetwork) SendToSeed(seed keyspace.Address, channel transport.Channel, message []byte) {
+	if addresses, isName := n.names[seed]; isName && len(addresses) == 0 {
+		// The lookup has not returned.
+		return
+	}
 	if n.lookups[seed] = n.names[seed]; n.names[seed] == nil {
 		n.lookups[seed] = []keyspace.Address{seed}
 	}
@@ -151,6 +162,7 @@ func TestLeaderClaimsNoFormerAddressBesideALiveSeed(t *testing.T) {
 	for name, formerNames := range map[string]nameTable{
 		"stale name of several servers": {"name-0": {"other-server", "server-0"}},
 		"stale name of one server":      {"name-2": {"other-server"}},
+		"slow lookups of the others":    {"name-0": {}, "name-1": {}, "name-2": {"other-server"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, func(t *testing.T, c *cluster) {
@@ -188,6 +200,56 @@ func TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster(t
 		result, err := c.initializeThrough("alias")
 		require.NoError(t, err)
 		require.Equal(t, created.ClusterID, result.ClusterID)
+	})
+}
+
+// The erased seed's own --join omits the silent one, so the initialization does not wait for that.
+func TestClaimOfAnErasedSeedBesideASilentAliasPrecedesInitialize(t *testing.T) {
+	for name, injectFault := range map[string]func(c *cluster){
+		"stopped earlier": func(c *cluster) {
+			c.servers[1].Kill()
+			c.RunFor(5 * time.Second)
+		},
+		"power loss": func(c *cluster) { c.servers[1].LosePower() },
+		"new leader": func(c *cluster) {
+			c.servers[1].Kill()
+			c.transferMetaLeadership(c.servers[2+(slices.Index(c.servers, c.getMetaLeader())+2)%3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.names, c.seeds = nameTable{"alias-0": {"server-0"}, "alias-1": {"server-1"}}, []keyspace.Address{"alias-0", "alias-1"}
+				c.addServers(5)
+				c.RunFor(2 * time.Second)
+				created, err := c.initializeThrough(c.seeds...)
+				require.NoError(t, err)
+				c.waitUntilHealthy()
+				for _, s := range c.servers[:2] {
+					c.decommissionAndStop(s)
+					c.start(s)
+					c.RunFor(5*time.Second + c.DrawDuration(0, time.Second))
+				}
+				injectFault(c)
+				c.restartEmpty(c.servers[0], "server-0")
+				result, err := c.initializeThrough("server-0")
+				require.NoError(t, err)
+				require.Equal(t, created.ClusterID, result.ClusterID)
+			})
+		})
+	}
+}
+
+// The address of a decommissioned node may be reused, so the leader does not claim it beside a live seed.
+func TestKnownBugInitializeThroughAnErasedDecommissionedSeedBesideALiveOneCreatesAnother(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(4)
+		original, erased := c.getStatus().ClusterID, c.servers[0]
+		c.decommissionAndStop(erased)
+		c.RunFor(5 * time.Second)
+		c.restartEmpty(erased, erased.Address())
+		result, err := c.initializeThrough(erased.Address())
+		require.NoError(t, err)
+		require.NotEqual(t, original, result.ClusterID, "the limit is gone; update the README")
 	})
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,6 +25,8 @@ type SeedExpander interface {
 	ExpandSeed(seed keyspace.Address) []keyspace.Address
 	// SharesIPAddress reports whether a and b had a common IP address and port at their last dials.
 	SharesIPAddress(a, b keyspace.Address) bool
+	// GetAliasTarget returns the last other advertised address that a dial of seed has reached, or else seed.
+	GetAliasTarget(seed keyspace.Address) keyspace.Address
 }
 
 // LookupInspector is a Network that resolves names.
@@ -82,6 +85,21 @@ func (t *TCP) SharesIPAddress(a, b keyspace.Address) bool {
 func SharesIPAddress(network Network, a, b keyspace.Address) bool {
 	expander, isExpander := network.(SeedExpander)
 	return a == b || isExpander && expander.SharesIPAddress(a, b)
+}
+
+// GetAliasTarget implements SeedExpander.
+func (t *TCP) GetAliasTarget(seed keyspace.Address) keyspace.Address {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return cmp.Or(t.aliases[seed].target, seed)
+}
+
+// GetAliasTarget calls network's GetAliasTarget if it is a SeedExpander, and otherwise returns seed itself.
+func GetAliasTarget(network Network, seed keyspace.Address) keyspace.Address {
+	if expander, isExpander := network.(SeedExpander); isExpander {
+		return expander.GetAliasTarget(seed)
+	}
+	return seed
 }
 
 // HasFirstLookup implements LookupInspector.

@@ -56,6 +56,7 @@ func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
 			sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
 			receiveValue(t, server.messages)
 			time.Sleep(aliasLifetime)
+			require.Equal(t, server.LocalAddress(), sender.GetAliasTarget(sharedName))
 		}
 		require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
 		for _, address := range sender.ExpandSeed(sharedName) {
