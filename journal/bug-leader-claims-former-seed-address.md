@@ -26,5 +26,10 @@ or a silent one last led to a node whose heartbeat is at most 1.25 s old. A new 
 **Limits.** An empty server still joins if it advertises the address of a node that is not decommissioned, or if it is in a node's `--join` in which no server of the cluster runs.
 It looks like a replaced disk, and a second cluster there would get the first one's gateways. `TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster` shows it.
 An erased seed and an unrelated new server have the same address, flags and empty disk, so no rule can separate them without a cluster name in the flags.
+A list also counts as without a server if its names lead only to former addresses, or if its live nodes all miss both the probe and a heartbeat.
 
-**Tests.** In `internal/node`: `TestLeaderClaimsNoFormerAddressBesideALiveSeed`, which fails without the fix, and `TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster`.
+`init` still creates a second cluster through an erased, decommissioned seed that names only itself, while another entry of the nodes' `--join` is live:
+`TestKnownBugInitializeThroughAnErasedDecommissionedSeedBesideALiveOneCreatesAnother`. A claim there would recruit every reused address.
+An advertised address counts as live for 3.5 s after a power loss, and a metadata group without a leader claims no seed.
+
+**Tests.** In `internal/node`: `TestLeaderClaimsNoFormerAddressBesideALiveSeed` and `TestClaimOfAnErasedSeedBesideASilentAliasPrecedesInitialize`, which fail without the fix, and `TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster`.
