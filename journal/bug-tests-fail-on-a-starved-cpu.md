@@ -14,6 +14,11 @@ The fault tests also built a release for each test that needs one, at 30 to 40 s
 - With `-race` at 200 sessions a second and about 1.5 cores a cluster, the open-loop traffic builds a backlog after a partition.
   `TestPartitionLeaders/isolated` got no answer in 90 s, and the other three cases waited up to 78 s.
 - With `-race` and under one core, `TestStormsAreAnsweredWithoutQueueing` gets refusals, and more retries than its limit.
+- Without `-race`, at about 0.6 cores a cluster and with 10 ms added to each sync, `TestRollingRestartFailsNoOrder` had one order refused as overload.
+- With those 10 ms on the two upgraded servers only, `TestRollingUpgrade` timed out in `waitUntilReplicated`, which allows no warning: the two
+  reported their link as slow for 90 s. With the delay on all three servers it passed twice.
 - `TestPlaceOrderClassifiesAnswers` fails if its process is paused for most of a 2 s timeout.
+
+**Disproved.** The damage tests sleep 13 s for checkpoints that start after 10 s. They passed with 80 ms added to each sync, and with 300 ms to each `fsync`.
 
 **Cost.** The client's `Config` has an unexported field for the in-memory dialer.
