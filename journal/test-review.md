@@ -3,7 +3,7 @@
 An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
 for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
 A second review read the changes from 8d28d20 to 637d32b that the first had not covered.
-The tester of each later fix read its changes. A third review read those from 05b60d3 to cfd0a2c.
+The tester of each later fix read its changes. A third review read those from 05b60d3 to 5fed51f.
 Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
@@ -74,6 +74,7 @@ Changes that only add assertions or follow a signature are not listed.
 | The model's authority and the replica tests' declarations know of an upgrade (d9fa1e5) | As strict, and undone with that rule. |
 | The known-bug tests of a missing range and of a given-up child during a split became regression tests (8f66de6, adfa2c3) | Stricter. |
 | The model's "one owner" covered every recovery of a parent (934bea5) | Undone with its fix (c3683e2). It is as strict as after 83f4d37. |
+| The known-bug test of a name's unusable gateway keeps that address in the name (5fed51f) | As strict. Its former case is a regression test. |
 
 ## New waits
 
