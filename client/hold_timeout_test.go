@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,4 +37,43 @@ func TestUnansweredCheckOfHoldTimeoutSupportIsRepeated(t *testing.T) {
 	request := newOrder(1)
 	request.HoldTimeoutMs = 60_000
 	require.Equal(t, client.StatusCommitted, store.PlaceOrder(t.Context(), request).Status)
+}
+
+// Regression test of journal/bug-hold-timeout-check-reaches-another-gateway.md.
+func TestHoldTimeoutIsNotSentOnTheStreamOfAPreviousConnection(t *testing.T) {
+	t.Parallel()
+	for _, hasPendingOrder := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasPendingOrder=", hasPendingOrder), func(t *testing.T) {
+			t.Parallel()
+			name := startGatewayName(t, "", ownClusterID)
+			previous, upgraded := name.gateways[0], name.gateways[1]
+			store := name.connectClient(t, client.Config{DisableRetries: true, FailoverTimeout: relocationTimeout})
+			release := make(chan struct{})
+			releaseOrders := sync.OnceFunc(func() { close(release) })
+			defer releaseOrders()
+			previous.release.Store(&release)
+			waitForResults := startOrders(store, 1)
+			waitUntil(t, func() bool { return previous.orderCount.Load() == 1 })
+			if !hasPendingOrder {
+				releaseOrders()
+				waitForResults()
+			}
+
+			name.setRecords(1)
+			go previous.server.GracefulStop() // Its GOAWAY moves new calls, and the stream stays open.
+			waitUntil(t, func() bool {
+				_, err := store.GetOutcome(t.Context(), "order")
+				return err == nil && upgraded.callCount.Load() > 0
+			})
+			request := newOrder(1)
+			request.HoldTimeoutMs = 60_000
+			result := store.PlaceOrder(t.Context(), request)
+			require.Equal(t, client.StatusCommitted, result.Status, result.Err)
+			require.EqualValues(t, 1, upgraded.orderCount.Load())
+
+			releaseOrders()
+			requireAllCommitted(t, waitForResults())
+			require.EqualValues(t, 1, previous.orderCount.Load())
+		})
+	}
 }

@@ -19,12 +19,16 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
 	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
 )
 
 const testTimeout = 20 * time.Second
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	dialingtest.ServeRegisteredNames()
+	goleak.VerifyTestMain(m)
+}
 
 // mockGateway serves the public API from the functions in its fields.
 type mockGateway struct {

@@ -27,6 +27,8 @@ type orderStream struct {
 	cancel              context.CancelFunc
 	message             encodedMessage // The sender's buffer.
 	supportsHoldTimeout bool           // The sender has checked it.
+	// isOnPreviousConnection means that the sender's check has reached another gateway, so it replaces the stream.
+	isOnPreviousConnection bool
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -114,11 +115,14 @@ type gatewayName struct {
 func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 	_, port, err := net.SplitHostPort(freeporttest.ReserveAddress(t))
 	require.NoError(t, err)
-	name := &gatewayName{address: net.JoinHostPort("gateway.test.", port)}
+	name := &gatewayName{}
 	for index, id := range clusterIDs {
 		g := &namedGateway{ip: [4]byte{127, 0, 0, byte(index + 1)}}
 		g.clusterID.Store(id)
 		g.authorize = g.checkCluster
+		if id != "" {
+			g.refundOrder = func(context.Context) error { return status.Error(codes.InvalidArgument, "request_id is required") }
+		}
 		g.answerOrder = func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
 			if g.isUnready.Load() {
 				return newFailure(codes.ResourceExhausted), nil
@@ -138,10 +142,11 @@ func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 		name.gateways = append(name.gateways, g)
 	}
 	name.setRecords(0)
-	dialingtest.SetNameserver(t, 0, func() [][4]byte {
+	host := dialingtest.RegisterName(t, func() [][4]byte {
 		name.queryCount.Add(1)
 		return *name.records.Load()
 	})
+	name.address = net.JoinHostPort(host, port)
 	return name
 }
 
@@ -176,12 +181,14 @@ func (n *gatewayName) waitForLookups(t *testing.T) {
 
 // Regression test of journal/bug-go-client-stays-on-unusable-address-of-name.md.
 func TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists(t *testing.T) {
+	t.Parallel()
 	for caseName, injectFault := range map[string]func(*namedGateway){
 		"unready": func(g *namedGateway) { g.isUnready.Store(true) },
 		"silent":  func(g *namedGateway) { g.isPaused.Store(true) },
 		"foreign": func(g *namedGateway) { g.clusterID.Store(foreignClusterID) },
 	} {
 		t.Run(caseName, func(t *testing.T) {
+			t.Parallel()
 			name := startGatewayName(t, ownClusterID, foreignClusterID, "", ownClusterID)
 			store := name.connectClient(t, client.Config{})
 			injectFault(name.gateways[0])
@@ -215,8 +222,10 @@ func (n *gatewayName) requireClientStays(t *testing.T, store *client.Client) {
 }
 
 func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
+	t.Parallel()
 	for caseName, records := range map[string][]int{"foreign": {1}, "unidentified": {2}, "failed lookup": {}} {
 		t.Run(caseName, func(t *testing.T) {
+			t.Parallel()
 			name := startGatewayName(t, ownClusterID, foreignClusterID, "")
 			store := name.connectClient(t, client.Config{})
 			name.setRecords(records...)
@@ -225,7 +234,36 @@ func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
 	}
 }
 
+// Two gateways that report no cluster may be of different clusters.
+func TestConnectionMovesOnlyIfItsClusterIsKnown(t *testing.T) {
+	t.Parallel()
+	for caseName, clusterID := range map[string]string{"known": ownClusterID, "unknown": ""} {
+		t.Run(caseName, func(t *testing.T) {
+			t.Parallel()
+			name := startGatewayName(t, clusterID, clusterID)
+			pin := clusterpin.New(relocationTimeout)
+			connection, err := pin.Dial(name.address, client.Config{}.GetDialOptions()...)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, connection.Close()) }()
+			var connectedPeer peer.Peer
+			_, err = jorvikv1.NewOrderServiceClient(connection).GetOutcome(t.Context(), &jorvikv1.GetOutcomeRequest{}, grpc.Peer(&connectedPeer), grpc.WaitForReady(true))
+			require.NoError(t, err)
+			name.setRecords(1)
+			pin.LeaveRemovedAddress(t.Context(), connection, connectedPeer.Addr)
+			if clusterID == "" {
+				require.Zero(t, name.gateways[1].connectionCount.Load())
+				return
+			}
+			waitUntil(t, func() bool {
+				_, err := jorvikv1.NewOrderServiceClient(connection).GetOutcome(t.Context(), &jorvikv1.GetOutcomeRequest{})
+				return err == nil && name.gateways[1].callCount.Load() > 0
+			})
+		})
+	}
+}
+
 func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
+	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID)
 	store := name.connectClient(t, client.Config{})
 	name.setRecords(1, 0)
@@ -233,6 +271,7 @@ func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
 }
 
 func TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists(t *testing.T) {
+	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID)
 	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
 	require.NoError(t, err)
@@ -251,6 +290,7 @@ func TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists(t *testing.T) {
 
 // Regression test of journal/bug-health-check-moves-healthy-order-stream.md.
 func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
+	t.Parallel()
 	name := startGatewayName(t, ownClusterID)
 	balancer := name.gateways[0]
 	balancer.failsEverySecondCheck.Store(true)
@@ -270,6 +310,7 @@ func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
 
 // Regression test of journal/bug-moved-client-keeps-preferred-address.md.
 func TestMovedClientReconnectsInTheOrderOfTheLookup(t *testing.T) {
+	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID, ownClusterID)
 	store := name.connectClient(t, client.Config{})
 	name.gateways[0].isUnready.Store(true)

@@ -24,5 +24,5 @@ The Python example resolves the name for every send, so it follows a correction.
 Trying the others without a probe could replace an unready gateway by a foreign one.
 
 **Tests.** In `client`, `TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists`, `TestClientMovesToNoGatewayThatMayBeOfAnotherCluster`,
-`TestKnownBugClientStaysWithAnUnusableGatewayOfAName` and `TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists`. In `examples/python`,
+`TestConnectionMovesOnlyIfItsClusterIsKnown`, `TestKnownBugClientStaysWithAnUnusableGatewayOfAName` and `TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists`. In `examples/python`,
 `TestRetryFollowsACorrectedName` and `TestKnownBugPythonClientTriesOnlyTheFirstListeningAddressOfAName`.

@@ -4,9 +4,12 @@ package dialingtest
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,12 +30,44 @@ func SetNameserver(t *testing.T, delay time.Duration, getAddresses func() [][4]b
 			defer server.Close()
 			select {
 			case <-time.After(delay):
-				answerQuery(server, getAddresses())
+				addresses := getAddresses()
+				answerQuery(server, func(string) [][4]byte { return addresses })
 			case <-t.Context().Done():
 			}
 		}()
 		return deadlineFreeConnection{client}, nil
 	}}
+}
+
+var (
+	registeredNames sync.Map // Maps a host name to its getAddresses.
+	nameCount       atomic.Int64
+)
+
+// ServeRegisteredNames makes the process's nameserver answer only the names of RegisterName. TestMain calls it.
+func ServeRegisteredNames() {
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go func() {
+			defer server.Close()
+			answerQuery(server, func(name string) [][4]byte {
+				if getAddresses, isRegistered := registeredNames.Load(name); isRegistered {
+					return getAddresses.(func() [][4]byte)()
+				}
+				return nil
+			})
+		}()
+		return deadlineFreeConnection{client}, nil
+	}}
+}
+
+// RegisterName returns a new host name that resolves to the IPv4 addresses that getAddresses returns, until
+// the test ends. It requires ServeRegisteredNames. The test may be parallel.
+func RegisterName(t *testing.T, getAddresses func() [][4]byte) string {
+	name := fmt.Sprintf("host-%d.test.", nameCount.Add(1))
+	registeredNames.Store(name, getAddresses)
+	t.Cleanup(func() { registeredNames.Delete(name) })
+	return name
 }
 
 // GetLoopback is a getAddresses for SetNameserver.
@@ -44,7 +79,7 @@ type deadlineFreeConnection struct{ net.Conn }
 func (deadlineFreeConnection) SetDeadline(time.Time) error { return nil }
 
 // answerQuery speaks DNS over TCP. After any failure the lookup fails.
-func answerQuery(connection net.Conn, addresses [][4]byte) {
+func answerQuery(connection net.Conn, getAddresses func(name string) [][4]byte) {
 	var size uint16
 	if binary.Read(connection, binary.BigEndian, &size) != nil {
 		return
@@ -55,7 +90,8 @@ func answerQuery(connection net.Conn, addresses [][4]byte) {
 		return
 	}
 	message.Response, message.Authoritative = true, true
-	if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+	question := message.Questions[0]
+	if addresses := getAddresses(question.Name.String()); question.Type == dnsmessage.TypeA {
 		for _, address := range addresses {
 			header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
 			message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: address}})
