@@ -148,7 +148,8 @@ func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
 			if response.Server.HasJoined = membership.ClusterID != 0; !response.Server.HasJoined {
 				response.Server.Seeds = s.listOtherSeedAddresses()
 			}
-			response.Server.MetadataEpoch = max(membership.JoinEpoch, s.client.locator.getHint().Epoch)
+			hint := s.client.locator.getHint()
+			response.Server.MetadataEpoch, response.Server.MetadataTerm = max(membership.JoinEpoch, hint.Epoch), hint.Term
 		} else {
 			s.NotifyChange()
 		}

@@ -323,9 +323,9 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	}
 	// The log may lack the known entry, whose term must not be used again.
 	next.Entry = EntryID{Index: next.Entry.Index + 1, Term: max(next.Entry.Term, g.known.Entry.Term)}
-	if losesCommits && g.known.ID != keyspace.MetaShardID {
-		// The survivor may be from before an earlier accepted loss, below whose term the directory ignores a leader.
-		next.Entry.Term = max(next.Entry.Term, g.survey.Directory.ReclaimedTerm)
+	if losesCommits {
+		// The survivor may be from before an earlier accepted loss.
+		next.Entry.Term = max(next.Entry.Term, g.getMinLeaderTerm())
 	}
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
 		next.Entry.Term += UnseenTermCount
@@ -339,6 +339,17 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 		}
 	}
 	return next
+}
+
+// getMinLeaderTerm returns the term below which the directory may ignore a leader of the shard, or a server one of the metadata group.
+func (g *group) getMinLeaderTerm() (term uint64) {
+	if g.known.ID != keyspace.MetaShardID {
+		return g.survey.Directory.ReclaimedTerm
+	}
+	for _, server := range g.survey.Servers {
+		term = max(term, server.MetadataTerm)
+	}
+	return term
 }
 
 // addSpare adds a second voter (R2). It prefers the server of a voter that is being

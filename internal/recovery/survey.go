@@ -146,7 +146,9 @@ type ServerReport struct {
 	// MetadataEpoch is the newest epoch of the metadata group that the server has
 	// heard of. It is at least that at which its disk joined.
 	MetadataEpoch uint64
-	HasDiskFault  bool
+	// MetadataTerm is the highest term of a metadata leader that the process has heard of. It follows no leader with a lower one.
+	MetadataTerm uint64 `json:",omitzero"`
+	HasDiskFault bool
 	// Peers share a group with the server. SilentPeers are those whose heartbeats do not reach it.
 	Peers, SilentPeers []keyspace.Address `json:",omitzero"`
 	// HeldRanges is the argument of ClassifyAbsence.
