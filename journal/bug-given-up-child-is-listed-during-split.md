@@ -25,3 +25,4 @@ A given-up child with an accepted loss that runs at that time is a declared serv
 
 **Test.** `TestGivenUpChildWithAnAcceptedLossIsNotListedDuringASplit`, and `TestSplitAfterAnAcceptedLossLeavesNoRangeUnlisted` on simulated servers. Both fail without the fix.
 `TestLeaderNamesOnlyAnUnsplitChildOfItsOwnHistory` covers the two gaps.
+`TestKnownBugGivenUpChildIsListedAfterTheDirectoryLosesSeveralSplits` shows the limit, on the directory's state.

@@ -188,3 +188,22 @@ func TestKnownBugIntactChildOfASilentParentWithAnAcceptedLossStaysUnlisted(t *te
 	s.mergeDeferredLeaderships()
 	require.Equal(t, rangeByShard{2: wholeRange}, s.listRanges())
 }
+
+// It passes only while the bug exists. The directory is from before both of the parent's splits, and its report names only the
+// later child, shard 4. The given-up shard 3 has had an accepted loss of its own, and reports before the earlier child, shard 5.
+func TestKnownBugGivenUpChildIsListedAfterTheDirectoryLosesSeveralSplits(t *testing.T) {
+	s := newReclaimScenario(t)
+	laterChildRange, earlierChildRange := keyspace.Range{Start: 4, End: 6}, keyspace.Range{Start: 6, End: 8}
+	s.reportShard("a", 2, wholeRange, 6, forcedTerm)
+	parent, child := s.own, s.own
+	parent.Range, parent.Epoch = lowerRange, 8
+	child.ID, child.Range, child.Epoch = 4, laterChildRange, 8
+	s.sendHeartbeat("a", []replicaReport{{ShardID: 2, Leadership: newLeadershipReport(replica.Status{
+		Descriptor: parent, Term: forcedTerm, DescriptorTerm: forcedTerm,
+		Child: &recovery.Membership{Descriptor: child, Entry: recovery.EntryID{Index: 10, Term: forcedTerm}},
+	})}})
+	s.reportShard("c", 3, earlierChildRange, 9, forcedTerm+5)
+	s.reportShard("b", 5, earlierChildRange, 7, forcedTerm+1)
+	s.mergeDeferredLeaderships()
+	require.Equal(t, rangeByShard{2: lowerRange, 4: laterChildRange, 3: earlierChildRange}, s.listRanges())
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/keyspace"
 	"github.com/jorvik-market/jorvik/internal/recovery"
 	"github.com/jorvik-market/jorvik/internal/simenv"
 )
@@ -88,4 +89,37 @@ func clearProcessIDs(survey *recovery.Survey) *recovery.Survey {
 		}
 	}
 	return survey
+}
+
+// It passes only while the bug exists. Node 2 has skipped the split, so the plan removes no replica that has files,
+// and node 0 forces it without opening its deleted store. That disk is the only faulty one.
+func TestKnownBugSurvivorWithADeletedStoreLosesItsForcedEntry(t *testing.T) {
+	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	faulty, restarted, skipping := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.blockShard(child, skipping)
+	skipping.Kill()
+	require.NoError(t, c.tryChange(faulty, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	c.write(childPosition)
+	c.addVoter(c.nodes[3])
+	c.changeMember(Remove, skipping)
+	skipping.start()
+	c.waitUntil("the tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 3 })
+	require.Len(t, faulty.getStatus(child).Descriptor.ListVoters(), 3)
+
+	for _, file := range faulty.Disk().ListFiles(faulty.host.getStoreDirectory(child, 1)) {
+		require.NoError(t, faulty.Disk().FS().Remove(file))
+	}
+	restarted.Kill()
+	restarted.start()
+	c.Intercept(nil)
+	c.waitUntil("the failure of the deleted store", func() bool { return faulty.getStatus(child).IsCorrupt })
+	faulty.eraseDisk()
+	faulty.start()
+	require.False(t, c.tryWrite(childPosition, 30*time.Second))
+	require.ErrorIs(t, restarted.getStatus(child).Obstacle, recovery.ErrCommitsMissing)
+
+	_, err := c.tryDeclareLost(true)
+	require.NoError(t, err)
+	c.writeMany(positionCount)
 }
