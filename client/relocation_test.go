@@ -205,6 +205,28 @@ func TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists(t *testing.T) {
 	}
 }
 
+// The stream would otherwise stay on a gateway that no health check reaches.
+func TestOrderStreamFollowsAMovedConnection(t *testing.T) {
+	t.Parallel()
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	store := name.connectClient(t, client.Config{})
+	release := make(chan struct{})
+	releaseOrders := sync.OnceFunc(func() { close(release) })
+	defer releaseOrders()
+	name.gateways[0].release.Store(&release)
+	waitForResults := startOrders(store, 1) // A pending order causes health checks.
+	waitUntil(t, func() bool { return name.gateways[0].orderCount.Load() == 1 })
+	name.setRecords(1)
+	name.gateways[0].failsEverySecondCheck.Store(true)
+	waitUntil(t, func() bool { return name.gateways[1].connectionCount.Load() >= 2 }) // The probe's, and the moved one.
+	releaseOrders()
+	requireAllCommitted(t, waitForResults())
+	waitUntil(t, func() bool {
+		store.PlaceOrder(t.Context(), newOrder(1))
+		return name.gateways[1].orderCount.Load() > 0
+	})
+}
+
 // requireClientStays makes gateways[0] unready for several lookups, and requires that it then commits all orders on the same connection.
 func (n *gatewayName) requireClientStays(t *testing.T, store *client.Client) {
 	connectionCount := n.gateways[0].connectionCount.Load()
