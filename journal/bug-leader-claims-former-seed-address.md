@@ -10,6 +10,8 @@ so a name of several servers, or an IP address of a server that advertises a nam
 
 **Fix.** If a list has such an entry, the leader first asks all its addresses. After 0.5 s it announces itself, unless the lookups have changed, one address knows it,
 or a silent one last led to a node whose heartbeat is at most 1.25 s old. A new leader starts after 0.5 s, so its first announcement is not delayed.
+An independent check then showed that a leader resumed from a 2 s pause took every live seed for silent. So a round that ends over 0.25 s late announces nothing,
+and a deposed leader measures a heartbeat's age from the round's start. `TestPausedLeaderClaimsNoFormerAddressBesideALiveSeed` fails without the first rule, and in 2 of 40 seeds without the second.
 `maxSeedClaimHeartbeats` in `internal/meta/seed_check.go` is the worst delay, and the build fails unless it is below the 2.5 s for which `init` waits.
 
 | Rejected option | Why |
@@ -21,7 +23,7 @@ or a silent one last led to a node whose heartbeat is at most 1.25 s old. A new 
 | A longer wait in `init` | Every new cluster would pay for it. |
 | The receiver requires the entry in its own `--join` | An erased seed that spells its address differently would allow a second cluster. |
 
-**Cost.** The announcements to such a list start up to 1.5 s after its last live node has exited, instead of 1 s, and up to 2.25 s after it has become silent.
+**Cost.** The announcements to such a list start up to 1.5 s after its last live node has exited, instead of 1 s, and up to 2.25 s after it has become silent. Each late round adds 1 s.
 
 **Limits.** An empty server still joins if it advertises the address of a node that is not decommissioned, or if it is in a node's `--join` in which no server of the cluster runs.
 It looks like a replaced disk, and a second cluster there would get the first one's gateways. `TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster` shows it.

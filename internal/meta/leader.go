@@ -71,7 +71,9 @@ func startLeader(m *machine) *leader {
 		l.tick()
 	})
 	// The first tick has no sessions. This keeps the probes from delaying the first announcement to seeds beyond the second.
-	l.group.Loop().After(l.config.convertHeartbeats(1-seedProbeHeartbeats), l.whileLeading(l.contactSilentSeeds))
+	firstContactDelay := l.config.convertHeartbeats(1 - seedProbeHeartbeats)
+	firstContactAt := l.runtime.Now() + firstContactDelay
+	l.group.Loop().After(firstContactDelay, l.whileLeading(func() { l.contactSilentSeeds(firstContactAt) }))
 	l.repeat(l.config.GCInterval, l.collectGarbage)
 	l.repeat(l.config.BatchRetention, l.expireBatches)
 	return l
@@ -117,6 +119,7 @@ func (l *leader) tick() {
 	if now-l.lastTickAt > l.config.getLivenessTimeout() {
 		l.observingSince = now
 	}
+	dueAt := min(now, l.lastTickAt+l.config.HeartbeatInterval)
 	l.lastTickAt = now
 	l.oracle.Advance()
 	l.advanceVersions()
@@ -126,7 +129,7 @@ func (l *leader) tick() {
 	}
 	l.server.client.locator.setMembers(members)
 	l.announceToSilentNodes()
-	l.contactSilentSeeds()
+	l.contactSilentSeeds(dueAt)
 	l.clusterClaim = l.findClusterClaim()
 	l.observeUnlistedRanges()
 	l.updateZoneMetric()

@@ -50,7 +50,8 @@ func (c *Client) checkNextSeed() {
 
 // contactSilentSeeds announces the leader to the seeds of each node that has no live one. A
 // decommissioned seed could not find it otherwise, and an erased one would allow a second cluster.
-func (l *leader) contactSilentSeeds() {
+// dueAt is when this call was scheduled to run.
+func (l *leader) contactSilentSeeds(dueAt time.Duration) {
 	isLive := func(address keyspace.Address) bool { return l.isLive(l.sessions[address]) }
 	var joinLists [][]keyspace.Address
 	for _, s := range l.sessions {
@@ -70,14 +71,14 @@ func (l *leader) contactSilentSeeds() {
 	}
 	l.server.client.announceToSeeds(seeds)
 	if len(aliasedLists) > 0 {
-		l.contactAliasedSeeds(aliasedLists)
+		l.contactAliasedSeeds(aliasedLists, dueAt)
 	}
 }
 
 // contactAliasedSeeds announces the leader to each of joinLists in which no node runs. Their entries are not
 // all advertised addresses, so it probes them first. An announcement beside a live
 // node could claim another cluster's server at a former IP address.
-func (l *leader) contactAliasedSeeds(joinLists [][]keyspace.Address) {
+func (l *leader) contactAliasedSeeds(joinLists [][]keyspace.Address, dueAt time.Duration) {
 	c := l.server.client
 	var addressLists [][]keyspace.Address
 	for _, entries := range joinLists {
@@ -99,11 +100,18 @@ func (l *leader) contactAliasedSeeds(joinLists [][]keyspace.Address) {
 		}
 		// A slow lookup delays the answer of a live node, but not its heartbeats.
 		s := l.sessions[transport.GetAliasTarget(c.config.Network, seed)]
-		return l.isLive(s) && l.runtime.Now()-s.heardAt <= l.config.convertHeartbeats(seedSilenceHeartbeats)
+		observedAt := l.runtime.Now()
+		if l.isStopped {
+			observedAt = dueAt // Later heartbeats may have gone to the successor.
+		}
+		return l.isLive(s) && observedAt-s.heardAt <= l.config.convertHeartbeats(seedSilenceHeartbeats)
 	}
 	// A first lookup extends the calls' timeouts, so the announcements have their own timer. It outlasts
 	// the leadership, because a successor's first announcement could be too late.
 	l.group.Loop().After(l.config.convertHeartbeats(seedProbeHeartbeats), func() {
+		if l.runtime.Now()-dueAt > l.config.convertHeartbeats(seedProbeHeartbeats+seedSilenceHeartbeats-1) {
+			return // After a pause of this process, live nodes look silent. The next tick probes again.
+		}
 		var seeds []keyspace.Address
 		for i, asked := range addressLists {
 			// A name whose lookup has changed may have a live node that was not asked.

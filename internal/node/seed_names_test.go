@@ -187,6 +187,30 @@ func TestLeaderClaimsNoFormerAddressBesideALiveSeed(t *testing.T) {
 	}
 }
 
+// A resumed leader has processed neither the heartbeats nor the answers of the live seeds, whose lookups are slow.
+func TestPausedLeaderClaimsNoFormerAddressBesideALiveSeed(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.names = nameTable{"name-0": {"server-0"}, "name-1": {"server-1"}, "name-2": {"server-2"}}
+		c.seeds = []keyspace.Address{"name-0", "name-1", "name-2"}
+		c.addServers(3)
+		_, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		c.waitUntilHealthy()
+		maps.Copy(c.names, nameTable{"name-0": {}, "name-1": {}, "name-2": {"other-server"}})
+		other := &server{Host: c.AddHost("other-server")}
+		c.restartEmpty(other, other.Address())
+		for range 5 {
+			c.RunFor(5*time.Second + c.DrawDuration(0, time.Second))
+			leader := c.getMetaLeader()
+			leader.Pause()
+			c.RunFor(c.DrawDuration(time.Second, 3*time.Second))
+			leader.Resume()
+		}
+		c.RunFor(5 * time.Second)
+		require.ErrorContains(t, other.node.CheckReady(), "has not joined a cluster")
+	})
+}
+
 func TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.names, c.seeds = nameTable{"alias": {"server-0"}}, []keyspace.Address{"alias"}
