@@ -34,4 +34,8 @@ A list also counts as without a server if its names lead only to former addresse
 `TestKnownBugInitializeThroughAnErasedDecommissionedSeedBesideALiveOneCreatesAnother`. A claim there would recruit every reused address.
 An advertised address counts as live for 3.5 s after a power loss, and a metadata group without a leader claims no seed.
 
+The bound covers only when an announcement is queued. An independent check showed a second cluster on real processes with lookups of 1.5 to 2 s (5 of 5 runs), and with a 3 s pause of
+the leader (3 of 5). The code before these changes has both triggers. No finite wait in `init` excludes them, because an empty server cannot tell a slow cluster from none.
+`TestKnownBugSlowLookupDelaysAClaimUntilInitializeHasCreatedAnother` shows the first.
+
 **Tests.** In `internal/node`: `TestLeaderClaimsNoFormerAddressBesideALiveSeed` and `TestClaimOfAnErasedSeedBesideASilentAliasPrecedesInitialize`, which fail without the fix, and `TestInitializeThroughAnAliasOfADecommissionedAndErasedSeedFindsTheCluster`.

@@ -277,6 +277,23 @@ func TestKnownBugInitializeThroughAnErasedDecommissionedSeedBesideALiveOneCreate
 	})
 }
 
+func TestKnownBugSlowLookupDelaysAClaimUntilInitializeHasCreatedAnother(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.names, c.seeds = nameTable{"alias": {"server-0"}}, []keyspace.Address{"alias"}
+		c.addServers(4)
+		c.RunFor(2 * time.Second)
+		created, err := c.initializeThrough("alias")
+		require.NoError(t, err)
+		c.waitUntilHealthy()
+		c.decommissionAndStop(c.servers[0])
+		c.names["alias"] = []keyspace.Address{} // Its lookup does not return.
+		c.restartEmpty(c.servers[0], "server-0")
+		result, err := c.initializeThrough("server-0")
+		require.NoError(t, err)
+		require.NotEqual(t, created.ClusterID, result.ClusterID, "the limit is gone; update the README")
+	})
+}
+
 // The operator gives the address to a server that names only itself, and initializes it as a new cluster.
 func TestKnownBugNewClusterAtTheAddressOfASilentNodeJoinsItsCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
