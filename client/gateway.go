@@ -45,8 +45,6 @@ type gateway struct {
 
 	// unusablePeers passes the peer of a failed health check to followName, unless that is busy.
 	unusablePeers chan net.Addr
-	// hasMoved makes the sender replace its stream, whose gateway the health checks no longer reach.
-	hasMoved atomic.Bool
 
 	latencies latencyMeter
 
@@ -137,9 +135,7 @@ func (g *gateway) followName() {
 	for {
 		select {
 		case address := <-g.unusablePeers:
-			if g.client.pin.LeaveRemovedAddress(g.client.lifetime, g.connection, address) {
-				g.hasMoved.Store(true)
-			}
+			g.client.pin.LeaveRemovedAddress(g.client.lifetime, g.connection, address)
 			sleep(g.client.lifetime, lookupInterval)
 		case <-g.client.lifetime.Done():
 			return

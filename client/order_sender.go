@@ -79,7 +79,7 @@ func (s *orderSender) sendQueuedOrders() {
 			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
 		}
-		if hasMoved := s.gateway.hasMoved.Swap(false); isOpen && (hasMoved || stream.isOnPreviousConnection || stream.needsReplacement()) {
+		if isOpen && (stream.isOnPreviousConnection || stream.needsReplacement()) {
 			_ = stream.stream.CloseSend()
 			s.retireStream(stream)
 			isOpen = false

@@ -6,8 +6,9 @@
 
 **Cause.** The stream recovered on the previous connection and stayed there, while health checks passed on the new one.
 
-**Fix.** After a move the sender half-closes its stream, whose orders finish, and opens another.
+**Failed attempt** (53a4494, undone). After a move the sender half-closed its stream, and opened another. That ended this case. But an independent check gave a balancer's name one of
+three addresses per query, and cut one gateway off. Its failed health checks then replaced healthy streams, and up to 86 of 2,330 orders ended unknown, against none before.
 
-**Left as it is.** A watch stays on the previous connection until it ends or fails.
+**Why the move stays.** Without it, every call fails until the client restarts. A watch also stays on the previous connection.
 
-**Test.** `TestOrderStreamFollowsAMovedConnection` in `client`.
+**Test.** `TestKnownBugOrderStreamStaysBehindAMovedConnection` in `client`.

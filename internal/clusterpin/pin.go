@@ -47,12 +47,12 @@ func (p *Pin) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn
 
 // LeaveRemovedAddress moves connection, a result of Dial, if its host name no longer has peer's IP address. It moves
 // only to gateways that report the cluster's ID, because one below version 3 would not refuse another cluster's calls.
-func (p *Pin) LeaveRemovedAddress(ctx context.Context, connection *grpc.ClientConn, peer net.Addr) (hasMoved bool) {
+func (p *Pin) LeaveRemovedAddress(ctx context.Context, connection *grpc.ClientConn, peer net.Addr) {
 	name, expectedID := p.names[slices.Index(p.connections, connection)], p.GetID()
 	if name == nil || expectedID == UnknownID {
-		return false
+		return
 	}
-	return name.LeaveRemovedAddress(ctx, peer, func(probe *grpc.ClientConn) bool {
+	name.LeaveRemovedAddress(ctx, peer, func(probe *grpc.ClientConn) bool {
 		ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
 		defer cancel()
 		return p.fetchID(ctx, probe) == expectedID

@@ -18,14 +18,14 @@ type Name struct {
 
 // LeaveRemovedAddress resolves the name. If the result lacks peer's IP address, the connection moves to those addresses
 // whose separate connection isAcceptable approves, if any. Calls in progress stay on the previous connection.
-func (n *Name) LeaveRemovedAddress(ctx context.Context, peer net.Addr, isAcceptable func(*grpc.ClientConn) bool) (hasMoved bool) {
+func (n *Name) LeaveRemovedAddress(ctx context.Context, peer net.Addr, isAcceptable func(*grpc.ClientConn) bool) {
 	addresses, err := ResolveAddress(ctx, n.address)
 	peerHost, _, _ := splitHostName(peer.String())
 	if err != nil || slices.ContainsFunc(addresses, func(address string) bool {
 		host, _, _ := splitHostName(address)
 		return host == peerHost
 	}) {
-		return false
+		return
 	}
 	addresses = slices.DeleteFunc(addresses, func(address string) bool {
 		// The target keeps the name, which TLS verifies.
@@ -39,5 +39,4 @@ func (n *Name) LeaveRemovedAddress(ctx context.Context, peer net.Addr, isAccepta
 	if len(addresses) > 0 {
 		_ = n.resolver.Load().publishAddresses(addresses) // gRPC rejects only an empty list.
 	}
-	return len(addresses) > 0
 }
