@@ -22,3 +22,5 @@ The fault tests also built a release for each test that needs one, at 30 to 40 s
 **Disproved.** The damage tests sleep 13 s for checkpoints that start after 10 s. They passed with 80 ms added to each sync, and with 300 ms to each `fsync`.
 
 **Cost.** The client's `Config` has an unexported field for the in-memory dialer.
+
+On 7713879, the README's test command ran on two cores that a CI run with `-race` also used. Only `TestRollingRestartFailsNoOrder` failed: a restart took 6.9 s, and orders were refused as overload.
