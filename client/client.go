@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 var (

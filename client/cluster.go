@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 // ErrClusterMismatch matches the error of a call if Config.Addresses has gateways of two clusters, or if only

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/health"
+	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/referencestore"
+	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
 )
 
 // newFailingClient returns a client of an empty store whose first calls of method fail with failures.

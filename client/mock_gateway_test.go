@@ -19,8 +19,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/testkit/dialingtest"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
 const testTimeout = 20 * time.Second

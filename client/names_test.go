@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
+	"github.com/jorvik-market/jorvik/internal/testkit/dialingtest"
 )
 
 func requireCommitByName(t *testing.T) {

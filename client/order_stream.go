@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 // orderStream is one PlaceOrders call and the orders in flight on it.

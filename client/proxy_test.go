@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 func TestStreamsThatAProxyBreaksAreRetried(t *testing.T) {

@@ -20,10 +20,10 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
-	"github.com/jorvik-market/jorvik/internal/dialing/dialingtest"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/gatewaypool"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/testkit/dialingtest"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
 const (

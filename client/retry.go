@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/jorvik-market/jorvik/internal/flow"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 )
 
 // brokenStreamPattern matches gRPC's own errors for a stream that ended without a status, as when a proxy

@@ -15,7 +15,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
 // balancedGateways gives the first stream to a paused gateway, and every other call to a running one.

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	_ "github.com/jorvik-market/jorvik/internal/cli" // registers every metric
-	"github.com/jorvik-market/jorvik/internal/metrics"
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	_ "github.com/jorvik-market/jorvik/internal/tools/cli" // registers every metric
 )
 
 // An alert on a renamed metric or label value would never fire, and never fail.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 )
 
 // readDocumentedSettings returns the settings of a balancer's row in the manual that match pattern.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 )
 
 // Values have promtool's notation, with one sample every 5 s. Time starts at 0.

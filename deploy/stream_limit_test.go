@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
 func TestDocumentedBalancersAdmitManyStreamsOfOneClient(t *testing.T) {

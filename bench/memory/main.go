@@ -27,8 +27,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 const (

@@ -12,54 +12,45 @@ import (
 
 const modulePath = "github.com/jorvik-market/jorvik/"
 
-// layers lists the binary's packages. Each may import only those of later layers.
+// layers lists the binary's package groups. A package may import its own group and those of later layers.
 var layers = [][]string{
-	{"cmd/jorvik"},
-	{"cli"},
-	{"history"},
-	{"workload", "audit", "csvimport", "backup", "localcluster"},
-	{"gatewaypool"},
+	{"cmd"},
+	{"tools"},
 	{"client"},
-	{"gateway", "server"},
-	{"process"},
-	{"security", "clusterpin"},
-	{"order"},
-	{"api/jorvik/v1"}, // No later layer knows what an order is.
-	{"node"},
-	{"meta"},
-	{"meta/placement", "tso"},
-	{"txn", "monitor"},
-	{"router"},
-	{"shard"},
-	{"mvcc"},
-	{"replica"},
-	{"recovery"},
-	{"raftlog", "storage", "transport"},
-	{"kv", "flow", "health"},
-	{"keyspace", "wire", "loop", "durable", "prefetch", "coverage", "metrics", "freeport", "anonymous", "dialing"},
+	{"serving"},
+	{"orders"},
+	{"api"}, // No later layer knows what an order is.
+	{"kv", "cluster"},
+	{"replication"},
+	{"disk", "network"},
+	{"base"},
+}
+
+func getGroup(importPath string) string {
+	group, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePath), "internal/"), "/")
+	return group
 }
 
 func findLayer(importPath string) int {
-	name := strings.TrimPrefix(strings.TrimPrefix(importPath, modulePath), "internal/")
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) })
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, getGroup(importPath)) })
 }
 
 func TestImportsPointToLowerLayers(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-buildvcs=false", "-pgo=off", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, ".").Output()
 	require.NoError(t, err)
-	packageCount := 0
+	groups := map[string]bool{}
 	for line := range strings.Lines(string(output)) {
 		if !strings.HasPrefix(line, modulePath) {
 			continue
 		}
-		packageCount++
 		paths := strings.Fields(line)
+		groups[getGroup(paths[0])] = true
 		assert.NotEqual(t, -1, findLayer(paths[0]), "%s has no layer", paths[0])
 		for _, imported := range paths[1:] {
-			if strings.HasPrefix(imported, modulePath) {
+			if strings.HasPrefix(imported, modulePath) && getGroup(imported) != getGroup(paths[0]) {
 				assert.Greater(t, findLayer(imported), findLayer(paths[0]), "%s imports %s", paths[0], imported)
 			}
 		}
 	}
-	require.Len(t, slices.Concat(layers...), packageCount)
+	require.Len(t, slices.Concat(layers...), len(groups))
 }

@@ -7,8 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/jorvik-market/jorvik/internal/cli"
-	"github.com/jorvik-market/jorvik/internal/process"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
+	"github.com/jorvik-market/jorvik/internal/tools/cli"
 )
 
 func main() {

@@ -18,8 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/security"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
-	"github.com/jorvik-market/jorvik/internal/referencestore"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
 )
 
 func TestFulfilmentStartsAgainAfterAnInvalidOrEmptyCursor(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/referencestore"
+	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
 )
 
 func TestPaymentStaysPendingWhileALostCaptureMayTakeEffect(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 // One thread's send to cluster "a" names no cluster, and is lost after another thread has adopted cluster "b".

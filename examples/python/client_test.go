@@ -10,9 +10,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 func TestPythonClient(t *testing.T) {

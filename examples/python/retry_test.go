@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/clusterpin"
-	"github.com/jorvik-market/jorvik/internal/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 )
 
 const callScript = `

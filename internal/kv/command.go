@@ -3,8 +3,8 @@ package kv
 import (
 	"errors"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // Op is the operation of a command. Repeating any of them is safe.

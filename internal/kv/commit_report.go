@@ -1,8 +1,8 @@
 package kv
 
 import (
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // CommitReport names a log entry with which a shard has acknowledged a router's writes. It

@@ -3,7 +3,7 @@ package kv
 import (
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // Gate limits when an Add may decrement a counter. The zero Gate is always open.

@@ -3,8 +3,8 @@ package kv
 import (
 	"encoding/binary"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // SessionID names one router for the life of its process, so that a reply to

@@ -1,6 +1,6 @@
 package kv
 
-import "github.com/jorvik-market/jorvik/internal/keyspace"
+import "github.com/jorvik-market/jorvik/internal/base/keyspace"
 
 // RowKind says what a key holds.
 type RowKind uint8

@@ -1,8 +1,8 @@
 package kv
 
 import (
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // ExpiryFunc returns the timestamp at which a key falls due, or zero if it never does. Every

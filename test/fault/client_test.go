@@ -14,9 +14,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/gatewaypool"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/workload"
+	"github.com/jorvik-market/jorvik/internal/tools/bench"
+	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // The recorded traffic bypasses the Go client. This test checks what the client makes of retries,
@@ -24,7 +24,7 @@ import (
 func TestClientResultsAreTrue(t *testing.T) {
 	const initialStock = 1_000_000_000
 	runScenario(t, localcluster.Config{GatewayFlags: []string{"--fault-abandon-rate=0.02"}}, 2, func(s *scenario) {
-		prefix := workload.NewPrefix()
+		prefix := bench.NewPrefix()
 		s.createCatalog(prefix, initialStock)
 		stop := s.startClientOrders(prefix)
 		defer stop()

@@ -16,8 +16,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/audit"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/audit"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // recoveryTimeout detects a cluster that does not recover. It is not a latency target.

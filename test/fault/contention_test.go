@@ -12,8 +12,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/workload"
+	"github.com/jorvik-market/jorvik/internal/tools/bench"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 const shopperCount = 100
@@ -82,12 +82,12 @@ func (c *testCluster) readStock(prefix string) int64 {
 	return response.Items[0].Stock
 }
 
-func (c *testCluster) runWorkload(name string) *workload.Report {
-	spec, err := workload.LoadSpec(name)
+func (c *testCluster) runWorkload(name string) *bench.Report {
+	spec, err := bench.LoadSpec(name)
 	require.NoError(c.t, err)
 	spec.Accounts, spec.Items, spec.RetryRefused = 5000, min(spec.Items, 50), true
-	report, err := workload.Run(c.t.Context(), workload.Config{
-		Spec: spec.Scale(selectBySize(1000, *loadRate), selectBySize(2*time.Second, 20*time.Second)), Interface: workload.InterfaceStream,
+	report, err := bench.Run(c.t.Context(), bench.Config{
+		Spec: spec.Scale(selectBySize(1000, *loadRate), selectBySize(2*time.Second, 20*time.Second)), Interface: bench.InterfaceStream,
 		Connection: c.getConnection(), Prefix: name, WorkerCount: 1, Logf: c.logf,
 	}, nil)
 	require.NoError(c.t, err)

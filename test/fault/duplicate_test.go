@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 func TestDuplicateServerIsRefused(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // zeroLogFrom destroys the frames of a stopped server that were written after its segments had the contents earlier.

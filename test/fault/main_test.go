@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // sumPath returns how often processes have taken a path of package coverage since they started.

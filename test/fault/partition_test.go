@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // partitionKinds report whether a direction is blocked. Under each, the other servers must take over.

@@ -15,9 +15,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/workload"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/tools/bench"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 func TestKillLeadersAndGateway(t *testing.T) {
@@ -170,7 +170,7 @@ func (s *scenario) requireCommits(config client.Config) (stop func()) {
 		require.NoError(s.t, err)
 		stores = append(stores, store)
 	}
-	prefix := workload.NewPrefix()
+	prefix := bench.NewPrefix()
 	s.createCatalog(prefix, 1_000_000_000)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
@@ -205,7 +205,7 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	var prefix, leader string
 	for deadline := time.Now().Add(recoveryTimeout); leader == "" || leader == c.findOracle(); {
 		require.True(t, time.Now().Before(deadline), "%s leads the oracle and every stock shard", leader)
-		prefix = workload.NewPrefix()
+		prefix = bench.NewPrefix()
 		leader = c.findVoters(prefix + "-item")[0]
 	}
 	c.createCatalog(prefix, 10)

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jorvik-market/jorvik/internal/freeport/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
 // anyGateway stands for every dialer that is not a server.

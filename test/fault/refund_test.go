@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // The Go client batches the captures and repeats every call that the kill interrupts. The returned units must not be sold again.

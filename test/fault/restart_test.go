@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // A restarted voter waits for every other voter, so the dead server must have been demoted by then.

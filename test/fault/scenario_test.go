@@ -14,16 +14,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/status"
 
-	"github.com/jorvik-market/jorvik/internal/gatewaypool"
-	"github.com/jorvik-market/jorvik/internal/history"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/workload"
+	"github.com/jorvik-market/jorvik/internal/tools/bench"
+	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
+	"github.com/jorvik-market/jorvik/internal/tools/verify"
 )
 
 // scenario is a cluster under recorded traffic.
 type scenario struct {
 	*testCluster
-	recording *history.Recording
+	recording *verify.Recording
 	rate      int
 }
 
@@ -32,7 +32,7 @@ type scenario struct {
 func runScenario(t *testing.T, config localcluster.Config, longRoundCount int, injectFaults func(*scenario)) {
 	s := &scenario{testCluster: startCluster(t, config), rate: getSessionRate()}
 	var err error
-	s.recording, err = history.Start(t.Context(), history.Config{Connection: s.getConnection(), Rate: s.rate, Seed: *seed, ExpectedDuration: time.Minute})
+	s.recording, err = verify.Start(t.Context(), verify.Config{Connection: s.getConnection(), Rate: s.rate, Seed: *seed, ExpectedDuration: time.Minute})
 	require.NoError(t, err)
 	defer s.recording.Close()
 	stopLoad := s.startLoad()
@@ -52,16 +52,16 @@ func runScenario(t *testing.T, config localcluster.Config, longRoundCount int, i
 
 // startLoad repeats a checked workload until the returned function is called, if -long is set.
 func (s *scenario) startLoad() (stop func()) {
-	spec, err := workload.LoadSpec("zipf")
+	spec, err := bench.LoadSpec("zipf")
 	require.NoError(s.t, err)
-	spec.Accounts, spec.Phases = 20_000, []workload.Phase{{Seconds: 8, Rate: *loadRate, HotFraction: 0.3}}
-	config := workload.Config{Spec: spec, Interface: workload.InterfaceStream, Connection: s.getConnection(), WorkerCount: 1, Logf: func(string, ...any) {}}
+	spec.Accounts, spec.Phases = 20_000, []bench.Phase{{Seconds: 8, Rate: *loadRate, HotFraction: 0.3}}
+	config := bench.Config{Spec: spec, Interface: bench.InterfaceStream, Connection: s.getConnection(), WorkerCount: 1, Logf: func(string, ...any) {}}
 	running, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
 		for *isLong && *loadRate > 0 && gatewaypool.Sleep(running, 10*time.Millisecond) {
-			config.Prefix = workload.NewPrefix()
-			report, err := workload.Run(s.t.Context(), config, nil)
+			config.Prefix = bench.NewPrefix()
+			report, err := bench.Run(s.t.Context(), config, nil)
 			if err == nil {
 				assert.Empty(s.t, report.Violations, "the unrecorded load")
 				s.logf("load: %d of %d committed, %v", report.Summary.Counts.Committed, report.Summary.Counts.Scheduled, report.Summary.Orders)
@@ -117,7 +117,7 @@ func (s *scenario) forEachLeader(inject func(name string)) {
 func (s *scenario) checkHistory() {
 	recorded, err := s.recording.Finish(s.t.Context())
 	if assert.NoError(s.t, err) {
-		report := history.Check(recorded)
+		report := verify.Check(recorded)
 		var text strings.Builder
 		require.NoError(s.t, report.WriteText(&text))
 		s.t.Log("\n" + text.String())

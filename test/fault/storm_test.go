@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/workload"
+	"github.com/jorvik-market/jorvik/internal/tools/bench"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // countContinuedRetries counts the retries that no check has ended. They may queue for a key.
@@ -22,23 +22,23 @@ func (c *testCluster) countContinuedRetries() int64 {
 func TestStormsAreAnsweredWithoutQueueing(t *testing.T) {
 	const stormSize, unrelatedCount = 400, 100
 	c := startCluster(t, localcluster.Config{})
-	spec, err := workload.LoadSpec("zipf")
+	spec, err := bench.LoadSpec("zipf")
 	require.NoError(t, err)
 	spec = spec.Scale(2*unrelatedCount, time.Second/2)
 	spec.Accounts, spec.Items = 1000, 50
 	for index, test := range []struct {
 		fields   string
-		expected workload.Counts
+		expected bench.Counts
 	}{
-		{"distinct_orders: 1", workload.Counts{Scheduled: stormSize, Committed: stormSize}},
-		{"stock: 1, balance: 0", workload.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
-		{"coupons: 1, balance: 0", workload.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
+		{"distinct_orders: 1", bench.Counts{Scheduled: stormSize, Committed: stormSize}},
+		{"stock: 1, balance: 0", bench.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
+		{"coupons: 1, balance: 0", bench.Counts{Scheduled: stormSize, OtherRejected: stormSize}},
 	} {
-		storm, err := workload.ParseStorm(fmt.Sprintf("rate: %d, seconds: 0.001, %s", 1000*stormSize, test.fields), spec)
+		storm, err := bench.ParseStorm(fmt.Sprintf("rate: %d, seconds: 0.001, %s", 1000*stormSize, test.fields), spec)
 		require.NoError(t, err)
 		retryCount := -c.countContinuedRetries()
-		report, err := workload.Run(t.Context(), workload.Config{
-			Spec: spec, Storms: []workload.Storm{storm}, Interface: workload.InterfaceStream,
+		report, err := bench.Run(t.Context(), bench.Config{
+			Spec: spec, Storms: []bench.Storm{storm}, Interface: bench.InterfaceStream,
 			Connection: c.getConnection(), Prefix: fmt.Sprint("storm", index), WorkerCount: 1, Logf: c.logf,
 		}, nil)
 		require.NoError(t, err)
@@ -46,7 +46,7 @@ func TestStormsAreAnsweredWithoutQueueing(t *testing.T) {
 		c.logf("%s: %d continued retries, %v", test.fields, retryCount, report.Storms[0].Summary.Orders)
 
 		assert.Empty(t, report.Violations, test.fields)
-		assert.Equal(t, workload.Counts{Scheduled: unrelatedCount, Committed: unrelatedCount}, report.Summary.Counts, test.fields)
+		assert.Equal(t, bench.Counts{Scheduled: unrelatedCount, Committed: unrelatedCount}, report.Summary.Counts, test.fields)
 		assert.Equal(t, test.expected, report.Storms[0].Summary.Counts, test.fields)
 		assert.LessOrEqual(t, retryCount, int64(stormSize/4), test.fields)
 	}

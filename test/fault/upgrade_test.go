@@ -14,9 +14,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/localcluster"
-	"github.com/jorvik-market/jorvik/internal/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
+	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
 // release is a commit from which a rolling upgrade must work.

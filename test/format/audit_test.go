@@ -10,7 +10,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/audit"
+	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
 
 // runAudit runs the production audit, through a gRPC server in front of the simulation.

@@ -8,17 +8,17 @@ import (
 var fastCommitFlag = flag.Bool("fast-commit", false, "weaken each rule of fast commit, and require its test to fail")
 
 const (
-	onlyPlacementsTest = "internal/order/TestOnlyPlacementsMayCommitFast"
-	arrivalTest        = "internal/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
-	snapshotsTest      = "internal/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
-	lockKindTest       = "internal/mvcc/TestLockKindFollowsTheLastCommit"
-	leaderWaitTest     = "internal/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
-	leaderCoverTest    = "internal/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
-	answeredOrderTest  = "internal/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
-	failedPrewriteTest = "internal/txn/TestFenceAfterARecoveryReportsTheCommit"
-	collectionTest     = "internal/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
-	withdrawalTest     = "internal/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
-	expiryTest         = "internal/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
+	onlyPlacementsTest = "internal/orders/order/TestOnlyPlacementsMayCommitFast"
+	arrivalTest        = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
+	snapshotsTest      = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
+	lockKindTest       = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
+	leaderWaitTest     = "internal/kv/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
+	leaderCoverTest    = "internal/kv/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
+	answeredOrderTest  = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
+	failedPrewriteTest = "internal/kv/txn/TestFenceAfterARecoveryReportsTheCommit"
+	collectionTest     = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
+	withdrawalTest     = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
+	expiryTest         = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
 	raiseCommitFloor = "f.Push(pushTS)"
@@ -32,140 +32,140 @@ const (
 
 // Each name starts with the rule of docs/protocol.md that the edits weaken.
 var fastCommitRules = []weakenedRule{
-	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"order/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
-	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"order/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == stateCaptured,\n"}}},
-	{"S16 an expiry is fast", onlyPlacementsTest, []edit{{"order/expiry_queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
+	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/order/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
+	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"orders/order/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == stateCaptured,\n"}}},
+	{"S16 an expiry is fast", onlyPlacementsTest, []edit{{"orders/order/expiry_queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
 
-	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
+	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"kv/txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
 	{"S17 an order joins a batch that was sent", arrivalTest, []edit{
-		{"txn/fast_commit.go", "type batch struct {", "type batch struct { isSent bool"},
-		{"txn/fast_commit.go", "w.openBatch = nil", "if closed.isSent { return }; closed.isSent = true"},
-		{"txn/fast_commit.go", "closed.waiting = nil", "closed.waiting, w.openBatch = nil, nil"},
+		{"kv/txn/fast_commit.go", "type batch struct {", "type batch struct { isSent bool"},
+		{"kv/txn/fast_commit.go", "w.openBatch = nil", "if closed.isSent { return }; closed.isSent = true"},
+		{"kv/txn/fast_commit.go", "closed.waiting = nil", "closed.waiting, w.openBatch = nil, nil"},
 	}},
-	{"S17 batch records are not replicated", "internal/tso/TestBatchHasOneTimestampOfItsOwnThroughFaults", []edit{
-		{"tso/batch_oracle.go", "o.config.Group.Propose(encodeRecordsEntry(firstTS, newIDs))", "newIDs = nil"},
+	{"S17 batch records are not replicated", "internal/cluster/tso/TestBatchHasOneTimestampOfItsOwnThroughFaults", []edit{
+		{"cluster/tso/batch_oracle.go", "o.config.Group.Propose(encodeRecordsEntry(firstTS, newIDs))", "newIDs = nil"},
 	}},
 
-	{"S18 reads do not raise the commit floor", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, ""}}},
-	{"S18 the commit floor is the read timestamp", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS)"}}},
-	{"S18 the commit floor is the read timestamp plus 1", snapshotsTest, []edit{{"mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS + 1)"}}},
-	{"S18 a read raises the commit floor when it returns", "internal/shard/TestBlockedReadRaisesTheCommitFloorOnArrival", []edit{
-		{"shard/read.go", observeRead, "_ = pushTS"},
-		{"shard/read.go", "replies.add(l, &r.request, reply)", "replies.add(l, &r.request, reply); _, pushTS, _ := r.DecodeReadValue(); " + observeRead},
+	{"S18 reads do not raise the commit floor", snapshotsTest, []edit{{"kv/mvcc/fast_lock.go", raiseCommitFloor, ""}}},
+	{"S18 the commit floor is the read timestamp", snapshotsTest, []edit{{"kv/mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS)"}}},
+	{"S18 the commit floor is the read timestamp plus 1", snapshotsTest, []edit{{"kv/mvcc/fast_lock.go", raiseCommitFloor, "f.Push(snapshotTS + 1)"}}},
+	{"S18 a read raises the commit floor when it returns", "internal/kv/shard/TestBlockedReadRaisesTheCommitFloorOnArrival", []edit{
+		{"kv/shard/read.go", observeRead, "_ = pushTS"},
+		{"kv/shard/read.go", "replies.add(l, &r.request, reply)", "replies.add(l, &r.request, reply); _, pushTS, _ := r.DecodeReadValue(); " + observeRead},
 	}},
-	{"S18 a read skips a lock at its timestamp", "internal/shard/TestReadWaitsExactlyForTheFastLocksThatMayCommitInItsSnapshot", []edit{
-		{"shard/read.go", "lock.MinCommitTS > r.StartTS", "lock.MinCommitTS >= r.StartTS"},
+	{"S18 a read skips a lock at its timestamp", "internal/kv/shard/TestReadWaitsExactlyForTheFastLocksThatMayCommitInItsSnapshot", []edit{
+		{"kv/shard/read.go", "lock.MinCommitTS > r.StartTS", "lock.MinCommitTS >= r.StartTS"},
 	}},
-	{"S18 a scan raises no floor", "internal/shard/TestReadRaisesTheCommitFloorToItsPushTS", []edit{{"shard/read.go", observeRead, "if r.Op == kv.OpRead { " + observeRead + " }"}}},
-	{"S18 a read without push_ts raises no floor", "internal/shard/TestReadWithoutPushTSMakesOlderAttemptsClassic", []edit{{"mvcc/fast_lock.go", "f.RaiseStartFloor(snapshotTS)", ""}}},
+	{"S18 a scan raises no floor", "internal/kv/shard/TestReadRaisesTheCommitFloorToItsPushTS", []edit{{"kv/shard/read.go", observeRead, "if r.Op == kv.OpRead { " + observeRead + " }"}}},
+	{"S18 a read without push_ts raises no floor", "internal/kv/shard/TestReadWithoutPushTSMakesOlderAttemptsClassic", []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(snapshotTS)", ""}}},
 
-	{"S19 min_commit_ts ignores the counter's last commit", lockKindTest, []edit{{"mvcc/fast_lock.go", "max(lastCommitTS, f.commitFloor)", "max(request.StartTS, f.commitFloor)"}}},
+	{"S19 min_commit_ts ignores the counter's last commit", lockKindTest, []edit{{"kv/mvcc/fast_lock.go", "max(lastCommitTS, f.commitFloor)", "max(request.StartTS, f.commitFloor)"}}},
 	{"S19 a key that changed after start_ts gets a fast lock", lockKindTest, []edit{
-		{"mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(request.StartTS, f.commitFloor)"},
+		{"kv/mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(request.StartTS, f.commitFloor)"},
 	}},
 	{"S19 any key shares commit_ts with its last commit", lockKindTest, []edit{
-		{"mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(lastCommitTS, f.commitFloor)"},
+		{"kv/mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(lastCommitTS, f.commitFloor)"},
 	}},
-	{"S19 a repeated prewrite recomputes its reply", "internal/mvcc/TestLockKeepsItsKindAndMinCommitTS", []edit{
-		{"mvcc/prewrite.go", "CommitTS: lock.MinCommitTS}", "CommitTS: e.Floors.chooseMinCommitTS(row, &command.Lock)}"},
+	{"S19 a repeated prewrite recomputes its reply", "internal/kv/mvcc/TestLockKeepsItsKindAndMinCommitTS", []edit{
+		{"kv/mvcc/prewrite.go", "CommitTS: lock.MinCommitTS}", "CommitTS: e.Floors.chooseMinCommitTS(row, &command.Lock)}"},
 	}},
 
-	{"S20 a new leader restores only the commit floor", leaderCoverTest, []edit{{"mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.commitFloor = max(f.commitFloor, timestamp)"}}},
-	{"S20 a new leader's timestamp replaces the start floor", "internal/shard/TestLateLeaderTimestampDoesNotLowerTheStartFloor", []edit{
-		{"mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.startFloor = timestamp"},
+	{"S20 a new leader restores only the commit floor", leaderCoverTest, []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.commitFloor = max(f.commitFloor, timestamp)"}}},
+	{"S20 a new leader's timestamp replaces the start floor", "internal/kv/shard/TestLateLeaderTimestampDoesNotLowerTheStartFloor", []edit{
+		{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.startFloor = timestamp"},
 	}},
-	{"S20 fast locks precede the leader's timestamp", leaderWaitTest, []edit{{"mvcc/fast_lock.go", "!f.coversEarlierLeaders || ", ""}}},
-	{"S20 eviction from the closed set leaves no floor", "internal/mvcc/TestAttemptStaysClosedAfterItsEviction", []edit{{"mvcc/fast_lock.go", "f.RaiseStartFloor(oldest)", ""}}},
+	{"S20 fast locks precede the leader's timestamp", leaderWaitTest, []edit{{"kv/mvcc/fast_lock.go", "!f.coversEarlierLeaders || ", ""}}},
+	{"S20 eviction from the closed set leaves no floor", "internal/kv/mvcc/TestAttemptStaysClosedAfterItsEviction", []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(oldest)", ""}}},
 	{"S20 a split's child requests no timestamp", leaderWaitTest, []edit{
-		{"shard/leader.go", startLeader, "if " + isSplitChild + " { l.evaluator.Floors.CoverEarlierLeaders(0); return l }; " + startLeader},
+		{"kv/shard/leader.go", startLeader, "if " + isSplitChild + " { l.evaluator.Floors.CoverEarlierLeaders(0); return l }; " + startLeader},
 	}},
 	{"S20 a split's child copies the floors instead", leaderWaitTest, []edit{
-		{"shard/service.go", "type Service struct {", "type Service struct { parentFloors mvcc.Floors"},
-		{"shard/leader.go", "l.isStopped = true", "l.isStopped, l.machine.service.parentFloors = true, l.evaluator.Floors"},
-		{"shard/leader.go", startLeader, "if " + isSplitChild + " { l.evaluator.Floors = m.service.parentFloors; return l }; " + startLeader},
+		{"kv/shard/service.go", "type Service struct {", "type Service struct { parentFloors mvcc.Floors"},
+		{"kv/shard/leader.go", "l.isStopped = true", "l.isStopped, l.machine.service.parentFloors = true, l.evaluator.Floors"},
+		{"kv/shard/leader.go", startLeader, "if " + isSplitChild + " { l.evaluator.Floors = m.service.parentFloors; return l }; " + startLeader},
 	}},
 
-	{"S21 the answer comes although a lock is classic", "internal/txn/TestOrderWithAClassicLockIsAnsweredByItsPrimary", []edit{{"txn/fast_commit.go", " && !a.hasClassicLock", ""}}},
-	{"S21 the answer precedes the primary's lock", "internal/txn/TestOrderIsNotAnsweredBeforeEveryLock", []edit{
-		{"txn/attempt.go", "case a.missingLocks == 0:", "case a.missingLocks == 0 || a.isFast() && a.missingLocks == 1 && a.keys[0] != keyLocked:"},
+	{"S21 the answer comes although a lock is classic", "internal/kv/txn/TestOrderWithAClassicLockIsAnsweredByItsPrimary", []edit{{"kv/txn/fast_commit.go", " && !a.hasClassicLock", ""}}},
+	{"S21 the answer precedes the primary's lock", "internal/kv/txn/TestOrderIsNotAnsweredBeforeEveryLock", []edit{
+		{"kv/txn/attempt.go", "case a.missingLocks == 0:", "case a.missingLocks == 0 || a.isFast() && a.missingLocks == 1 && a.keys[0] != keyLocked:"},
 	}},
-	{"S21 commit_ts is batch_ts alone", snapshotsTest, []edit{{"txn/fast_commit.go", "max(a.commitTS, a.batch.timestamp)", "a.batch.timestamp"}}},
+	{"S21 commit_ts is batch_ts alone", snapshotsTest, []edit{{"kv/txn/fast_commit.go", "max(a.commitTS, a.batch.timestamp)", "a.batch.timestamp"}}},
 
-	{"S22 secondaries commit beside the primary", "internal/txn/TestSecondariesCommitOnlyAfterThePrimary", []edit{
-		{"txn/fast_commit.go", commitAnswered, commitAnswered + "; for i := 1; i < len(a.keys); i++ { a.send(kv.OpCommitSecondary, i, a.getDeadline()) }"},
+	{"S22 secondaries commit beside the primary", "internal/kv/txn/TestSecondariesCommitOnlyAfterThePrimary", []edit{
+		{"kv/txn/fast_commit.go", commitAnswered, commitAnswered + "; for i := 1; i < len(a.keys); i++ { a.send(kv.OpCommitSecondary, i, a.getDeadline()) }"},
 	}},
-	{"S22 secondaries roll back beside the primary", "internal/txn/TestRollbackAfterARecoveryReportsTheCommit", []edit{
-		{"txn/attempt_outcome.go", "a.firstKey = firstKey", "a.firstKey = firstKey; a.rollBack()"},
+	{"S22 secondaries roll back beside the primary", "internal/kv/txn/TestRollbackAfterARecoveryReportsTheCommit", []edit{
+		{"kv/txn/attempt_outcome.go", "a.firstKey = firstKey", "a.firstKey = firstKey; a.rollBack()"},
 	}},
-	{"S22 secondaries roll back beside the fence", failedPrewriteTest, []edit{{"txn/attempt_outcome.go", "if !a.isFast() {", "if true {"}}},
-	{"S22 secondaries commit at the coordinator's timestamp", "internal/txn/TestFallbackTakesTheTimestampOfAnEarlierRecovery", []edit{
-		{"txn/attempt_outcome.go", "a.commitTS = reply.CommitTS", ""},
+	{"S22 secondaries roll back beside the fence", failedPrewriteTest, []edit{{"kv/txn/attempt_outcome.go", "if !a.isFast() {", "if true {"}}},
+	{"S22 secondaries commit at the coordinator's timestamp", "internal/kv/txn/TestFallbackTakesTheTimestampOfAnEarlierRecovery", []edit{
+		{"kv/txn/attempt_outcome.go", "a.commitTS = reply.CommitTS", ""},
 	}},
-	{"S22 an acknowledgement after the own rollback counts", "internal/txn/TestLastAcknowledgementAfterTheOwnRollbackIsNoAnswer", []edit{
-		{"txn/attempt.go", "a.retry(noKey)", "a.retry(noKey); a.send(kv.OpPrewriteFast, index, a.getDeadline())"},
+	{"S22 an acknowledgement after the own rollback counts", "internal/kv/txn/TestLastAcknowledgementAfterTheOwnRollbackIsNoAnswer", []edit{
+		{"kv/txn/attempt.go", "a.retry(noKey)", "a.retry(noKey); a.send(kv.OpPrewriteFast, index, a.getDeadline())"},
 	}},
-	{"S22 a fence takes the own commit for another's", failedPrewriteTest, []edit{{"mvcc/fence.go", "reply.Status == kv.StatusCommitted", "reply.Status == 0"}}},
-	{"S22 a prewrite takes the own commit for another's", "internal/txn/TestRepeatedPrewriteAfterARecoveryReportsTheCommit", []edit{
-		{"mvcc/prewrite.go", "reply.Status != kv.StatusCommitted && ", ""},
+	{"S22 a fence takes the own commit for another's", failedPrewriteTest, []edit{{"kv/mvcc/fence.go", "reply.Status == kv.StatusCommitted", "reply.Status == 0"}}},
+	{"S22 a prewrite takes the own commit for another's", "internal/kv/txn/TestRepeatedPrewriteAfterARecoveryReportsTheCommit", []edit{
+		{"kv/mvcc/prewrite.go", "reply.Status != kv.StatusCommitted && ", ""},
 	}},
 
 	{"S23 a status request rolls back a fast primary lock", answeredOrderTest, []edit{
-		{"mvcc/evaluator.go", "row.hasFastLock() && row.locks.first.StartTS == command.StartTS", "false"},
+		{"kv/mvcc/evaluator.go", "row.hasFastLock() && row.locks.first.StartTS == command.StartTS", "false"},
 	}},
-	{"S23 a fence rolls back another attempt's fast lock", answeredOrderTest, []edit{{"mvcc/fence.go", "lock.StartTS != ownStartTS", "lock.StartTS != ownStartTS && !row.hasFastLock()"}}},
-	{"S23 an outcome lookup ignores a fast lock", answeredOrderTest, []edit{{"mvcc/evaluator.go", "if row.hasFastLock() {", "if false {"}}},
+	{"S23 a fence rolls back another attempt's fast lock", answeredOrderTest, []edit{{"kv/mvcc/fence.go", "lock.StartTS != ownStartTS", "lock.StartTS != ownStartTS && !row.hasFastLock()"}}},
+	{"S23 an outcome lookup ignores a fast lock", answeredOrderTest, []edit{{"kv/mvcc/evaluator.go", "if row.hasFastLock() {", "if false {"}}},
 
-	{"S24 a check does not close the attempt", "internal/txn/TestPrewriteAfterItsCheckCannotCompleteTheAttempt", []edit{{"mvcc/fast_lock.go", closeAttempt, ""}}},
-	{"S24 a check closes the attempt only without its lock", "internal/txn/TestPrewriteAfterItsRecoveredCommitCannotChangeTheTimestamp", []edit{
-		{"mvcc/fast_lock.go", closeAttempt, "if e.FindLock(row, startTS) == nil { " + closeAttempt + " }"},
+	{"S24 a check does not close the attempt", "internal/kv/txn/TestPrewriteAfterItsCheckCannotCompleteTheAttempt", []edit{{"kv/mvcc/fast_lock.go", closeAttempt, ""}}},
+	{"S24 a check closes the attempt only without its lock", "internal/kv/txn/TestPrewriteAfterItsRecoveredCommitCannotChangeTheTimestamp", []edit{
+		{"kv/mvcc/fast_lock.go", closeAttempt, "if e.FindLock(row, startTS) == nil { " + closeAttempt + " }"},
 	}},
-	{"S24 a check counts a classic lock", "internal/txn/TestRecoveryRollsBackAnAttemptWithAClassicLock", []edit{
-		{"mvcc/fast_lock.go", "reply.CommitTS = lock.MinCommitTS", "reply.CommitTS = max(lock.MinCommitTS, startTS)"},
+	{"S24 a check counts a classic lock", "internal/kv/txn/TestRecoveryRollsBackAnAttemptWithAClassicLock", []edit{
+		{"kv/mvcc/fast_lock.go", "reply.CommitTS = lock.MinCommitTS", "reply.CommitTS = max(lock.MinCommitTS, startTS)"},
 	}},
-	{"S24 recovery commits at a fresh timestamp", answeredOrderTest, []edit{{"txn/recovery.go", "GetBatchTimestamp(primary.BatchID, true,", "GetTimestamps(1,"}}},
-	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"txn/recovery.go", "commitTS: primary.MinCommitTS, ", ""}}},
-	{"S24 recovery rolls back without an answer", "internal/txn/TestRecoveryOutlastsAShardOutage", []edit{{"txn/recovery.go", "r.done(0, err)", "r.done(0, nil)"}}},
+	{"S24 recovery commits at a fresh timestamp", answeredOrderTest, []edit{{"kv/txn/recovery.go", "GetBatchTimestamp(primary.BatchID, true,", "GetTimestamps(1,"}}},
+	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"kv/txn/recovery.go", "commitTS: primary.MinCommitTS, ", ""}}},
+	{"S24 recovery rolls back without an answer", "internal/kv/txn/TestRecoveryOutlastsAShardOutage", []edit{{"kv/txn/recovery.go", "r.done(0, err)", "r.done(0, nil)"}}},
 	{"S24 a check below the safe point is refused", collectionTest, []edit{
-		{"mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusInvalid} }; " + closeAttempt},
+		{"kv/mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusInvalid} }; " + closeAttempt},
 	}},
 	{"S24 a check below the safe point finds no lock", collectionTest, []edit{
-		{"mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusOK} }; " + closeAttempt},
+		{"kv/mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusOK} }; " + closeAttempt},
 	}},
-	{"S24 one lock answers for all keys in its shard", "internal/mvcc/TestCheckAnswersForItsOwnKeyAndClosesTheShard", []edit{
-		{"mvcc/fast_lock.go", closeAttempt, closeAttempt + "; for l := e.OldestLock(); l != nil; l = l.NextInShard() { if l.StartTS == startTS { row = l.row } }"},
+	{"S24 one lock answers for all keys in its shard", "internal/kv/mvcc/TestCheckAnswersForItsOwnKeyAndClosesTheShard", []edit{
+		{"kv/mvcc/fast_lock.go", closeAttempt, closeAttempt + "; for l := e.OldestLock(); l != nil; l = l.NextInShard() { if l.StartTS == startTS { row = l.row } }"},
 	}},
-	{"S24 a split's parent checks a moved key", "internal/shard/TestParentOfASplitRefusesTheCheckOfAMovedKey", []edit{
-		{"shard/leader.go", "case !l.machine.keys.Contains(", "case r.Op != kv.OpCloseAttempt && !l.machine.keys.Contains("},
+	{"S24 a split's parent checks a moved key", "internal/kv/shard/TestParentOfASplitRefusesTheCheckOfAMovedKey", []edit{
+		{"kv/shard/leader.go", "case !l.machine.keys.Contains(", "case r.Op != kv.OpCloseAttempt && !l.machine.keys.Contains("},
 	}},
-	{"S24 a recovery outlives its leadership", "internal/shard/TestRecoveryResultEndsWithTheLeadershipThatSawTheLock", []edit{
-		{"shard/settlement.go", "l.post(func() { l.finishSettlement(", "l := l.machine.leader; l.post(func() { l.finishSettlement("},
+	{"S24 a recovery outlives its leadership", "internal/kv/shard/TestRecoveryResultEndsWithTheLeadershipThatSawTheLock", []edit{
+		{"kv/shard/settlement.go", "l.post(func() { l.finishSettlement(", "l := l.machine.leader; l.post(func() { l.finishSettlement("},
 	}},
 
 	{"S25 expiry does not wait for fast primary locks", expiryTest, []edit{
-		{"shard/read.go", "!isAboveSnapshot", "!isAboveSnapshot && r.Op != kv.OpCloseOldAttempts"},
+		{"kv/shard/read.go", "!isAboveSnapshot", "!isAboveSnapshot && r.Op != kv.OpCloseOldAttempts"},
 	}},
-	{"S25 expiry skips a lock that was pushed above X", expiryTest, []edit{{"shard/read.go", "r.Op.IsRead() && lock.MinCommitTS", "r.Op != kv.OpSetSafePoint && lock.MinCommitTS"}}},
-	{"S25 expiry does not raise the start floor", "internal/txn/TestAttemptOfAnExpiredBatchIsAnsweredByItsPrimary", []edit{
-		{"shard/leader.go", "l.evaluator.Floors.RaiseStartFloor(r.StartTS)", ""},
+	{"S25 expiry skips a lock that was pushed above X", expiryTest, []edit{{"kv/shard/read.go", "r.Op.IsRead() && lock.MinCommitTS", "r.Op != kv.OpSetSafePoint && lock.MinCommitTS"}}},
+	{"S25 expiry does not raise the start floor", "internal/kv/txn/TestAttemptOfAnExpiredBatchIsAnsweredByItsPrimary", []edit{
+		{"kv/shard/leader.go", "l.evaluator.Floors.RaiseStartFloor(r.StartTS)", ""},
 	}},
-	{"S25 records are dropped although a shard has not answered", "internal/node/TestBatchRecordsSurviveFaultsWhileAnOrderShardIsDown", []edit{
-		{"meta/batch_expiry.go", "if err != nil {", "if false {"},
+	{"S25 records are dropped although a shard has not answered", "internal/serving/node/TestBatchRecordsSurviveFaultsWhileAnOrderShardIsDown", []edit{
+		{"cluster/meta/batch_expiry.go", "if err != nil {", "if false {"},
 	}},
-	{"S25 an expired batch gets a new batch_ts", "internal/tso/TestExactlyTheBatchesUpToTheExpiryHaveExpired", []edit{
-		{"tso/batch_oracle.go", "if id <= o.batches.proposedExpiredID {", "if id <= o.batches.proposedExpiredID { return o.allocate(1) }; if false {"},
+	{"S25 an expired batch gets a new batch_ts", "internal/cluster/tso/TestExactlyTheBatchesUpToTheExpiryHaveExpired", []edit{
+		{"cluster/tso/batch_oracle.go", "if id <= o.batches.proposedExpiredID {", "if id <= o.batches.proposedExpiredID { return o.allocate(1) }; if false {"},
 	}},
-	{"S25 a lost batch record counts as expired", "internal/tso/TestLostRecordGetsANewTimestamp", []edit{
-		{"tso/batch_oracle.go", "query.id <= log.proposedExpiredID ||", "query.id <= log.proposedExpiredID || query.isRecovery && records.count > 0 && query.id < records.blocks[0].firstID ||"},
+	{"S25 a lost batch record counts as expired", "internal/cluster/tso/TestLostRecordGetsANewTimestamp", []edit{
+		{"cluster/tso/batch_oracle.go", "query.id <= log.proposedExpiredID ||", "query.id <= log.proposedExpiredID || query.isRecovery && records.count > 0 && query.id < records.blocks[0].firstID ||"},
 	}},
 
-	{"S30 a withdrawal ignores a recovery's check", withdrawalTest, []edit{{"mvcc/withdrawal.go", " && !floors.isClosed(startTS)", ""}}},
+	{"S30 a withdrawal ignores a recovery's check", withdrawalTest, []edit{{"kv/mvcc/withdrawal.go", " && !floors.isClosed(startTS)", ""}}},
 	{"S30 a withdrawal ignores the start floor", withdrawalTest, []edit{
-		{"mvcc/withdrawal.go", "startTS > floors.startFloor && ", ""},
-		{"mvcc/fast_lock.go", "startTS <= f.startFloor || f.isClosed(startTS)", "f.isClosed(startTS)"},
+		{"kv/mvcc/withdrawal.go", "startTS > floors.startFloor && ", ""},
+		{"kv/mvcc/fast_lock.go", "startTS <= f.startFloor || f.isClosed(startTS)", "f.isClosed(startTS)"},
 	}},
-	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"mvcc/withdrawal.go", "floors.coversEarlierLeaders && ", ""}}},
-	{"S30 a refused withdrawal releases the secondaries", "internal/txn/TestWithdrawalAfterARecoveryKeepsTheCommit", []edit{
-		{"txn/attempt_withdrawal.go", "reply.Status != kv.StatusRolledBack", "reply.Status == 0"},
+	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"kv/mvcc/withdrawal.go", "floors.coversEarlierLeaders && ", ""}}},
+	{"S30 a refused withdrawal releases the secondaries", "internal/kv/txn/TestWithdrawalAfterARecoveryKeepsTheCommit", []edit{
+		{"kv/txn/attempt_withdrawal.go", "reply.Status != kv.StatusRolledBack", "reply.Status == 0"},
 	}},
 }
 

@@ -14,17 +14,17 @@ const (
 )
 
 var healthRules = []weakenedRule{
-	{"verdicts", degradedTrace, []edit{{"health/judge.go", "gatewayMargin > 0 || peerComplaintCount > max(len(working), 1)", "gatewayMargin > 9 || peerComplaintCount > 9"}}},
-	{"disk delay", degradedTrace, []edit{{"health/path.go", " + reply.DiskDelay", ""}}},
-	{"baseline", controlTrace, []edit{{"health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
-	{"one gateway is no majority", relayTrace, []edit{{"health/judge.go", "gatewayMargin--", ""}}},
-	{"relay for gateways", relayTrace, []edit{{"monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
-	{"relay for locks", "test/sim/TestLocksSettleAcrossABrokenLink", []edit{{"monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
-	{"eviction", "test/sim/TestFollowersEvictALeaderThatHearsNoComplaint", []edit{{"replica/eviction.go", "r.campaign(r.node.campaignWithoutPreVote)", ""}}},
-	{"leader reaches both", "test/sim/TestServerThatReachesBothEndsOfABrokenLinkLeads", []edit{{"health/view.go", "broken.From == address &&", "false &&"}}},
-	{"probation", "test/sim/TestLeadershipReturnsAfterProbation", []edit{{"health/probation.go", " || now < p.endsAt }", " }"}}},
-	{"unanswered heartbeats", "test/sim/TestServerThatAcceptsNoConnectionIsNotLive", []edit{{"meta/session.go", "if !beat.IsUnanswered {", "if true {"}}},
-	{"snapshot outlasts silence", "internal/replica/TestSnapshotCrossesASlowLinkOnce", []edit{{"replica/snapshot_send.go", "case r.isLost(f.Replica) ||", "case !r.isAwaited(f) ||"}}},
+	{"verdicts", degradedTrace, []edit{{"network/health/judge.go", "gatewayMargin > 0 || peerComplaintCount > max(len(working), 1)", "gatewayMargin > 9 || peerComplaintCount > 9"}}},
+	{"disk delay", degradedTrace, []edit{{"network/health/path.go", " + reply.DiskDelay", ""}}},
+	{"baseline", controlTrace, []edit{{"network/health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
+	{"one gateway is no majority", relayTrace, []edit{{"network/health/judge.go", "gatewayMargin--", ""}}},
+	{"relay for gateways", relayTrace, []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
+	{"relay for locks", "test/sim/TestLocksSettleAcrossABrokenLink", []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
+	{"eviction", "test/sim/TestFollowersEvictALeaderThatHearsNoComplaint", []edit{{"replication/replica/eviction.go", "r.campaign(r.node.campaignWithoutPreVote)", ""}}},
+	{"leader reaches both", "test/sim/TestServerThatReachesBothEndsOfABrokenLinkLeads", []edit{{"network/health/view.go", "broken.From == address &&", "false &&"}}},
+	{"probation", "test/sim/TestLeadershipReturnsAfterProbation", []edit{{"network/health/probation.go", " || now < p.endsAt }", " }"}}},
+	{"unanswered heartbeats", "test/sim/TestServerThatAcceptsNoConnectionIsNotLive", []edit{{"cluster/meta/session.go", "if !beat.IsUnanswered {", "if true {"}}},
+	{"snapshot outlasts silence", "internal/replication/replica/TestSnapshotCrossesASlowLinkOnce", []edit{{"replication/replica/snapshot_send.go", "case r.isLost(f.Replica) ||", "case !r.isAwaited(f) ||"}}},
 }
 
 func TestEachHealthRuleHasATestThatNeedsIt(t *testing.T) {

@@ -3,138 +3,138 @@ package mutation
 // Each name starts with the rule of docs/protocol.md that the mutation breaks.
 var mutations = []mutation{
 	{"S1 commit_ts requested with the prewrites", []edit{
-		{"txn/attempt.go", "type attempt struct {", "type attempt struct { earlyTS keyspace.Timestamp"},
-		{"txn/attempt.go", "prewriteUnlockedKeys() {", "prewriteUnlockedKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
-		{"txn/attempt_outcome.go", "a.commitTS = commitTS", "a.commitTS = commitTS; if a.earlyTS != 0 && !a.isFast() { a.commitTS = a.earlyTS }"},
+		{"kv/txn/attempt.go", "type attempt struct {", "type attempt struct { earlyTS keyspace.Timestamp"},
+		{"kv/txn/attempt.go", "prewriteUnlockedKeys() {", "prewriteUnlockedKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
+		{"kv/txn/attempt_outcome.go", "a.commitTS = commitTS", "a.commitTS = commitTS; if a.earlyTS != 0 && !a.isFast() { a.commitTS = a.earlyTS }"},
 	}},
 	{"S2 only the latest version counts as committed", []edit{
-		{"mvcc/history.go", "found = h.earlier[i]", "if h.earlier[i].commitTS == 0 { found = h.earlier[i] }"},
+		{"kv/mvcc/history.go", "found = h.earlier[i]", "if h.earlier[i].commitTS == 0 { found = h.earlier[i] }"},
 	}},
 	{"S2 commit succeeds without its lock", []edit{
-		{"mvcc/commit.go", "return e.rollbackPrimary(row, startTS)", "return kv.Reply{Status: kv.StatusCommitted, CommitTS: commitTS}"},
+		{"kv/mvcc/commit.go", "return e.rollbackPrimary(row, startTS)", "return kv.Reply{Status: kv.StatusCommitted, CommitTS: commitTS}"},
 	}},
 	{"S3 rollback after an unanswered commit", []edit{
-		{"txn/attempt_outcome.go", `a.finish(Result{Err: a.describeTimeout("decision", 0)})`, `a.rollBack(); a.finish(Result{Err: a.describeTimeout("decision", 0)})`},
+		{"kv/txn/attempt_outcome.go", `a.finish(Result{Err: a.describeTimeout("decision", 0)})`, `a.rollBack(); a.finish(Result{Err: a.describeTimeout("decision", 0)})`},
 	}},
 	{"S4 no record without a lock", []edit{
-		{"mvcc/rollback.go", "pathRollbackBeforePrewrite.Record()", "return reply"},
+		{"kv/mvcc/rollback.go", "pathRollbackBeforePrewrite.Record()", "return reply"},
 	}},
 	{"S4 record only in memory", []edit{
-		{"mvcc/rollback.go", "e.writeCell(row, uint64(startTS), []byte{cellRollback})", ""},
+		{"kv/mvcc/rollback.go", "e.writeCell(row, uint64(startTS), []byte{cellRollback})", ""},
 	}},
 	{"S5 reads without a quorum round", []edit{
-		{"shard/barrier.go", "l.machine.group.Confirm(func() { l.release(closed) })",
+		{"kv/shard/barrier.go", "l.machine.group.Confirm(func() { l.release(closed) })",
 			"if len(l.proposed) == 0 { l.machine.loop.Post(func() { l.release(closed) }) } else { l.machine.group.Confirm(func() { l.release(closed) }) }"},
 	}},
 	{"S5 replies before their entry commits", []edit{
-		{"shard/barrier.go", "l.proposed = append(l.proposed, closed)", "closed.replies.send(l); closed.replies = outbox{}; l.proposed = append(l.proposed, closed)"},
+		{"kv/shard/barrier.go", "l.proposed = append(l.proposed, closed)", "closed.replies.send(l); closed.replies = outbox{}; l.proposed = append(l.proposed, closed)"},
 	}},
 	{"S5 quorum round without earlier proposals", []edit{
-		{"replica/leadership.go", "next.index > r.applied.Index ||", "next.round == 0 && next.index > r.applied.Index ||"},
+		{"replication/replica/leadership.go", "next.index > r.applied.Index ||", "next.round == 0 && next.index > r.applied.Index ||"},
 	}},
 	{"S6 fence leaves another attempt's lock", []edit{
-		{"mvcc/fence.go", "lock != nil {", "lock != nil && lock.StartTS == ownStartTS {"},
+		{"kv/mvcc/fence.go", "lock != nil {", "lock != nil && lock.StartTS == ownStartTS {"},
 	}},
 	{"S7 rejection without a fence", []edit{
-		{"txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
+		{"kv/txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S7 rejection before its fence is durable", []edit{
-		{"txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())",
+		{"kv/txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())",
 			"a.askPrimary(kv.OpFence, a.getDeadline()); a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S8 fingerprint without the lines", []edit{
-		{"order/outcome.go", "fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))", "_ = line"},
+		{"orders/order/outcome.go", "fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))", "_ = line"},
 	}},
 	{"S9 no check for a repeated delta", []edit{
-		{"mvcc/recent_commits.go", "if startTS > row.counter.maxCommitTS {", "if true {"},
+		{"kv/mvcc/recent_commits.go", "if startTS > row.counter.maxCommitTS {", "if true {"},
 	}},
 	{"S9 floor lost at a leader change", []edit{
-		{"mvcc/evaluator.go", "floor: state.maxCommitTS, ", ""},
+		{"kv/mvcc/evaluator.go", "floor: state.maxCommitTS, ", ""},
 	}},
 	{"S9 floor lost at a checkpoint", []edit{
-		{"mvcc/state.go", "s.maxCommitTS = keyspace.Timestamp(reader.Uint64())", "reader.Uint64()"},
+		{"kv/mvcc/state.go", "s.maxCommitTS = keyspace.Timestamp(reader.Uint64())", "reader.Uint64()"},
 	}},
 	{"S9 floor not raised at expiry", []edit{
-		{"mvcc/recent_commits.go", "max(c.floor, expired.maxCommitTS)", "c.floor"},
+		{"kv/mvcc/recent_commits.go", "max(c.floor, expired.maxCommitTS)", "c.floor"},
 	}},
 	{"S10 deltas at one commit_ts overwrite", []edit{
-		{"mvcc/cell.go", "d.amount += other.amount", "d.amount = other.amount"},
+		{"kv/mvcc/cell.go", "d.amount += other.amount", "d.amount = other.amount"},
 	}},
 	{"S11 reads ignore locks", []edit{
-		{"shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpRead && lock.StartTS <= r.StartTS &&"},
+		{"kv/shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpRead && lock.StartTS <= r.StartTS &&"},
 	}},
 	{"S11 reads ignore the safe point", []edit{
-		{"shard/read.go", "r.StartTS < l.machine.SafePoint()", "false"},
+		{"kv/shard/read.go", "r.StartTS < l.machine.SafePoint()", "false"},
 	}},
 	{"S12 new term ignores the previous bound", []edit{
-		{"tso/oracle.go", "max(config.PreviousBound, 1)", "1"},
+		{"cluster/tso/oracle.go", "max(config.PreviousBound, 1)", "1"},
 	}},
 	{"S12 timestamps without a quorum round", []edit{
-		{"tso/oracle.go", "o.config.Group.Confirm(func() {", "o.config.Group.Loop().Post(func() {"},
+		{"cluster/tso/oracle.go", "o.config.Group.Confirm(func() {", "o.config.Group.Loop().Post(func() {"},
 	}},
 	{"S13 collection without settling locks", []edit{
-		{"shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpSetSafePoint && lock.StartTS <= r.StartTS &&"},
+		{"kv/shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpSetSafePoint && lock.StartTS <= r.StartTS &&"},
 	}},
 	{"S13 prewrites below the safe point", []edit{
-		{"mvcc/prewrite.go", "request.StartTS < e.safePoint", "false"},
+		{"kv/mvcc/prewrite.go", "request.StartTS < e.safePoint", "false"},
 	}},
 	{"S13 collection drops fences", []edit{
-		{"mvcc/garbage.go", "case cellRollback:", "case cellFence: return cell.Value, false; case cellRollback:"},
+		{"kv/mvcc/garbage.go", "case cellRollback:", "case cellFence: return cell.Value, false; case cellRollback:"},
 	}},
 	{"S15 no handshake", []edit{
-		{"replica/registry.go", "r.loop.Post(r.reopen)", "r.rejoin.Stage = recovery.StageRejoined; r.loop.Post(r.reopen)"},
+		{"replication/replica/registry.go", "r.loop.Post(r.reopen)", "r.rejoin.Stage = recovery.StageRejoined; r.loop.Post(r.reopen)"},
 	}},
 	{"S15 votes below the floor", []edit{
-		{"replica/election.go", "if !r.rejoin.MayVoteFor(candidateLog) {", "if !r.rejoin.MayVoteFor(candidateLog) && false {"},
+		{"replication/replica/election.go", "if !r.rejoin.MayVoteFor(candidateLog) {", "if !r.rejoin.MayVoteFor(candidateLog) && false {"},
 	}},
 	{"S15 leader keeps a forgotten acknowledgement", []edit{
-		{"recovery/rejoin.go", "r.Term = max(r.Term, response.Term+1)", ""},
+		{"replication/recovery/rejoin.go", "r.Term = max(r.Term, response.Term+1)", ""},
 	}},
 	{"escrow ignores locked decrements", []edit{
-		{"mvcc/escrow.go", "value-int64(r.decrements)", "value"},
+		{"kv/mvcc/escrow.go", "value-int64(r.decrements)", "value"},
 	}},
 	{"escrow refuses while a unit may return", []edit{
-		{"mvcc/prewrite.go", "case isFeasible:", "case isFeasible && false:"},
+		{"kv/mvcc/prewrite.go", "case isFeasible:", "case isFeasible && false:"},
 	}},
 	{"a split's child starts without locks and floor", []edit{
-		{"replica/split.go", "Entry: entry}, machineState)", "Entry: entry}, nil)"},
+		{"replication/replica/split.go", "Entry: entry}, machineState)", "Entry: entry}, nil)"},
 	}},
 	{"no fsync of the log", []edit{
-		{"raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},
+		{"disk/raftlog/file.go", "f.handle.SyncData(); err", "error(nil); err"},
 	}},
 	{"no fsync of the log's directory", []edit{
-		{"raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "nil; _ = durable.SyncDirectory"},
+		{"disk/raftlog/file.go", "durable.SyncDirectory(l.config.FS, l.config.Directory)", "nil; _ = durable.SyncDirectory"},
 	}},
 	{"no fsync of a store's segment", []edit{
-		{"storage/writer.go", "w.runSync(file.SyncData), ", ""},
+		{"disk/storage/writer.go", "w.runSync(file.SyncData), ", ""},
 	}},
 	{"acknowledgement before the fsync", []edit{
-		{"replica/ready.go", "r.log.Append(write, func() { r.loop.Post(deliver) })", "r.log.Append(write, func() {}); r.loop.Post(deliver)"},
+		{"replication/replica/ready.go", "r.log.Append(write, func() { r.loop.Post(deliver) })", "r.log.Append(write, func() {}); r.loop.Post(deliver)"},
 	}},
 	{"log truncated past the checkpoint", []edit{
-		{"replica/checkpoint.go", "min(index, r.checkpoint.index)", "min(index, r.applied.Index)"},
+		{"replication/replica/checkpoint.go", "min(index, r.checkpoint.index)", "min(index, r.applied.Index)"},
 	}},
 	{"time from the leader's clock", []edit{
-		{"tso/clock.go", "o.config.GetClusterVersion() < keyspace.ClusterVersion2", "true"},
+		{"cluster/tso/clock.go", "o.config.GetClusterVersion() < keyspace.ClusterVersion2", "true"},
 	}},
 	{"feed resolves before its last page", []edit{
-		{"order/watch.go", "len(w.scans) == 0 && ", ""},
+		{"orders/order/watch.go", "len(w.scans) == 0 && ", ""},
 	}},
 	{"feed resolves its newest snapshot", []edit{
-		{"order/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
+		{"orders/order/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
 	}},
 	{"capture without a deadline", []edit{
-		{"txn/attempt_outcome.go", "a.CommitDeadline != 0 &&", "false &&"},
+		{"kv/txn/attempt_outcome.go", "a.CommitDeadline != 0 &&", "false &&"},
 	}},
 	{"expiry before the deadline", []edit{
-		{"order/expiry_scan.go", "max(expiry, e.now)", "e.now"},
-		{"order/expiry_queue.go", "expiry <= read.SnapshotTS", "true"},
+		{"orders/order/expiry_scan.go", "max(expiry, e.now)", "e.now"},
+		{"orders/order/expiry_queue.go", "expiry <= read.SnapshotTS", "true"},
 	}},
 	{"expiry without a condition", []edit{
-		{"order/expiry_queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
+		{"orders/order/expiry_queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
 	}},
 	{"expiry cursor passes queued orders", []edit{
-		{"order/expiry_scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
-		{"order/expiry_scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},
+		{"orders/order/expiry_scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
+		{"orders/order/expiry_scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},
 	}},
 }

@@ -1,8 +1,8 @@
 package recoverymodel
 
 import (
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // createReplica creates server i's member of the membership, without a store.

@@ -3,7 +3,7 @@ package recoverymodel
 import (
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // recordUnsplitRanges follows every step. It also checks that no server takes a child that it has forgotten for one that it never had.

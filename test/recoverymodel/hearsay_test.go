@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // findMissedColdStart returns the term of the last cold start up to commit, or zero if the log that ends with last has reached it.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // property is a set of the checked properties.

@@ -3,8 +3,8 @@ package recoverymodel
 import (
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // appendMessage carries entries or a snapshot. Its term is zero if it is unused.

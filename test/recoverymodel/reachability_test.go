@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // Reachability is shown by construction: a fixed schedule of enabled steps, outside the scenario's

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // A long walk found these steps. Two recoveries force different entries in one term, and a

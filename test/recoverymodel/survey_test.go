@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // serverView is a server's response to a survey.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // weakening is one departure from the rules. The model makes it by filtering what

@@ -8,16 +8,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/loop"
-	"github.com/jorvik-market/jorvik/internal/meta"
-	"github.com/jorvik-market/jorvik/internal/monitor"
-	"github.com/jorvik-market/jorvik/internal/node"
-	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/replica"
-	"github.com/jorvik-market/jorvik/internal/simenv"
-	"github.com/jorvik-market/jorvik/internal/tso"
-	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/tso"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/network/monitor"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/serving/node"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // cluster is the servers and gateways of a run.
@@ -165,7 +165,10 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate, Version: s.version,
-		GetExpiry: order.GetExpiry, NewExpirer: order.NewExpirerFactory(process, process.Logger(), c.scenario.maxScanRows),
+		GetExpiry: order.GetExpiry,
+		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
+			return order.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
+		},
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
 		Directory:    dataDirectory,

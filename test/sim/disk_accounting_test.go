@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replica"
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // R1 allows one faulty disk at a time among a shard's present and former members.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 var (

@@ -1,5 +1,5 @@
 // Package sim runs the production code of servers and gateways under seeded
-// faults, on the simulated runtime, network and disks of internal/simenv.
+// faults, on the simulated runtime, network and disks of internal/testkit/simenv.
 //
 // One seed selects a scenario and every random choice in it. A run loads a
 // catalog, injects faults under traffic, heals, requires every order to resolve

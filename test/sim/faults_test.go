@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // injector injects faults into a cluster until heal.

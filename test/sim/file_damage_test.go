@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/raftlog"
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 const (

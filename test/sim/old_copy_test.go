@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // TestGatewayReportsCommitsThatOnlyTheDeclaredDiskHas covers a declaration beside an old copy and a lagging

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
-	"github.com/jorvik-market/jorvik/internal/txn"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
 // oracleMonitor fails a run as soon as a gateway receives a timestamp twice, or

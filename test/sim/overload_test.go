@@ -11,13 +11,13 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/flow"
-	"github.com/jorvik-market/jorvik/internal/order"
-	"github.com/jorvik-market/jorvik/internal/simenv"
-	"github.com/jorvik-market/jorvik/internal/transport"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-// These traces test the rules of internal/flow. test/mutation disables each rule in turn.
+// These traces test the rules of internal/base/flow. test/mutation disables each rule in turn.
 
 const (
 	latencyTarget = 50 * time.Millisecond

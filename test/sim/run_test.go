@@ -8,7 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 	"github.com/jorvik-market/jorvik/test/sim/history"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // shardHistory is what all replicas of a shard have ever applied, whatever became of their disks.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/simenv"
-	"github.com/jorvik-market/jorvik/internal/transport"
-	"github.com/jorvik-market/jorvik/internal/txn"
-	"github.com/jorvik-market/jorvik/internal/wire"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // A process of version 1 is this code with the messages of that version. test/fault runs the real binary.

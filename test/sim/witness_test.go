@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/coverage"
-	"github.com/jorvik-market/jorvik/internal/recovery"
-	"github.com/jorvik-market/jorvik/internal/replica"
-	"github.com/jorvik-market/jorvik/internal/simenv"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 var pathOldCopyErased = coverage.NewPath("sim_old_copy_erased")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // availability is a committed SetAvailability. Its zero value is an item's first state.

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 func getCursor(request readRequest) uint64 {

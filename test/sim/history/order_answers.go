@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // checkOrderErrors checks the parts of an order's answers that are not its outcome.

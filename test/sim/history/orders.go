@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/audit"
+	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
 
 const (

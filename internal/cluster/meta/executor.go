@@ -1,0 +1,132 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+const (
+	// planDelay gathers the reports that arrive together into one plan.
+	planDelay = 50 * time.Millisecond
+	// stepTimeoutHeartbeats is how many heartbeat intervals a step may take to show
+	// its effect before the shard is planned again.
+	stepTimeoutHeartbeats = 2
+)
+
+var stepNames = map[replica.ChangeKind]string{
+	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
+	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
+}
+
+// executor sends the planner's steps to the shards' leaders. It expects no reply:
+// a step applies only at its epoch, and its effect arrives in a heartbeat.
+type executor struct {
+	isPlanning, isRequested bool
+	sent                    map[keyspace.ShardID]sentStep
+	nextShardID             keyspace.ShardID
+	stalls                  stallDetector
+}
+
+type sentStep struct {
+	placement.Step
+	sentAt time.Duration
+}
+
+func (l *leader) requestPlan() {
+	e := &l.executor
+	e.isRequested = true
+	if e.isPlanning {
+		return
+	}
+	e.isPlanning = true
+	l.group.Loop().After(planDelay, l.whileLeading(func() {
+		e.isRequested = false
+		cluster := l.describeCluster()
+		var steps []placement.Step
+		// Planning a large cluster takes milliseconds, which the oracle cannot spare.
+		l.group.Loop().Background(func() { steps = placement.Plan(cluster) }, l.whileLeading(func() {
+			l.executeSteps(steps)
+			e.isPlanning = false
+			if e.isRequested {
+				l.requestPlan()
+			}
+		}))
+	}))
+}
+
+func (l *leader) describeCluster() placement.Cluster {
+	now := l.runtime.Now()
+	cluster := placement.Cluster{
+		Nodes: l.describeNodes(), Shards: make([]placement.Shard, len(l.state.Shards)),
+		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes, NeedsDemotions: l.state.Versions.Cluster < keyspace.ClusterVersion2,
+	}
+	for i := range l.state.Shards {
+		record, shard := &l.state.Shards[i], &cluster.Shards[i]
+		shard.Descriptor = record.Descriptor
+		if led := l.findLeadership(record); led != nil && led.Descriptor.Epoch == record.Epoch {
+			shard.Leader, shard.SizeBytes, shard.Lost, shard.Lagging = record.Leader, led.SizeBytes, led.Lost, led.Lagging
+		}
+		if sent, isSent := l.executor.sent[record.ID]; isSent {
+			shard.IsChanging = sent.Epoch == record.Epoch && sent.Leader == record.Leader &&
+				now-sent.sentAt < stepTimeoutHeartbeats*l.config.HeartbeatInterval
+		}
+	}
+	l.executor.stalls.markStalls(now, l.config.HeartbeatInterval, cluster)
+	updateLeaderMetrics(cluster, l.state.SafePoint, len(l.listMissingRanges()))
+	return cluster
+}
+
+func (l *leader) executeSteps(steps []placement.Step) {
+	// An accepted loss may have removed a shard from the directory during the planning.
+	steps = slices.DeleteFunc(steps, func(step placement.Step) bool { return l.state.findShard(step.ShardID) == nil })
+	if len(steps) == 0 {
+		return
+	}
+	e, now := &l.executor, l.runtime.Now()
+	for i := range steps {
+		step := &steps[i]
+		if step.Kind == replica.Split {
+			_, term := l.group.Leader()
+			step.ChildID = l.allocateShardID(term)
+			l.propose(command{NextShardID: e.nextShardID})
+		}
+		if step.IsBalancing {
+			l.limitRate(step, now)
+		}
+		previous := e.sent[step.ShardID]
+		if previous.Kind != step.Kind || previous.Epoch != step.Epoch || previous.Address != step.Address {
+			l.logger.Info("placement step", "kind", stepNames[step.Kind], "shard", step.ShardID, "epoch", step.Epoch, "target", step.Address)
+		}
+		if e.stalls.recordStep(now, l.config.HeartbeatInterval, step.Change) {
+			l.logger.Warn("a shard's leader does not add a replica; preferring other targets", "shard", step.ShardID, "leader", step.Leader, "target", step.Address)
+		}
+		e.sent[step.ShardID] = sentStep{Step: *step, sentAt: now}
+	}
+	// A child's ID must be durable before any shard uses it.
+	l.group.Confirm(func() {
+		for _, step := range steps {
+			placementSteps.WithLabelValues(stepNames[step.Kind]).Inc()
+			message := encode(request{ClusterID: l.state.ClusterID, Change: &step.Change})
+			l.server.config.Network.Send(step.Leader, transport.ChannelMetaRequest, message)
+		}
+	})
+}
+
+// limitRate keeps the step's nodes out of balancing for a while. A split pauses its
+// shard, so it counts for more than a transfer, or a move, whose copying has its own limit.
+func (l *leader) limitRate(step *placement.Step, now time.Duration) {
+	delay := l.config.BalanceInterval
+	if step.Kind != replica.Split {
+		delay /= 4
+		l.getSession(step.Address).nextBalancingAt = now + delay
+	}
+	for _, member := range l.state.findShard(step.ShardID).Replicas {
+		l.getSession(member.Address).nextBalancingAt = now + delay
+	}
+	l.group.Loop().After(delay, l.whileLeading(l.requestPlan))
+}

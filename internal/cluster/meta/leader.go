@@ -1,0 +1,218 @@
+package meta
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/cluster/tso"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+// leader is the state of one leadership of the metadata group. None of it is
+// replicated: a successor rebuilds it from heartbeats. The group's loop owns it.
+type leader struct {
+	server       *Server
+	config       *Config
+	runtime      loop.Runtime
+	logger       *slog.Logger
+	group        replica.Group
+	state        *state
+	oracle       *tso.Oracle
+	batchRecords *tso.BatchRecords
+
+	isStopped bool
+	sessions  map[keyspace.Address]*session
+	// observingSince is the start of the period in which this process could hear
+	// heartbeats. Silence before it says nothing about a node.
+	observingSince, lastTickAt time.Duration
+
+	// pendingDecommissions counts each node's proposals that have yet to apply.
+	pendingDecommissions map[keyspace.Address]int
+	// clusterClaim is the result of findClusterClaim at the last tick.
+	clusterClaim addressClaim
+	// unlistedSince holds the ranges that had no shard at the last tick, and the first tick at which each had none.
+	unlistedSince map[keyspace.Range]time.Duration
+
+	executor    executor
+	collector   collector
+	upgrader    upgrader
+	batchExpiry batchExpiry
+}
+
+func startLeader(m *machine) *leader {
+	config := &m.server.config
+	l := &leader{
+		server: m.server, config: &config.Config, runtime: config.Runtime, logger: config.Logger,
+		group: m.group, state: &m.state, batchRecords: &m.batchRecords, sessions: map[keyspace.Address]*session{},
+		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
+		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
+		collector: collector{safePoint: m.state.SafePoint},
+		upgrader:  upgrader{versions: m.state.Versions, oldGateways: map[keyspace.Address]gatewayContact{}},
+	}
+	l.pendingDecommissions = map[keyspace.Address]int{}
+	if m.formerLeader != nil {
+		l.continueObservation(m.formerLeader)
+	}
+	l.oracle = tso.NewOracle(tso.OracleConfig{
+		Runtime: config.Runtime, Network: config.Network, Group: m.group,
+		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
+		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
+		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
+		GetClusterVersion: func() keyspace.ClusterVersion { return m.state.Versions.Cluster },
+	})
+	m.server.oracle.Store(l.oracle)
+	m.publishHint()
+	l.repeat(l.config.HeartbeatInterval, func() {
+		m.publishHint()
+		l.tick()
+	})
+	// The first tick has no sessions. This keeps the probes from delaying the first announcement to seeds beyond the second.
+	firstContactDelay := l.config.convertHeartbeats(1 - seedProbeHeartbeats)
+	firstContactAt := l.runtime.Now() + firstContactDelay
+	l.group.Loop().After(firstContactDelay, l.whileLeading(func() { l.contactSilentSeeds(firstContactAt) }))
+	l.repeat(l.config.GCInterval, l.collectGarbage)
+	l.repeat(l.config.BatchRetention, l.expireBatches)
+	return l
+}
+
+// continueObservation keeps each node's silence across a short pause in serving, as after
+// a dropped proposal. Otherwise repairs would wait for DeadNodeDelay again. After a long
+// pause, the first tick restarts the observation.
+func (l *leader) continueObservation(former *leader) {
+	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
+	l.upgrader.oldGateways, l.unlistedSince = former.upgrader.oldGateways, former.unlistedSince
+	for _, node := range l.state.Nodes {
+		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
+	}
+}
+
+func (l *leader) stop() {
+	l.isStopped = true
+	l.oracle.Stop()
+	l.server.oracle.CompareAndSwap(l.oracle, nil)
+	clearLeaderMetrics()
+}
+
+// whileLeading wraps a task that must not run after the leadership has ended.
+func (l *leader) whileLeading(task func()) func() {
+	return func() {
+		if !l.isStopped {
+			task()
+		}
+	}
+}
+
+// repeat runs task now and then once per interval, until the leadership ends.
+func (l *leader) repeat(interval time.Duration, task func()) {
+	task()
+	l.group.Loop().After(interval, l.whileLeading(func() { l.repeat(interval, task) }))
+}
+
+func (l *leader) propose(c command) { l.group.Propose(encode(c)) }
+
+func (l *leader) tick() {
+	now := l.runtime.Now()
+	if now-l.lastTickAt > l.config.getLivenessTimeout() {
+		l.observingSince = now
+	}
+	dueAt := min(now, l.lastTickAt+l.config.HeartbeatInterval)
+	l.lastTickAt = now
+	l.oracle.Advance()
+	l.advanceVersions()
+	var members []keyspace.Address
+	for _, member := range l.group.Descriptor().Replicas {
+		members = append(members, member.Address)
+	}
+	l.server.client.locator.setMembers(members)
+	l.announceToSilentNodes()
+	l.contactSilentSeeds(dueAt)
+	l.clusterClaim = l.findClusterClaim()
+	l.observeUnlistedRanges()
+	l.updateZoneMetric()
+	l.requestPlan()
+}
+
+func (l *leader) handleRequest(from keyspace.Address, r request, respond func(reply)) {
+	// Confirm waits for the proposals made before it, and excludes a deposed leader.
+	respondConfirmed := func(err error) { l.group.Confirm(func() { respond(newErrorReply(err)) }) }
+	switch {
+	case r.Heartbeat != nil && normalizeVersion(r.Version) < l.upgrader.versions.Cluster:
+		respondConfirmed(newOldServerError(r.Version, l.upgrader.versions.Cluster))
+	case r.Heartbeat != nil:
+		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Version, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
+			respond(answer)
+		} else {
+			// An empty server joins on this reply. S27 relies on its epoch, and from then on waits for every server.
+			l.group.Confirm(func() { respond(answer) })
+		}
+	case r.Directory != nil && r.Directory.IsPartial:
+		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
+	case r.Directory != nil:
+		l.observeGateway(from, r.Version)
+		changes := l.state.getDirectoryChanges(r.Directory.AfterVersion)
+		if group, hasHistory := l.group.(replica.HistorySource); hasHistory {
+			history := group.GetHistory()
+			changes.Term, changes.HasLostTerm = history.GetLast().Term, history.HasLostTerm(r.Directory.ServedTerm)
+		}
+		if len(changes.Routes) == 0 {
+			respond(reply{Directory: changes})
+		} else {
+			l.respondInBackground(respond, reply{Directory: changes})
+		}
+	case r.Status:
+		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
+	case r.Hold != nil:
+		respondConfirmed(l.collector.hold(*r.Hold))
+	case r.TimestampBand != 0:
+		respondConfirmed(l.setTimestampBand(r.TimestampBand))
+	case r.AdvanceAbove != nil:
+		respondConfirmed(l.advanceTimestamps(*r.AdvanceAbove))
+	case r.DeadNodes != nil:
+		l.markDead(r.DeadNodes)
+		respond(reply{})
+	case r.Decommission != nil:
+		respondConfirmed(l.decommission(r.Decommission))
+	default:
+		respond(newErrorReply(fmt.Errorf("%w: the metadata leader's version does not know this request", ErrRefused)))
+	}
+}
+
+// respondInBackground keeps the encoding of a large reply off the oracle's loop.
+func (l *leader) respondInBackground(respond func(reply), answer reply) {
+	l.group.Loop().Background(func() { respond(answer) }, func() {})
+}
+
+func (l *leader) advanceTimestamps(above keyspace.Timestamp) error {
+	if above >= tso.MaxTimestamp {
+		return fmt.Errorf("%w: timestamp %d is not below %d", ErrRefused, above, tso.MaxTimestamp)
+	}
+	l.oracle.AdvanceAbove(above)
+	return nil
+}
+
+func (l *leader) decommission(r *decommissionRequest) error {
+	node := l.state.findNode(r.Address)
+	if node == nil {
+		return fmt.Errorf("%w: the cluster has no node at %s", ErrRefused, r.Address)
+	}
+	remaining := 0
+	for _, other := range l.state.Nodes {
+		if other.Address != r.Address && !other.IsDecommissioning && l.pendingDecommissions[other.Address] == 0 {
+			remaining++
+		}
+	}
+	if !r.IsCancel && !node.IsDecommissioning && remaining < placement.ReplicationFactor {
+		return fmt.Errorf("%w: %d nodes would remain, but a shard needs %d; add a node first", ErrRefused, remaining, placement.ReplicationFactor)
+	}
+	l.propose(command{Decommission: r})
+	if !r.IsCancel {
+		l.pendingDecommissions[r.Address]++
+		l.group.Confirm(func() { l.pendingDecommissions[r.Address]-- })
+	}
+	l.group.Confirm(l.requestPlan)
+	return nil
+}

@@ -1,0 +1,146 @@
+package meta
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+const minSearchInterval = 10 * time.Millisecond
+
+// Locator remembers the metadata group's leader and members, and asks other
+// servers for newer ones. It implements tso.Locator and is safe for concurrent use.
+type Locator struct {
+	runtime  loop.Runtime
+	network  transport.Network
+	seeds    []keyspace.Address
+	isServer bool
+	// versions is a copy of hint.Versions that needs no lock.
+	versions atomic.Pointer[Versions]
+
+	mutex        sync.Mutex
+	hint         leaderHint
+	callbacks    []func()
+	searchCount  uint64
+	nextSearchAt time.Duration
+}
+
+// GetLeader returns the last known leader, or an empty address, and its cluster.
+func (l *Locator) GetLeader() (leader keyspace.Address, clusterID uint64) {
+	hint := l.getHint()
+	return hint.Leader, uint64(hint.ClusterID)
+}
+
+// OnLeaderChange adds a callback for every newer leadership. It must not block.
+func (l *Locator) OnLeaderChange(callback func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.callbacks = append(l.callbacks, callback)
+}
+
+// Search asks the next two members and the next seed, in rotation. Callers repeat
+// it at the rate that their urgency justifies.
+func (l *Locator) Search() {
+	l.mutex.Lock()
+	now := l.runtime.Now()
+	if now < l.nextSearchAt {
+		l.mutex.Unlock()
+		return
+	}
+	l.nextSearchAt = now + minSearchInterval
+	l.searchCount++
+	var targets []keyspace.Address
+	addTargets := func(candidates []keyspace.Address, count uint64) {
+		for i := range min(count, uint64(len(candidates))) {
+			if target := candidates[(l.searchCount*count+i)%uint64(len(candidates))]; !slices.Contains(targets, target) {
+				targets = append(targets, target)
+			}
+		}
+	}
+	addTargets(l.hint.Members, 2)
+	addTargets(l.seeds, uint64(3-len(targets)))
+	message := encode(request{ClusterID: l.hint.ClusterID, Locate: &locateRequest{IsServer: l.isServer}})
+	l.mutex.Unlock()
+	for _, target := range targets {
+		l.network.SendToSeed(target, transport.ChannelMetaRequest, message)
+	}
+}
+
+func (l *Locator) getHint() leaderHint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.hint
+}
+
+// setCluster makes the locator ignore every other cluster.
+func (l *Locator) setCluster(id ClusterID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.hint.ClusterID != id {
+		l.adoptClusterLocked(id)
+	}
+}
+
+// adoptClusterLocked also binds the network, so that cached routes never reach
+// another cluster at the same addresses.
+func (l *Locator) adoptClusterLocked(id ClusterID) {
+	l.hint = leaderHint{ClusterID: id}
+	l.network.SetClusterID(uint64(id))
+	l.setVersionsLocked(Versions{})
+}
+
+func (l *Locator) getVersions() Versions { return *l.versions.Load() }
+
+// setVersionsLocked shuts out older peers before any caller can act on versions.
+func (l *Locator) setVersionsLocked(versions Versions) {
+	if filter, isFilter := l.network.(transport.VersionFilter); isFilter {
+		filter.SetMinVersions(versions.Cluster, versions.MinGateway)
+	}
+	l.hint.Versions = versions
+	l.versions.Store(&versions)
+}
+
+// setMembers takes the members from the leader itself, whose epoch is below the
+// highest known one if an accepted loss (R4) has undone changes of the group.
+func (l *Locator) setMembers(members []keyspace.Address) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hint.Members = members
+}
+
+// adoptCluster observes hint, and first takes its cluster unless the locator has one.
+func (l *Locator) adoptCluster(hint leaderHint) {
+	l.mutex.Lock()
+	if l.hint.ClusterID == 0 {
+		l.adoptClusterLocked(hint.ClusterID)
+	}
+	l.mutex.Unlock()
+	l.observe(hint)
+}
+
+// observe merges what is newer in hint, if it is about the locator's cluster.
+func (l *Locator) observe(hint leaderHint) {
+	var callbacks []func()
+	l.mutex.Lock()
+	if hint.ClusterID != 0 && hint.ClusterID == l.hint.ClusterID {
+		if versions := l.hint.Versions.merge(hint.Versions); versions != l.hint.Versions {
+			l.setVersionsLocked(versions)
+		}
+		if hint.Epoch > l.hint.Epoch {
+			l.hint.Members, l.hint.Epoch = hint.Members, hint.Epoch
+		}
+		if hint.Leader != "" && hint.Term > l.hint.Term {
+			l.hint.Leader, l.hint.Term = hint.Leader, hint.Term
+			callbacks = l.callbacks
+		}
+	}
+	l.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}

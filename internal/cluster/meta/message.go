@@ -1,0 +1,260 @@
+package meta
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+// The errors of Client. Each may be wrapped.
+var (
+	// ErrUnavailable reports that no answer arrived in time. The request may still take effect.
+	ErrUnavailable = errors.New("metadata group unavailable")
+	// ErrSnapshotExpired reports that the safe point has passed a snapshot.
+	ErrSnapshotExpired = errors.New("snapshot expired")
+	// ErrRefused reports a request that repeating will not help.
+	ErrRefused = errors.New("refused")
+	// ErrWrongCluster reports that two processes belong to different clusters.
+	ErrWrongCluster = errors.New("wrong cluster")
+
+	errNotLeader = errors.New("not the metadata leader")
+)
+
+// errorCodes numbers the errors that cross the network. Append only.
+var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader}
+
+// request is a message of transport.ChannelMetaRequest with one operation set.
+// Every operation is idempotent.
+type request struct {
+	ID uint64 `json:",omitzero"`
+	// ClusterID is zero if the sender has none yet.
+	ClusterID ClusterID `json:",omitzero"`
+	// Version is the highest that the sender supports.
+	Version keyspace.ClusterVersion `json:",omitzero"`
+
+	// Any server answers these.
+	Locate    *locateRequest    `json:",omitzero"`
+	Probe     bool              `json:",omitzero"`
+	Inspect   bool              `json:",omitzero"`
+	Bootstrap *Membership       `json:",omitzero"`
+	Recovery  *recovery.Request `json:",omitzero"`
+	Change    *replica.Change   `json:",omitzero"`
+
+	// Only the leader answers these.
+	Initialize    *initialization      `json:",omitzero"`
+	Heartbeat     *heartbeat           `json:",omitzero"`
+	Directory     *directoryRequest    `json:",omitzero"`
+	Status        bool                 `json:",omitzero"`
+	Hold          *keyspace.Timestamp  `json:",omitzero"`
+	AdvanceAbove  *keyspace.Timestamp  `json:",omitzero"`
+	TimestampBand keyspace.Band        `json:",omitzero"`
+	Decommission  *decommissionRequest `json:",omitzero"`
+	DeadNodes     []recovery.Identity  `json:",omitzero"`
+}
+
+// isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
+func (r request) isToSeed() bool {
+	return r.Locate != nil || r.Probe || r.Recovery != nil && r.Recovery.Survey != nil && r.Recovery.Survey.IsToSeed
+}
+
+// reply is a message of transport.ChannelMetaReply.
+type reply struct {
+	ID    uint64       `json:",omitzero"`
+	Hint  leaderHint   `json:",omitzero"`
+	Error *remoteError `json:",omitzero"`
+	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
+	AnnouncedTo keyspace.NodeID `json:",omitzero"`
+
+	Probe              probeReply        `json:",omitzero"`
+	Inspection         inspection        `json:",omitzero"`
+	Heartbeat          heartbeatReply    `json:",omitzero"`
+	Directory          directoryReply    `json:",omitzero"`
+	Status             Status            `json:",omitzero"`
+	Recovery           recovery.Response `json:",omitzero"`
+	AlreadyInitialized bool              `json:",omitzero"`
+}
+
+// leaderHint is what a process knows of the metadata group.
+type leaderHint struct {
+	ClusterID ClusterID
+	// Leader has led in Term.
+	Leader keyspace.Address
+	Term   uint64
+	// Members were the group's at Epoch.
+	Members []keyspace.Address
+	Epoch   uint64
+	// Versions have been committed.
+	Versions Versions `json:",omitzero"`
+}
+
+type locateRequest struct {
+	// IsServer lets a probe discover servers that no --join lists.
+	IsServer bool
+}
+
+type probeReply struct {
+	Node       nodeRecord
+	Membership Membership
+	Seeds      []keyspace.Address
+	// Peers are the other servers that this one has heard of.
+	Peers []keyspace.Address
+	// AnswersSurveys is false from a version that lacks the Recovery and Inspect requests.
+	AnswersSurveys bool         `json:",omitzero"`
+	Claim          addressClaim `json:",omitzero"`
+	// RemainingContactTime is positive while a running cluster may have yet to contact this process.
+	RemainingContactTime time.Duration `json:",omitzero"`
+}
+
+type heartbeat struct {
+	NodeID keyspace.NodeID
+	Zone   string
+	// Incarnation identifies the process. A new one must echo the leader's Challenge,
+	// so that a delayed message cannot bring back an earlier identity.
+	Incarnation uint64
+	Challenge   uint64 `json:",omitzero"`
+	// Report is omitted once the leader has acknowledged ReportVersion.
+	ReportVersion uint64
+	Report        *nodeReport `json:",omitzero"`
+	// IsStarting asks for heartbeatReply.Recovering.
+	IsStarting bool `json:",omitzero"`
+	// IsUnanswered reports that the last heartbeat got no reply, so the node may accept no connections.
+	IsUnanswered bool `json:",omitzero"`
+	// RecordedVersions are durable in the node's directory.
+	RecordedVersions Versions `json:",omitzero"`
+}
+
+type nodeReport struct {
+	// Seeds is the node's --join list.
+	Seeds    []keyspace.Address `json:",omitzero"`
+	IsReady  bool
+	Replicas []replicaReport
+	Health   healthReport       `json:",omitzero"`
+	Awaited  []keyspace.Address `json:",omitzero"`
+	// Retired lists the shards of which the node keeps a corrupt replica's files.
+	Retired      []keyspace.ShardID `json:",omitzero"`
+	HasDiskFault bool               `json:",omitzero"`
+	// SilentPeers is the result of replica.Host.ListSilentPeers. It is nil only from a server below version 3.
+	SilentPeers []keyspace.Address `json:",omitzero"`
+	Claim       addressClaim       `json:",omitzero"`
+}
+
+// healthReport is a node's part of its health.View.
+type healthReport struct {
+	IsDegraded    bool `json:",omitzero"`
+	IsOnProbation bool `json:",omitzero"`
+	// Suspects are the servers whose direct paths from the node are late or silent.
+	Suspects []keyspace.Address `json:",omitzero"`
+}
+
+type replicaReport struct {
+	ShardID    keyspace.ShardID
+	ReplicaID  keyspace.ReplicaID
+	Leadership *leadershipReport `json:",omitzero"`
+	IsCorrupt  bool              `json:",omitzero"`
+	// Obstacle says why the shard cannot recover by itself, and what helps.
+	Obstacle string `json:",omitzero"`
+}
+
+type leadershipReport struct {
+	Descriptor keyspace.Descriptor
+	Term       uint64
+	// DescriptorTerm is replica.Status.DescriptorTerm, or zero from an earlier release.
+	DescriptorTerm uint64 `json:",omitzero"`
+	SizeBytes      int64
+	Lost, Lagging  []keyspace.ReplicaID `json:",omitzero"`
+	// Child has the descriptor and the term of replica.Status.Child, if that is set.
+	Child *leadershipReport `json:",omitzero"`
+}
+
+type heartbeatReply struct {
+	// Challenge, if set, means that the heartbeat was not accepted.
+	Challenge     uint64 `json:",omitzero"`
+	ReportVersion uint64 `json:",omitzero"`
+	// Create lists the node's shards of the initial layout that it lacks.
+	Create []keyspace.Descriptor `json:",omitzero"`
+	// Obsolete lists the shards that have removed a replica which the node reports or has retired.
+	Obsolete []keyspace.Descriptor `json:",omitzero"`
+	// IsDecommissioning tells a starting node that it will get no replica.
+	IsDecommissioning bool `json:",omitzero"`
+	// Recovering is a shard that must be rebuilt before the node counts as ready.
+	Recovering keyspace.ShardID `json:",omitzero"`
+	// Claim is that of another cluster on most nodes.
+	Claim addressClaim `json:",omitzero"`
+	// ReclaimVersion is that of directoryReply. A server does not poll the directory.
+	ReclaimVersion uint64 `json:",omitzero"`
+}
+
+type directoryRequest struct {
+	// AfterVersion is the directory version up to which the client has every change.
+	AfterVersion uint64
+	// ServedTerm is the highest directoryReply.Term that the client has received.
+	ServedTerm uint64 `json:",omitzero"`
+	// IsPartial asks only for the routes that hold Positions.
+	IsPartial bool                `json:",omitzero"`
+	Positions []keyspace.Position `json:",omitzero"`
+}
+
+type directoryReply struct {
+	Routes  []keyspace.Route `json:",omitzero"`
+	Version uint64
+	HasMore bool `json:",omitzero"`
+	// ReclaimVersion is state.ReclaimVersion. A route that a client has fetched under another one may be obsolete.
+	ReclaimVersion uint64 `json:",omitzero"`
+	// Term is one in which the leader has committed. HasLostTerm reports that its history lacks the request's ServedTerm.
+	Term        uint64 `json:",omitzero"`
+	HasLostTerm bool   `json:",omitzero"`
+	// IsForRestore is in every reply, so that a client has it before it can reach a shard.
+	IsForRestore  bool               `json:",omitzero"`
+	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
+}
+
+type decommissionRequest struct {
+	Address  keyspace.Address
+	IsCancel bool
+}
+
+// remoteError carries an error and its sentinel between processes.
+type remoteError struct {
+	Code    uint
+	Message string
+}
+
+func (e *remoteError) Error() string { return e.Message }
+
+func (e *remoteError) Is(target error) bool {
+	return e.Code < uint(len(errorCodes)) && errorCodes[e.Code] == target
+}
+
+func newErrorReply(err error) reply {
+	if err == nil {
+		return reply{}
+	}
+	remote := &remoteError{Message: err.Error()}
+	for code, sentinel := range errorCodes {
+		if errors.Is(err, sentinel) {
+			remote.Code = uint(code)
+		}
+	}
+	return reply{Error: remote}
+}
+
+// encode returns the JSON form of value. Unknown fields are ignored on decoding,
+// so versions of the binary can be mixed during a rolling upgrade.
+func encode[T request | reply | command | state](value T) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("meta: encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+func decode[T request | reply | command | state](encoded []byte) (T, error) {
+	var value T
+	err := json.Unmarshal(encoded, &value)
+	return value, err
+}

@@ -1,0 +1,105 @@
+package meta
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// applyingGroup is a replica.Group that applies each proposal at once, and confirms nothing.
+type applyingGroup struct {
+	replica.Group
+	t     *testing.T
+	state *state
+}
+
+func (g applyingGroup) Propose(data []byte) {
+	c, err := decode[command](data)
+	require.NoError(g.t, err)
+	g.state.apply(c)
+}
+
+func (applyingGroup) Confirm(func()) {}
+
+// copyScenario is a metadata leader whose shard 2 has voters at a and b, and a copy whose voters are at c and d.
+type copyScenario struct {
+	*leader
+	simulator   *simenv.Simulator
+	own, copied keyspace.Descriptor
+}
+
+func newCopyScenario(t *testing.T) copyScenario {
+	var members []keyspace.Replica
+	directory := &state{}
+	for i, address := range []keyspace.Address{"a", "b", "c", "d"} {
+		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(i + 1), NodeID: keyspace.NodeID(i + 1), Address: address})
+		directory.registerNode(nodeRecord{Address: address, ID: members[i].NodeID})
+	}
+	s := copyScenario{
+		simulator: simenv.New(1, simenv.Config{}),
+		own:       keyspace.Descriptor{ID: 2, Range: keyspace.Range{End: 8}, Epoch: 5, Replicas: members[:2], NextReplicaID: 3},
+		copied:    keyspace.Descriptor{ID: 2, Range: keyspace.Range{End: 8}, Epoch: 9, Replicas: members[2:], NextReplicaID: 5},
+	}
+	directory.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2})
+	config := &Config{}
+	config.setDefaults()
+	s.leader = &leader{
+		runtime: s.simulator.AddHost("leader").Start(), logger: slog.New(slog.DiscardHandler), config: config,
+		state: directory, group: applyingGroup{t: t, state: directory}, sessions: map[keyspace.Address]*session{},
+	}
+	s.executor.isPlanning = true
+	return s
+}
+
+// sendHeartbeat sends a new report unless hosted is nil.
+func (s copyScenario) sendHeartbeat(from keyspace.Address, hosted []replicaReport) {
+	session := s.getSession(from)
+	beat := &heartbeat{NodeID: s.state.findNode(from).ID, Incarnation: 1, Challenge: session.challenge, ReportVersion: session.reportVersion + 1}
+	if hosted != nil {
+		beat.Report = &nodeReport{Replicas: hosted}
+	}
+	s.handleHeartbeat(from, 0, beat)
+}
+
+func (s copyScenario) reportLeader(descriptor keyspace.Descriptor) {
+	s.sendHeartbeat("c", []replicaReport{{ShardID: descriptor.ID, ReplicaID: 3, Leadership: &leadershipReport{Descriptor: descriptor, Term: 7}}})
+}
+
+func TestDirectoryRefusesACopyWhileItsOwnQuorumMayRun(t *testing.T) {
+	for name, endQuorum := range map[string]func(copyScenario){
+		"deleted replica": func(s copyScenario) { s.sendHeartbeat("b", []replicaReport{}) },
+		"corrupt replica": func(s copyScenario) {
+			s.sendHeartbeat("b", []replicaReport{{ShardID: 2, ReplicaID: 2, IsCorrupt: true}})
+		},
+		"dead node": func(s copyScenario) { s.simulator.RunFor(s.config.DeadNodeDelay + time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCopyScenario(t)
+			child := s.copied
+			child.ID, child.Range.Start = 3, 4
+			for range 2 {
+				s.reportLeader(child)
+				s.reportLeader(s.copied)
+				require.Equal(t, []shardRecord{{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2, Version: 1}}, s.state.Shards)
+				s.sendHeartbeat("a", []replicaReport{{ShardID: 2, ReplicaID: 1}})
+				s.sendHeartbeat("b", []replicaReport{{ShardID: 2, ReplicaID: 2}})
+			}
+			endQuorum(s)
+			s.sendHeartbeat("c", nil)
+			require.Equal(t, s.copied, s.state.findShard(2).Descriptor)
+		})
+	}
+}
+
+func TestDirectoryTakesTheReplacementOfOneVoterAtOnce(t *testing.T) {
+	s := newCopyScenario(t)
+	s.copied.Replicas = []keyspace.Replica{s.own.Replicas[0], s.copied.Replicas[0]}
+	s.reportLeader(s.copied)
+	require.Equal(t, s.copied, s.state.findShard(2).Descriptor)
+}

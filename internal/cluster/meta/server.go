@@ -1,0 +1,231 @@
+package meta
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/tso"
+	"github.com/jorvik-market/jorvik/internal/network/monitor"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+const (
+	// searcherExpiry is how long a server that searched for the leader is named in probes.
+	searcherExpiry   = 10 * time.Second
+	maxSearcherCount = 1 << 13
+	// contactHeartbeats is the number of heartbeat intervals within which a running cluster contacts a new
+	// process at the address of a node or a seed. It allows one lost message or one SYN retransmission.
+	contactHeartbeats = 2.5
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Config
+	Runtime loop.Runtime
+	Network transport.Network
+	Logger  *slog.Logger
+	// Client is the process's client, which must not have been used yet.
+	Client *Client
+	NodeID keyspace.NodeID
+	Zone   string
+	// Membership and Versions are what the data directory holds. SaveIdentity replaces
+	// them durably, and may block on the disk. Its calls do not overlap.
+	Membership   Membership
+	Versions     Versions
+	SaveIdentity func(Membership, Versions) error
+	// Claims is what ClaimFile holds. SaveClaims replaces it, and may block on the disk.
+	Claims     ClaimRecord
+	SaveClaims func(ClaimRecord) error
+	// CollectGarbage runs S13 over every shard of tables.
+	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
+	// Monitor is the process's, and is also Network.
+	Monitor *monitor.Monitor
+	// OnFatal reports a condition with which the node must not continue.
+	OnFatal func(error)
+}
+
+// Server is a storage node's part of the control plane. It tells callers where
+// the leader is, reports to the leader, runs placement steps, and serves the
+// metadata group if the node holds a replica of it.
+type Server struct {
+	config ServerConfig
+	client *Client
+	host   *replica.Host
+	agent  agent
+	// contactDeadline is contactHeartbeats after Start.
+	contactDeadline time.Duration
+
+	machine    atomic.Pointer[machine]
+	oracle     atomic.Pointer[tso.Oracle]
+	membership atomic.Pointer[Membership]
+	claim      atomic.Pointer[addressClaim]
+	// seedClaim is from a cluster whose nodes join through this server, and clusterClaim from one that claims most nodes.
+	seedClaim, clusterClaim atomic.Pointer[expiringClaim]
+	// membershipUpdates is owned by the client's loop; the first is in progress.
+	membershipUpdates []func()
+	// The client's loop also owns these.
+	recordedVersions    Versions
+	isRecordingVersions bool
+	recordedClaims      ClaimRecord
+	isRecordingClaims   bool
+
+	searcherMutex sync.Mutex
+	searchedAt    map[keyspace.Address]time.Duration
+}
+
+// NewServer returns a Server whose OpenMachine can be given to a replica.Host.
+func NewServer(config ServerConfig) *Server {
+	config.setDefaults()
+	s := &Server{config: config, client: config.Client, searchedAt: map[keyspace.Address]time.Duration{}}
+	s.agent.server = s
+	s.membership.Store(&config.Membership)
+	s.client.locator.isServer = true
+	s.client.locator.setCluster(config.Membership.ClusterID)
+	if pending := config.Membership.PendingClusterID; pending != 0 {
+		config.Network.SetClusterID(uint64(pending))
+	}
+	s.recordedVersions = config.Versions
+	s.restoreClaims(config.Claims)
+	s.client.locator.observe(leaderHint{ClusterID: config.Membership.ClusterID, Versions: config.Versions})
+	return s
+}
+
+// Start takes the channels of the metadata group's requests, and of its clocks, and begins to
+// send heartbeats. Closing the client and the host stops the server.
+func (s *Server) Start(host *replica.Host) {
+	s.host = host
+	s.contactDeadline = s.config.Runtime.Now() + s.config.convertHeartbeats(contactHeartbeats)
+	host.StartRecovery(recoveryCluster{s.client})
+	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
+		// Decoding here would grow the stack of every connection's goroutine.
+		s.client.loop.Post(func() { s.handleRequest(from, message) })
+	})
+	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
+		if oracle := s.oracle.Load(); oracle != nil && s.CheckClaim() == nil {
+			oracle.HandleRequest(from, message)
+		}
+	})
+	s.config.Network.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
+		s.config.Network.Send(from, transport.ChannelClockReply, tso.BuildClockReply(message, s.config.Runtime.WallTime()))
+	})
+	s.config.Network.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) {
+		if oracle := s.oracle.Load(); oracle != nil {
+			oracle.HandleClockReply(from, message)
+		}
+	})
+	s.config.Network.OnDisconnect(func(peer keyspace.Address) {
+		s.postToLeader(func(l *leader) { l.handleDisconnect(peer) })
+	})
+	s.client.loop.Post(func() {
+		s.client.onAnnouncement, s.client.checkCluster = s.handleAnnouncement, s.checkReplicaCluster
+		s.createInitialReplica()
+		s.verifyCluster(false)
+		s.agent.start()
+	})
+}
+
+func (s *Server) postToLeader(task func(*leader)) {
+	if m := s.machine.Load(); m != nil {
+		m.group.Loop().Post(func() {
+			if m.leader != nil {
+				task(m.leader)
+			}
+		})
+	}
+}
+
+func (s *Server) handleRequest(from keyspace.Address, message []byte) {
+	r, err := decode[request](message)
+	if err != nil {
+		return
+	}
+	respond := func(answer reply) { s.sendReply(from, r, answer) }
+	if id := s.getMembership().ClusterID; id != 0 && r.ClusterID != 0 && r.ClusterID != id {
+		respond(newErrorReply(s.newWrongClusterError(id, r.ClusterID)))
+		return
+	}
+	checkClaim := s.CheckClaim
+	if r.Heartbeat != nil {
+		// Heartbeats start and end a claim on several servers.
+		checkClaim = s.checkOnlyServerClaim
+	}
+	if err := checkClaim(); err != nil && !r.isToSeed() {
+		respond(newErrorReply(err))
+		return
+	}
+	if r.Locate != nil && r.Locate.IsServer {
+		s.recordSearcher(from)
+	}
+	switch m := s.machine.Load(); {
+	case r.Bootstrap != nil:
+		s.bootstrap(*r.Bootstrap, respond)
+	case r.Recovery != nil:
+		s.handleRecoveryRequest(r, respond)
+	case r.Inspect:
+		respond(reply{Inspection: s.inspect()})
+	case r.Change != nil:
+		s.applyChange(*r.Change)
+	case m != nil:
+		m.group.Loop().Post(func() { m.handleRequest(from, r) })
+	case r.Locate != nil:
+		respond(reply{})
+	case r.Probe:
+		respond(s.newProbeReply(nil))
+	default:
+		respond(newErrorReply(errNotLeader))
+	}
+}
+
+// sendReply is safe for concurrent use.
+func (s *Server) sendReply(to keyspace.Address, r request, answer reply) {
+	answer.ID, answer.Hint = r.ID, s.client.locator.getHint()
+	s.config.Network.Send(to, transport.ChannelMetaReply, encode(answer))
+}
+
+func (s *Server) recordSearcher(address keyspace.Address) {
+	s.searcherMutex.Lock()
+	defer s.searcherMutex.Unlock()
+	if len(s.searchedAt) == maxSearcherCount {
+		clear(s.searchedAt)
+	}
+	s.searchedAt[address] = s.config.Runtime.Now()
+}
+
+func (s *Server) newProbeReply(registered []nodeRecord) reply {
+	now := s.config.Runtime.Now()
+	s.searcherMutex.Lock()
+	maps.DeleteFunc(s.searchedAt, func(_ keyspace.Address, at time.Duration) bool { return now-at > searcherExpiry })
+	peers := slices.Collect(maps.Keys(s.searchedAt))
+	s.searcherMutex.Unlock()
+	peers = append(peers, s.client.locator.getHint().Members...)
+	for _, node := range registered {
+		peers = append(peers, node.Address)
+	}
+	for _, status := range s.host.GetReplicas() {
+		for _, member := range slices.Concat(status.Descriptor.Replicas, status.AwaitedVoters) {
+			peers = append(peers, member.Address)
+		}
+	}
+	slices.Sort(peers)
+	return reply{Probe: probeReply{
+		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: s.client.config.Version},
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
+		Claim: s.getProbedClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
+	}}
+}
+
+func (s *Server) applyChange(change replica.Change) {
+	s.host.ApplyChange(change, func(_ keyspace.Descriptor, err error) {
+		if err != nil {
+			s.config.Logger.Debug("placement step failed", "kind", stepNames[change.Kind], "shard", change.ShardID, "error", err)
+		}
+		s.NotifyChange()
+	})
+}

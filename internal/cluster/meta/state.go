@@ -1,0 +1,258 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+)
+
+// directoryPageSize bounds the routes in one reply, and with that the time for
+// which a client's first fetch occupies the oracle's connection.
+const directoryPageSize = 256
+
+// ClusterID is a cluster's random identity. Zero means none.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// state is the whole replicated state of the metadata group.
+type state struct {
+	// ClusterID is zero until an initialization applies.
+	ClusterID    ClusterID
+	InitCallID   uint64
+	Tables       []TableSpec
+	IsForRestore bool `json:",omitzero"`
+	// Nodes is sorted by address, and Shards by ID.
+	Nodes  []nodeRecord
+	Shards []shardRecord
+	// DirectoryVersion is the highest Version in Shards.
+	DirectoryVersion uint64
+	// ReclaimVersion is the DirectoryVersion of the last change that has set a shardRecord's Reclaimed.
+	ReclaimVersion uint64 `json:",omitzero"`
+	NextShardID    keyspace.ShardID
+	TimestampBound keyspace.Timestamp
+	TimestampBand  keyspace.Band `json:",omitzero"`
+	SafePoint      keyspace.Timestamp
+	Versions       Versions `json:",omitzero"`
+	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
+	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
+}
+
+// nodeRecord is the current identity at an address. A replica at that address with
+// another NodeID is lost (S14).
+type nodeRecord struct {
+	Address           keyspace.Address
+	ID                keyspace.NodeID
+	Zone              string `json:",omitzero"`
+	IsDecommissioning bool   `json:",omitzero"`
+	// Version is the highest that the node supports. An older binary does not open its directory.
+	Version keyspace.ClusterVersion `json:",omitzero"`
+}
+
+func (n nodeRecord) toPlacement() placement.Node {
+	return placement.Node{ID: n.ID, Address: n.Address, Zone: n.Zone, IsDecommissioning: n.IsDecommissioning}
+}
+
+type shardRecord struct {
+	keyspace.Route
+	// Term is that of Leader, or zero if no leader has reported yet.
+	Term uint64
+	// Version is unique, and higher for a later change.
+	Version uint64 `json:",omitzero"`
+	// Reclaimed is that of the shard's last accepted loss, or of its first report if an ancestor may have had one.
+	Reclaimed reclamation `json:",omitzero"`
+}
+
+// command is one log entry. Its fields apply independently.
+type command struct {
+	Initialize *initialization `json:",omitzero"`
+	// Register sets the identity, zone and version at an address.
+	Register       *nodeRecord          `json:",omitzero"`
+	Decommission   *decommissionRequest `json:",omitzero"`
+	Shards         []shardRecord        `json:",omitzero"`
+	NextShardID    keyspace.ShardID     `json:",omitzero"`
+	TimestampBound keyspace.Timestamp   `json:",omitzero"`
+	TimestampBand  keyspace.Band        `json:",omitzero"`
+	SafePoint      keyspace.Timestamp   `json:",omitzero"`
+	Versions       Versions             `json:",omitzero"`
+}
+
+type initialization struct {
+	ClusterID ClusterID
+	// CallID tells a resent request from another call.
+	CallID       uint64
+	Tables       []TableSpec
+	Nodes        []nodeRecord
+	Shards       []keyspace.Descriptor
+	IsForRestore bool `json:",omitzero"`
+}
+
+func (s *state) apply(c command) {
+	if c.Initialize != nil && s.ClusterID == 0 {
+		s.initialize(c.Initialize)
+	}
+	if c.Register != nil {
+		s.registerNode(*c.Register)
+	}
+	if c.Decommission != nil {
+		if node := s.findNode(c.Decommission.Address); node != nil {
+			node.IsDecommissioning = !c.Decommission.IsCancel
+		}
+	}
+	for _, reported := range c.Shards {
+		s.mergeShard(reported)
+	}
+	s.NextShardID = max(s.NextShardID, c.NextShardID)
+	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
+	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
+	s.SafePoint = max(s.SafePoint, c.SafePoint)
+	s.Versions = s.Versions.merge(c.Versions)
+	if s.FirstTaggedTS == 0 && s.Versions.Cluster >= keyspace.ClusterVersion3 {
+		s.FirstTaggedTS = s.TimestampBound + 1
+	}
+}
+
+func (s *state) initialize(initial *initialization) {
+	s.ClusterID, s.InitCallID, s.Tables = initial.ClusterID, initial.CallID, initial.Tables
+	s.IsForRestore = initial.IsForRestore
+	s.NextShardID = keyspace.MetaShardID + 1
+	for _, node := range initial.Nodes {
+		s.registerNode(node)
+	}
+	if len(s.Nodes) > 0 {
+		// A new cluster has no older gateways to wait for.
+		oldest := slices.MinFunc(s.Nodes, func(a, b nodeRecord) int { return cmp.Compare(a.Version, b.Version) })
+		s.Versions = newUniformVersions(oldest.Version)
+	}
+	for _, descriptor := range initial.Shards {
+		s.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})
+		s.NextShardID = max(s.NextShardID, descriptor.ID+1)
+	}
+}
+
+func (s *state) searchNodes(address keyspace.Address) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.Nodes, address, func(n nodeRecord, address keyspace.Address) int { return cmp.Compare(n.Address, address) })
+}
+
+func (s *state) findNode(address keyspace.Address) *nodeRecord {
+	if index, isFound := s.searchNodes(address); isFound {
+		return &s.Nodes[index]
+	}
+	return nil
+}
+
+// registerNode keeps a decommission only for the identity that it was meant for.
+func (s *state) registerNode(node nodeRecord) {
+	index, isFound := s.searchNodes(node.Address)
+	if !isFound {
+		s.Nodes = slices.Insert(s.Nodes, index, node)
+		return
+	}
+	node.IsDecommissioning = s.Nodes[index].IsDecommissioning && s.Nodes[index].ID == node.ID
+	s.Nodes[index] = node
+}
+
+func (s *state) searchShards(id keyspace.ShardID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.Shards, id, func(r shardRecord, id keyspace.ShardID) int { return cmp.Compare(r.ID, id) })
+}
+
+func (s *state) findShard(id keyspace.ShardID) *shardRecord {
+	if index, isFound := s.searchShards(id); isFound {
+		return &s.Shards[index]
+	}
+	return nil
+}
+
+// mayFollow reports whether a leader with the reported descriptor can belong to the directory's history. A replica
+// on another history's disk leads only if every other voter of its membership is on one too, so above all if it has none.
+func (s *state) mayFollow(reported keyspace.Descriptor) bool {
+	if known := s.findShard(reported.ID); known != nil && reported.Epoch < known.Epoch {
+		return false
+	}
+	// No group returns to one voter.
+	return len(reported.ListVoters()) > 1 || !slices.ContainsFunc(s.Shards, func(known shardRecord) bool {
+		return (known.ID == reported.ID || known.Range.Overlaps(reported.Range)) && len(known.ListVoters()) > 1
+	})
+}
+
+// isNewer reports whether mergeShard would change the directory.
+func (s *state) isNewer(reported shardRecord) bool {
+	known := s.findShard(reported.ID)
+	return known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term
+}
+
+// mergeShard takes the newer descriptor and the newer leader, so reports may
+// arrive in any order.
+func (s *state) mergeShard(reported shardRecord) {
+	if !s.isNewer(reported) || s.isGivenUp(reported) {
+		return
+	}
+	// A child that has returned during the recovery may have preceded this report.
+	s.Shards = slices.DeleteFunc(s.Shards, func(known shardRecord) bool { return known.ID != reported.ID && reported.Reclaimed.excludes(known) })
+	index, isFound := s.searchShards(reported.ID)
+	if !isFound {
+		s.Shards = slices.Insert(s.Shards, index, reported)
+	}
+	known := &s.Shards[index]
+	if reported.Epoch > known.Epoch {
+		known.Descriptor = reported.Descriptor
+	}
+	if reported.Term > known.Term {
+		known.Leader, known.Term = reported.Leader, reported.Term
+	}
+	s.DirectoryVersion++
+	known.Version = s.DirectoryVersion
+	if reported.Reclaimed.Term != 0 {
+		known.Reclaimed, s.ReclaimVersion = reported.Reclaimed, s.DirectoryVersion
+	}
+}
+
+// getDirectoryChanges returns the oldest page of the changes after afterVersion.
+func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
+	changes := directoryReply{Version: s.DirectoryVersion, ReclaimVersion: s.ReclaimVersion, IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
+	if afterVersion >= s.DirectoryVersion {
+		return changes
+	}
+	var changed []*shardRecord
+	for i := range s.Shards {
+		if shard := &s.Shards[i]; shard.Version > afterVersion && shard.ID != keyspace.MetaShardID {
+			changed = append(changed, shard)
+		}
+	}
+	if len(changed) > directoryPageSize {
+		slices.SortFunc(changed, func(a, b *shardRecord) int { return cmp.Compare(a.Version, b.Version) })
+		changed = changed[:directoryPageSize]
+		changes.Version, changes.HasMore = changed[directoryPageSize-1].Version, true
+	}
+	for _, shard := range changed {
+		changes.Routes = append(changes.Routes, shard.Route)
+	}
+	return changes
+}
+
+// findRoutes returns the routes that hold positions, which it sorts.
+func (s *state) findRoutes(positions []keyspace.Position) directoryReply {
+	slices.Sort(positions)
+	found := directoryReply{Version: s.DirectoryVersion, ReclaimVersion: s.ReclaimVersion, IsForRestore: s.IsForRestore}
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		if index, _ := slices.BinarySearch(positions, shard.Range.Start); index < len(positions) && shard.Range.Contains(positions[index]) {
+			found.Routes = append(found.Routes, shard.Route)
+		}
+	}
+	return found
+}
+
+// countActiveNodes returns the number of nodes that are not being decommissioned.
+func (s *state) countActiveNodes() int {
+	count := 0
+	for _, node := range s.Nodes {
+		if !node.IsDecommissioning {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,140 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// Status is the metadata leader's view of the cluster.
+type Status struct {
+	ClusterID ClusterID
+	// Meta is the metadata group, whose leader issues the timestamps.
+	Meta keyspace.Route
+	// Nodes is sorted by address. It omits decommissioned nodes that have stopped.
+	Nodes []NodeStatus
+	// Shards holds the data shards, sorted by range.
+	Shards    []ShardStatus
+	SafePoint keyspace.Timestamp
+	// IsForRestore reports that Client.InitializeForRestore created the cluster.
+	IsForRestore bool `json:",omitzero"`
+	// ReclaimedTerm is recovery.Directory.ReclaimedTerm.
+	ReclaimedTerm uint64 `json:",omitzero"`
+	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
+	MissingRanges []keyspace.Range `json:",omitzero"`
+	// Upgrade is zero from a leader of version 1.
+	Upgrade UpgradeStatus `json:",omitzero"`
+}
+
+// NodeStatus describes the current identity at one address.
+type NodeStatus struct {
+	ID                        keyspace.NodeID
+	Address                   keyspace.Address
+	Zone                      string
+	IsLive, IsDecommissioning bool
+	// Version is the highest that the node supports, or zero from a leader of version 1.
+	Version keyspace.ClusterVersion `json:",omitzero"`
+	// ReplicaCount and LeaderCount cover the data shards.
+	ReplicaCount, LeaderCount int
+	// Awaited lists the nodes that this node's replicas wait for (S15).
+	Awaited []keyspace.Address
+	// IsDegraded reports a node that answers much later than the others.
+	IsDegraded bool `json:",omitzero"`
+	// Suspects are the servers that answer this node late or not at all.
+	Suspects []keyspace.Address `json:",omitzero"`
+	// CorruptShards lists the shards whose replica on this node has unusable data.
+	CorruptShards []keyspace.ShardID `json:",omitzero"`
+	// HasDiskFault reports a disk that is slow, stalled, full or failing.
+	HasDiskFault bool `json:",omitzero"`
+	// DecommissionWaits says why a decommissioning node still has replicas.
+	DecommissionWaits []string `json:",omitzero"`
+}
+
+// ShardStatus describes one data shard. Its Leader is empty while that is not live.
+type ShardStatus struct {
+	keyspace.Route
+	// SizeBytes is the leader's size, rounded down by at most an eighth.
+	SizeBytes int64
+	// Obstacle says why a shard without a leader cannot recover by itself, and what helps.
+	Obstacle string `json:",omitzero"`
+}
+
+// CountMemberships returns the number of groups, including the metadata group,
+// with a member at address.
+func (s Status) CountMemberships(address keyspace.Address) int {
+	count := 0
+	for _, shard := range append([]ShardStatus{{Route: s.Meta}}, s.Shards...) {
+		if slices.ContainsFunc(shard.Replicas, func(r keyspace.Replica) bool { return r.Address == address }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *leader) getStatus() Status {
+	status := Status{
+		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore, Upgrade: l.getUpgradeStatus(),
+		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
+		MissingRanges: l.listMissingRanges(),
+	}
+	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
+	for i := range l.state.Shards {
+		record := &l.state.Shards[i]
+		if record.ID == keyspace.MetaShardID {
+			continue
+		}
+		shard := ShardStatus{Route: record.Route}
+		if record.Term == 0 || !l.isLive(l.sessions[record.Leader]) {
+			shard.Leader = ""
+		}
+		if led := l.findLeadership(record); led != nil {
+			shard.SizeBytes = led.SizeBytes
+		} else {
+			shard.Obstacle = l.findObstacle(record.Descriptor)
+		}
+		for _, member := range shard.Replicas {
+			replicaCounts[member.NodeID]++
+		}
+		leaderCounts[shard.Leader]++
+		status.Shards = append(status.Shards, shard)
+	}
+	slices.SortFunc(status.Shards, func(a, b ShardStatus) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	getNodes := sync.OnceValue(func() nodeIndex { return indexNodes(l.describeNodes()) })
+	for _, record := range l.state.Nodes {
+		s := l.getSession(record.Address)
+		node := NodeStatus{
+			ID: record.ID, Address: record.Address, Zone: record.Zone, IsLive: l.isLive(s), IsDecommissioning: record.IsDecommissioning,
+			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
+		}
+		if node.IsDecommissioning && !l.hasLeft(record) {
+			node.DecommissionWaits = l.listDecommissionWaits(record.Address, getNodes())
+		}
+		if node.IsLive {
+			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects
+			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
+			for _, hosted := range s.report.Replicas {
+				if hosted.IsCorrupt {
+					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)
+				}
+			}
+		}
+		if node.IsLive || !l.hasLeft(record) {
+			status.Nodes = append(status.Nodes, node)
+		}
+	}
+	return status
+}
+
+// findObstacle returns the first obstacle that a live member reports, or an empty string.
+func (l *leader) findObstacle(shard keyspace.Descriptor) string {
+	for _, member := range shard.Replicas {
+		if s := l.sessions[member.Address]; l.isLive(s) {
+			if hosted := s.findReplica(shard.ID); hosted != nil && hosted.Obstacle != "" {
+				return hosted.Obstacle
+			}
+		}
+	}
+	return ""
+}

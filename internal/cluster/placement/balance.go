@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+// Differences in total count above these thresholds are balanced when no table
+// gains or loses by it. Moving a replica copies data, so it needs more reason.
+const (
+	replicaCountThreshold = 3
+	leaderCountThreshold  = 1
+)
+
+// canBalance reports whether optional work on the shard may start now.
+func (s *shardState) canBalance() bool { return canBalanceOn(s.voters) }
+
+func canBalanceOn(voters []member) bool {
+	return !slices.ContainsFunc(voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
+}
+
+// isImprovement reports whether moving shard from source to target evens out the load.
+func isImprovement(source, target *load, shard *shardState, countThreshold int) bool {
+	order := compareLoads(source, target, shard, shard.getWidth())
+	return order > 0 || order == 0 && source.count-target.count > countThreshold
+}
+
+// planSplit halves a shard that is too large, or that is more than one and a half
+// times as wide as the node count calls for.
+func (p *planner) planSplit(shard *shardState) {
+	if shard.getWidth() < 2 || len(shard.learners) > 0 || !shard.canBalance() {
+		return
+	}
+	isTooWide := slices.ContainsFunc(p.Tables, func(spec TableSpec) bool {
+		tableWidth := int64(spec.Table.Range().End - spec.Table.Range().Start)
+		return spec.Table == shard.getTable() && 2*shard.getWidth()*int64(spec.getShardCount(p.activeNodeCount)) > 3*tableWidth
+	})
+	position := shard.Range.Start + keyspace.Position(shard.getWidth()/2)
+	if (isTooWide || shard.SizeBytes > p.SplitSizeBytes) && !p.hasShardBetween(position, shard.Range.End) {
+		step := p.addStep(shard, replica.Split, 0, "")
+		step.SplitPosition, step.IsBalancing = position, true
+	}
+}
+
+// hasShardBetween reports whether a shard starts after start and before end. Release 838b2c3 may have listed a
+// given-up descendant there, which serves its keys. The directory would drop it for a new child with that range.
+func (p *planner) hasShardBetween(start, end keyspace.Position) bool {
+	return slices.ContainsFunc(p.shards, func(other *shardState) bool { return start < other.Range.Start && other.Range.Start < end })
+}
+
+// planMove adds a learner where it would replace a voter with advantage.
+// planRepair then promotes it and removes that voter.
+func (p *planner) planMove(shard *shardState) {
+	if len(shard.voters) != shard.expectedVoterCount || len(shard.learners) > 0 || !shard.canBalance() {
+		return
+	}
+	// This check spares a balanced cluster the search through every node for every shard.
+	if !slices.ContainsFunc(shard.voters, func(m member) bool {
+		return p.zoneCount > 1 && countInZone(shard.voters, m.node.Zone) > 1 ||
+			isImprovement(&m.node.replicas, &p.lowestLoad, shard, replicaCountThreshold)
+	}) {
+		return
+	}
+	p.beginMove(shard, (*nodeState).canBalance)
+}
+
+// planMetaSpread moves a voter of the metadata group out of a zone that has too many. Every order needs that
+// group, so it does not wait for a node that is degraded, or that takes part in other balancing.
+func (p *planner) planMetaSpread(shard *shardState) {
+	if shard.ID == keyspace.MetaShardID && len(shard.voters) == shard.expectedVoterCount && len(shard.learners) == 0 &&
+		!slices.ContainsFunc(shard.voters, func(m member) bool { return !shard.canUse(m.node) }) {
+		p.beginMove(shard, func(*nodeState) bool { return true })
+	}
+}
+
+func (p *planner) beginMove(shard *shardState, isAvailable func(*nodeState) bool) {
+	source := chooseRemoval(shard, shard.voters)
+	others := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.ID == source.ID })
+	target := p.chooseTarget(shard, others, func(node *nodeState) bool {
+		return isAvailable(node) && shard.canMoveTo(node) && p.isUsefulTarget(shard, node)
+	})
+	if target != nil {
+		p.addLearner(shard, target).IsBalancing = true
+	}
+}
+
+// isUsefulTarget reports whether some voter would better be on target.
+func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
+	return slices.ContainsFunc(shard.voters, func(source member) bool {
+		if p.zoneCount > 1 && source.node.Zone != target.Zone {
+			remainingCount := countInZone(shard.voters, source.node.Zone) - 1
+			if order := cmp.Compare(remainingCount, countInZone(shard.voters, target.Zone)); order != 0 {
+				return order > 0
+			}
+		}
+		return shard.ID != keyspace.MetaShardID && isImprovement(&source.node.replicas, &target.replicas, shard, replicaCountThreshold)
+	})
+}
+
+// planTransfer hands leadership to the least loaded voter. The metadata leader
+// stays, because a new one postpones garbage collection.
+func (p *planner) planTransfer(shard *shardState) {
+	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
+	if shard.ID == keyspace.MetaShardID || index < 0 || shard.voters[index].node.IsOnProbation {
+		return
+	}
+	// The other voters share the leaderships that a degraded one has lost.
+	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsOnProbation })
+	if !canBalanceOn(candidates) {
+		return
+	}
+	// The leader would refuse a voter that cannot reach another, in every round.
+	if candidates = slices.DeleteFunc(candidates, func(m member) bool { return !shard.canUse(m.node) }); len(candidates) == 0 {
+		return
+	}
+	target := slices.MinFunc(candidates, func(a, b member) int {
+		return cmp.Or(compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
+	})
+	if isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {
+		p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
+	}
+}

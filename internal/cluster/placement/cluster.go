@@ -1,0 +1,125 @@
+// Package placement decides where replicas and leaders go. It is pure: Plan maps
+// a view of the cluster to the next steps, and remembers nothing. A move that
+// takes several steps is continued from the shard's descriptor alone, so a new
+// metadata leader finishes what its predecessor began.
+//
+// Keys are hashed, so a shard's load is taken to be the width of its range. Every
+// balancing step improves, in this order, a shard's zone count, the sum of squared
+// loads in one table, or the sum of squared counts. Balancing therefore ends.
+package placement
+
+import (
+	"math"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+const (
+	// ReplicationFactor is the number of voters of a data shard.
+	ReplicationFactor = 3
+	// largeClusterNodeCount is the size from which the metadata group has five voters.
+	largeClusterNodeCount = 9
+	// maxShardsForNodeCount caps the shards that a table gets for the node count
+	// alone. That many carry millions of orders a second, and more would only shrink
+	// the batches (journal/scale.md). Splits by size go beyond it.
+	maxShardsForNodeCount = 96
+	// In a large cluster a node leads a shard of two of the four busy tables, or of
+	// one. Each shard that it leads costs a packet to every gateway per round.
+	maxHalvingCount     = 2
+	minHalvedShardCount = 22
+)
+
+// TableSpec says how finely a table is split.
+type TableSpec struct {
+	Table keyspace.Table
+	// ShardsPerNode times the node count is the table's shard count in a small cluster, at least one.
+	ShardsPerNode float64
+}
+
+func (t TableSpec) getShardCount(nodeCount int) int {
+	count := max(int(math.Round(t.ShardsPerNode*float64(nodeCount))), 1)
+	for range maxHalvingCount {
+		if count/2 >= minHalvedShardCount {
+			count /= 2
+		}
+	}
+	return min(count, maxShardsForNodeCount)
+}
+
+// GetVoterCount returns the number of voters that a shard should have.
+func GetVoterCount(id keyspace.ShardID, nodeCount int) int {
+	if id == keyspace.MetaShardID && nodeCount >= largeClusterNodeCount {
+		return 5
+	}
+	return ReplicationFactor
+}
+
+// Health is how far a node can be relied on. Higher is better.
+type Health uint8
+
+const (
+	// Dead nodes have been silent for so long that their replicas are rebuilt.
+	Dead Health = iota
+	// Down nodes are silent, and expected back.
+	Down
+	// Live nodes send heartbeats. They receive replicas only for repairs.
+	Live
+	// Stable nodes have been ready for a while, and take part in balancing.
+	Stable
+)
+
+// Node is the current identity at one address.
+type Node struct {
+	ID                keyspace.NodeID
+	Address           keyspace.Address
+	Zone              string
+	Health            Health
+	IsDecommissioning bool
+	// IsRateLimited excludes a node from balancing because it recently took part.
+	IsRateLimited bool
+	// IsOnProbation excludes a node from balancing because it is degraded, or recently was.
+	IsOnProbation bool
+	HasDiskFault  bool
+	// SilentPeers share a shard with the node, and their heartbeats do not reach it.
+	SilentPeers []keyspace.Address
+	// StalledAt is when a new replica on the node last made no progress, or zero if that was not recently.
+	StalledAt time.Duration
+}
+
+// Shard is a descriptor with its leader's report.
+type Shard struct {
+	keyspace.Descriptor
+	// Leader is empty if no live leader has reported this epoch.
+	Leader    keyspace.Address
+	SizeBytes int64
+	// Lost members never return. Lagging members are unreachable or behind.
+	Lost, Lagging []keyspace.ReplicaID
+	// Stalled are the lagging learners that are not expected to catch up.
+	Stalled []keyspace.ReplicaID
+	// StalledTargets are the nodes on which the leader has repeatedly failed to add a learner.
+	StalledTargets []keyspace.NodeID
+	// IsChanging reports a step that has been sent and has not shown its effect.
+	IsChanging bool
+}
+
+// Cluster is the input of Plan.
+type Cluster struct {
+	Nodes  []Node
+	Shards []Shard
+	Tables []TableSpec
+	// SplitSizeBytes is the size above which a shard splits.
+	SplitSizeBytes int64
+	// NeedsDemotions reports that a shard's leader may have version 1, which demotes a voter only on request.
+	NeedsDemotions bool
+}
+
+// Step is a change and the node that must run it. The ChildID of a split is left
+// to the caller.
+type Step struct {
+	replica.Change
+	Leader keyspace.Address
+	// IsBalancing marks the first step of optional work, which the caller paces.
+	IsBalancing bool
+}

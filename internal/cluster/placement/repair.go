@@ -1,0 +1,96 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+// maxLearnersPerNode bounds the replicas that a node receives at once.
+const maxLearnersPerNode = 4
+
+// planRepair takes a shard one step toward its expected number of voters, all on
+// nodes that stay. It also completes the moves that planMove begins.
+func (p *planner) planRepair(shard *shardState) {
+	if len(shard.lost) > 0 {
+		p.addStep(shard, replica.Remove, shard.lost[0].NodeID, shard.lost[0].Address)
+		return
+	}
+	retained := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.mustBeReplaced() })
+	var spare *nodeState
+	isUnderReplicated := len(retained) < shard.expectedVoterCount
+	if isUnderReplicated {
+		spare = p.chooseSpare(shard, retained)
+	} else if len(shard.unregistered) > 0 {
+		// An earlier removal would cost a working copy, and the leader refuses one that leaves a single voter.
+		p.addStep(shard, replica.Remove, shard.unregistered[0].NodeID, shard.unregistered[0].Address)
+		return
+	}
+	if p.planLearners(shard, spare != nil || !isUnderReplicated) {
+		return
+	}
+	switch {
+	case len(shard.voters) > shard.expectedVoterCount:
+		removed := chooseRemoval(shard, shard.voters)
+		p.addStep(shard, replica.Remove, removed.NodeID, removed.Address)
+	case spare != nil:
+		if successor, isNeeded := shard.chooseRepairLeader(spare); isNeeded {
+			p.addStep(shard, replica.TransferLeadership, successor.NodeID, successor.Address)
+		} else if spare.learnerCount < maxLearnersPerNode {
+			p.addLearner(shard, spare)
+		}
+	case p.NeedsDemotions && len(shard.voters) >= ReplicationFactor:
+		// Every restart waits for a dead voter (S15), but not for a dead learner.
+		demoted := chooseRemoval(shard, shard.voters)
+		if demoted.node.Health == Dead && !slices.ContainsFunc(retained, func(m member) bool { return m.isLagging }) {
+			p.addStep(shard, replica.Demote, demoted.NodeID, demoted.Address)
+		}
+	}
+}
+
+// chooseSpare returns a node with a broken link to a voter only if no other node is usable.
+func (p *planner) chooseSpare(shard *shardState, retained []member) *nodeState {
+	if spare := p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && shard.canUse(node) }); spare != nil {
+		return spare
+	}
+	return p.chooseTarget(shard, retained, func(node *nodeState) bool { return !node.IsDecommissioning && node.CanRepair(shard.voterNodes) })
+}
+
+// chooseRepairLeader returns the voter that should take over from a leader that cannot add a
+// learner on spare. The voters take turns, in the order of their IDs.
+func (s *shardState) chooseRepairLeader(spare *nodeState) (successor member, isNeeded bool) {
+	index := slices.IndexFunc(s.voters, func(m member) bool { return m.Address == s.Leader })
+	if index < 0 || s.voters[index].node.hasLinkTo(&spare.Node) && !slices.Contains(s.StalledTargets, spare.ID) {
+		return member{}, false
+	}
+	leaderID := s.voters[index].ID
+	candidates := slices.DeleteFunc(slices.Clone(s.voters), func(m member) bool {
+		return m.ID == leaderID || m.isLagging || !m.node.canLeadRepair(s.voterNodes, &spare.Node)
+	})
+	if len(candidates) == 0 {
+		return member{}, false
+	}
+	return slices.MinFunc(candidates, func(a, b member) int {
+		return cmp.Or(compareBools(a.node.IsOnProbation, b.node.IsOnProbation), compareBools(a.ID < leaderID, b.ID < leaderID), cmp.Compare(a.ID, b.ID))
+	}), true
+}
+
+// planLearners promotes or removes a learner, and reports whether the shard must
+// wait for one. A dead or stalled learner stays unless canReplace, since it may
+// continue with most of the data.
+func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait bool) {
+	for _, learner := range shard.learners {
+		switch hasFailed := learner.node.Health == Dead || slices.Contains(shard.Stalled, learner.ID); {
+		case learner.node.IsDecommissioning || hasFailed && canReplace:
+			p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
+			return true
+		case learner.node.Health >= Live && !learner.isLagging:
+			p.addStep(shard, replica.Promote, learner.NodeID, learner.Address)
+			return true
+		case !hasFailed:
+			mustWait = true
+		}
+	}
+	return mustWait
+}

@@ -1,0 +1,258 @@
+package tso
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+const (
+	// maxInFlight bounds the unanswered requests. Calls beyond it wait and share a request, so
+	// it is far above the flushes of a gateway during one reply's latency.
+	maxInFlight = 256
+	// checkInterval is the period of the timer that runs while calls are open.
+	checkInterval = 20 * time.Millisecond
+	// resendDelay is the age at which a request is resent and the leader is searched.
+	resendDelay    = 40 * time.Millisecond
+	maxResendDelay = 500 * time.Millisecond
+	callTimeout    = 5 * time.Second
+)
+
+// ErrUnavailable reports that no oracle answered within the timeout.
+var ErrUnavailable = errors.New("timestamp oracle unavailable")
+
+var (
+	pathResend = coverage.NewPath("oracle_request_resent")
+
+	requestSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "jorvik_oracle_request_seconds", Help: "Time from the first call of a timestamp request to its reply.",
+		Buckets: metrics.LatencyBuckets,
+	})
+)
+
+// Locator finds the oracle. It is safe for concurrent use.
+type Locator interface {
+	// GetLeader returns the last known leader, or an empty address.
+	GetLeader() (leader keyspace.Address, clusterID uint64)
+	// Search asks other servers for a newer leader.
+	Search()
+	// OnLeaderChange adds a callback, which must not block.
+	OnLeaderChange(callback func())
+}
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Runtime loop.Runtime
+	Network transport.Network
+	Locator Locator
+}
+
+// Client implements txn.Oracle. A call is sent from the caller's goroutine and
+// completed from the network's, so the client's loop is off the latency path.
+type Client struct {
+	config ClientConfig
+	loop   loop.Loop
+
+	mutex sync.Mutex
+	// lastID starts at a random value, so a reply to an earlier process matches nothing.
+	lastID         uint64
+	inFlight       []openRequest
+	waiting        []call
+	isTimerRunning bool
+}
+
+type call struct {
+	// count is zero if the call is for batch.
+	count     int
+	batch     batchQuery
+	startedAt time.Duration
+	done      func(keyspace.Timestamp, error)
+}
+
+type openRequest struct {
+	request
+	sentAt time.Duration
+	calls  []call
+}
+
+// NewClient returns the process's client, which takes transport.ChannelOracleReply.
+func NewClient(config ClientConfig) *Client {
+	c := &Client{config: config, loop: config.Runtime.NewLoop("tso-client"), lastID: config.Runtime.Uint64()}
+	config.Network.Handle(transport.ChannelOracleReply, c.handleReply)
+	config.Locator.OnLeaderChange(func() { c.loop.Post(c.resendAll) })
+	return c
+}
+
+// Close stops resending. Open calls may never complete.
+func (c *Client) Close() { c.loop.Close() }
+
+// GetTimestamps implements txn.Oracle. done must not block.
+func (c *Client) GetTimestamps(count int, done func(first keyspace.Timestamp, err error)) {
+	if count < 1 || count > MaxCount {
+		c.loop.Post(func() { done(0, fmt.Errorf("timestamp count %d is outside [1, %d]", count, MaxCount)) })
+		return
+	}
+	c.startCall(call{count: count, done: done})
+}
+
+// GetBatchTimestamp implements txn.Oracle (S17). Zero with a nil error means that batchID has
+// expired (S25) or, unless isRecovery, that the records are at their limit. It needs cluster
+// version 2. done must not block.
+func (c *Client) GetBatchTimestamp(batchID keyspace.Timestamp, isRecovery bool, done func(batchTS keyspace.Timestamp, err error)) {
+	c.startCall(call{batch: batchQuery{id: batchID, isRecovery: isRecovery}, done: done})
+}
+
+func (c *Client) startCall(started call) {
+	started.startedAt = c.config.Runtime.Now()
+	c.mutex.Lock()
+	c.waiting = append(c.waiting, started)
+	if !c.isTimerRunning {
+		c.isTimerRunning = true
+		c.loop.After(checkInterval, c.checkProgress)
+	}
+	c.mutex.Unlock()
+	c.sendWaiting(started.startedAt)
+}
+
+func (c *Client) sendWaiting(now time.Duration) {
+	for next, isOpened := c.openNextRequest(now); isOpened; next, isOpened = c.openNextRequest(now) {
+		c.send(next)
+	}
+}
+
+// openNextRequest moves as many waiting calls as fit into a new request in flight.
+func (c *Client) openNextRequest(now time.Duration) (next openRequest, isOpened bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.waiting) == 0 || len(c.inFlight) == maxInFlight {
+		return next, false
+	}
+	c.lastID++
+	next.id, next.sentAt = c.lastID, now
+	callCount := 0
+	for _, waiting := range c.waiting {
+		// Each call must start within the oracle's band.
+		if next.count > 0 && next.count+uint64(waiting.count) > keyspace.MaxBandCount || len(next.batches) == maxBatchQueries {
+			break
+		}
+		if waiting.count == 0 {
+			next.batches = append(next.batches, waiting.batch)
+		}
+		next.count, callCount = next.count+uint64(waiting.count), callCount+1
+	}
+	next.calls, c.waiting = c.waiting[:callCount:callCount], c.waiting[callCount:]
+	c.inFlight = append(c.inFlight, next)
+	return next, true
+}
+
+// send runs without the mutex: the network may call a local handler directly.
+func (c *Client) send(open openRequest) {
+	leader, clusterID := c.config.Locator.GetLeader()
+	if leader == "" {
+		c.config.Locator.Search()
+		return
+	}
+	open.clusterID = clusterID
+	c.config.Network.Send(leader, transport.ChannelOracleRequest, encodeRequest(open.request))
+}
+
+func (c *Client) handleReply(_ keyspace.Address, message []byte) {
+	decoded, err := decodeReply(message)
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	index := slices.IndexFunc(c.inFlight, func(open openRequest) bool { return open.id == decoded.id })
+	if index < 0 || len(decoded.batchTimestamps) != len(c.inFlight[index].batches) {
+		c.mutex.Unlock()
+		return
+	}
+	calls := c.inFlight[index].calls
+	c.inFlight = slices.Delete(c.inFlight, index, index+1)
+	c.mutex.Unlock()
+
+	now := c.config.Runtime.Now()
+	c.sendWaiting(now)
+	requestSeconds.Observe((now - calls[0].startedAt).Seconds())
+	for _, completed := range calls {
+		if completed.count == 0 {
+			completed.done(decoded.batchTimestamps[0], nil)
+			decoded.batchTimestamps = decoded.batchTimestamps[1:]
+			continue
+		}
+		completed.done(decoded.first, nil)
+		decoded.first += keyspace.Timestamp(completed.count)
+	}
+}
+
+func (c *Client) checkProgress() {
+	now := c.config.Runtime.Now()
+	var expired []call
+	c.mutex.Lock()
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(open openRequest) bool {
+		// The newest call decides, so that each call gets the whole timeout.
+		isExpired := now-open.calls[len(open.calls)-1].startedAt >= callTimeout
+		if isExpired {
+			expired = append(expired, open.calls...)
+		}
+		return isExpired
+	})
+	isStalled := len(c.inFlight) > 0 && now-c.inFlight[0].calls[0].startedAt >= resendDelay
+	c.isTimerRunning = len(c.inFlight)+len(c.waiting) > 0
+	if c.isTimerRunning {
+		c.loop.After(checkInterval, c.checkProgress)
+	}
+	c.mutex.Unlock()
+
+	if isStalled {
+		c.config.Locator.Search()
+		c.resend(isOverdue)
+	}
+	c.sendWaiting(now)
+	for _, failed := range expired {
+		failed.done(0, fmt.Errorf("%w: no reply within %v", ErrUnavailable, callTimeout))
+	}
+}
+
+func (c *Client) resendAll() {
+	c.resend(func(int, *openRequest, time.Duration) bool { return true })
+}
+
+// isOverdue backs off for all requests but the oldest, so that a stalled oracle's load does not multiply.
+func isOverdue(index int, open *openRequest, now time.Duration) bool {
+	delay := resendDelay
+	if index > 0 {
+		delay = min(max(delay, (now-open.calls[0].startedAt)/2), maxResendDelay)
+	}
+	return now-open.sentAt >= delay
+}
+
+// resend repeats the requests for which isDue holds. They keep their
+// IDs, because a reply to any copy was produced after the first was sent.
+func (c *Client) resend(isDue func(index int, open *openRequest, now time.Duration) bool) {
+	var due []openRequest
+	c.mutex.Lock()
+	now := c.config.Runtime.Now()
+	for i := range c.inFlight {
+		if isDue(i, &c.inFlight[i], now) {
+			c.inFlight[i].sentAt = now
+			due = append(due, c.inFlight[i])
+		}
+	}
+	c.mutex.Unlock()
+	for _, open := range due {
+		pathResend.Record()
+		c.send(open)
+	}
+}

@@ -1,0 +1,128 @@
+package tso
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+const (
+	// clockPollInterval is how long the oracle takes to follow a step of the clocks.
+	clockPollInterval = 250 * time.Millisecond
+	// clockRetryInterval replaces it while requests wait for the first readings.
+	clockRetryInterval = 10 * time.Millisecond
+	// maxClockRoundTrip leaves room in keyspace.MaxClockLag for the truncation of a reading and of a timestamp.
+	maxClockRoundTrip = keyspace.MaxClockLag - 2*time.Millisecond
+)
+
+// majorityClock is the highest time that a majority of the metadata voters' wall clocks
+// have reached. Between readings it advances on the leader's monotonic clock.
+type majorityClock struct {
+	readings map[keyspace.Address]clockReading
+	// origin is the majority's wall time at monotonic time 0. It is valid if isKnown.
+	origin  time.Time
+	isKnown bool
+}
+
+type clockReading struct {
+	// origin is a lower bound on the member's wall time at the leader's monotonic time 0.
+	origin time.Time
+	sentAt time.Duration
+}
+
+// observe takes a wall time that member read between the monotonic times sentAt and receivedAt.
+func (c *majorityClock) observe(member keyspace.Address, wallTime time.Time, sentAt, receivedAt time.Duration) {
+	earliest, latest := wallTime.Add(-receivedAt), wallTime.Add(-sentAt)
+	previous, hasPrevious := c.readings[member]
+	switch {
+	case hasPrevious && sentAt < previous.sentAt:
+	case hasPrevious && previous.origin.After(earliest) && !previous.origin.After(latest):
+		// A delayed reply must not move back a reading that it confirms.
+		c.readings[member] = clockReading{previous.origin, sentAt}
+	default:
+		c.readings[member] = clockReading{earliest, sentAt}
+	}
+}
+
+// update keeps the previous result while no majority of voters has a reading.
+func (c *majorityClock) update(voters []keyspace.Replica) {
+	var origins []time.Time
+	for _, voter := range voters {
+		if reading, hasReading := c.readings[voter.Address]; hasReading {
+			origins = append(origins, reading.origin)
+		}
+	}
+	if majority := len(voters)/2 + 1; len(origins) >= majority {
+		slices.SortFunc(origins, time.Time.Compare)
+		c.origin, c.isKnown = origins[len(origins)-majority], true
+	}
+}
+
+// read returns 0 until the time is known.
+func (c *majorityClock) read(now time.Duration) keyspace.Timestamp {
+	switch wallTime := c.origin.Add(now); {
+	case !c.isKnown:
+		return 0
+	case wallTime.After(MaxTimestamp.Time()):
+		return MaxTimestamp
+	default:
+		return keyspace.NewTimestamp(wallTime)
+	}
+}
+
+// pollClocks reads the clock of every member, because a learner may become a voter.
+func (o *Oracle) pollClocks() {
+	if o.isStopped {
+		return
+	}
+	members, now := o.config.Group.Descriptor().Replicas, o.config.Runtime.Now()
+	addresses := keyspace.ListAddresses(members)
+	maps.DeleteFunc(o.clock.readings, func(member keyspace.Address, _ clockReading) bool { return !slices.Contains(addresses, member) })
+	for _, member := range addresses {
+		// A server of version 1 does not answer, so the leader's clock stands in for all during an upgrade.
+		if member == o.config.Network.LocalAddress() || o.config.GetClusterVersion() < keyspace.ClusterVersion2 {
+			// Round strips the monotonic reading, with which comparisons would hide a jump.
+			o.clock.observe(member, o.config.Runtime.WallTime().Round(0), now, now)
+		} else {
+			o.config.Network.Send(member, transport.ChannelClockRequest, wire.AppendUint64(wire.AppendUint64(nil, o.clockSession), uint64(now)))
+		}
+	}
+	o.updateClock()
+	interval := clockPollInterval
+	if !o.clock.isKnown {
+		interval = clockRetryInterval
+	}
+	o.config.Group.Loop().After(interval, o.pollClocks)
+}
+
+func (o *Oracle) updateClock() {
+	wasKnown := o.clock.isKnown
+	if o.clock.update(o.config.Group.Descriptor().ListVoters()); o.clock.isKnown && !wasKnown {
+		o.Advance()
+		o.scheduleRound()
+	}
+}
+
+// BuildClockReply returns any server's answer to a message of transport.ChannelClockRequest.
+func BuildClockReply(request []byte, wallTime time.Time) []byte {
+	return wire.AppendVarint(slices.Clip(request), wallTime.UnixMicro())
+}
+
+// HandleClockReply receives a message of transport.ChannelClockReply. It is safe for concurrent use.
+func (o *Oracle) HandleClockReply(from keyspace.Address, message []byte) {
+	reader, receivedAt := wire.NewReader(message), o.config.Runtime.Now()
+	session, sentAt, wallTime := reader.Uint64(), time.Duration(reader.Uint64()), time.UnixMicro(reader.Varint())
+	if reader.Err() != nil || session != o.clockSession || receivedAt-sentAt > maxClockRoundTrip {
+		return
+	}
+	o.config.Group.Loop().Post(func() {
+		if !o.isStopped {
+			o.clock.observe(from, wallTime, sentAt, receivedAt)
+			o.updateClock()
+		}
+	})
+}

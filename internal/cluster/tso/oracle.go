@@ -1,0 +1,223 @@
+package tso
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+const (
+	// MaxTimestamp bounds the clock and AdvanceAbove, which leaves counting alone
+	// more than a thousand years of timestamps before an overflow.
+	MaxTimestamp keyspace.Timestamp = 1 << 62
+
+	// clockWindow is the bound's lead over the clock. A failover moves timestamps ahead by up to this much.
+	clockWindow = 250 << keyspace.LogicalBits
+	// countWindow is the bound's lead over timestamps that are ahead of the clock.
+	// It is small so that repeated failovers do not add up to a large lead.
+	countWindow = 10 << keyspace.LogicalBits
+
+	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
+	// follower, and one per request would saturate the leader's node.
+	minRoundInterval = time.Millisecond
+	// maxQueuedCount bounds the requests and their batch queries together.
+	maxQueuedCount = 1 << 17
+)
+
+var issuedTimestamps = metrics.Server.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
+})
+
+// Group is the part of replica.Group that the oracle uses.
+type Group interface {
+	Loop() loop.Loop
+	Descriptor() keyspace.Descriptor
+	Propose(data []byte)
+	Confirm(done func())
+}
+
+// OracleConfig configures an Oracle.
+type OracleConfig struct {
+	Runtime   loop.Runtime
+	Network   transport.Network
+	Group     Group
+	ClusterID uint64
+	// PreviousBound is the highest bound that any earlier term committed.
+	PreviousBound keyspace.Timestamp
+	// Band holds the first keyspace.MaxBandCount timestamps of every request.
+	Band keyspace.Band
+	// ProposeBound appends a new bound to Group's log.
+	ProposeBound func(keyspace.Timestamp)
+	// Records receives the entries that the oracle passes to Group.Propose, as they commit.
+	Records *BatchRecords
+	// MaxRecordBytes is the size of Records at which only recovery gets new records.
+	MaxRecordBytes int
+	// GetClusterVersion returns the version that Group has applied.
+	GetClusterVersion func() keyspace.ClusterVersion
+}
+
+// Oracle issues the timestamps of one leadership. Except for the two handlers, its
+// methods run on the group's loop.
+type Oracle struct {
+	config    OracleConfig
+	isStopped bool
+	// next is the lowest unissued timestamp. It never exceeds proposedBound.
+	next, proposedBound keyspace.Timestamp
+	clock               majorityClock
+	// clockSession tells this oracle's clock requests from those of an earlier process.
+	clockSession uint64
+	batches      batchLog
+
+	openRoundCount int
+	lastRoundAt    time.Duration
+	roundTimer     loop.Timer
+
+	mutex sync.Mutex
+	queue []queuedRequest
+	// queuedCount also counts the requests that wait for their confirmation.
+	queuedCount int
+}
+
+type queuedRequest struct {
+	request
+	from  keyspace.Address
+	first keyspace.Timestamp // Set by its round.
+}
+
+// NewOracle starts a leadership's oracle. It answers once a majority of the voters' clocks are known.
+func NewOracle(config OracleConfig) *Oracle {
+	o := &Oracle{
+		config:        config,
+		next:          max(config.PreviousBound, 1),
+		proposedBound: config.PreviousBound,
+		clock:         majorityClock{readings: map[keyspace.Address]clockReading{}},
+		clockSession:  config.Runtime.Uint64(),
+		batches:       batchLog{proposed: map[keyspace.Timestamp]keyspace.Timestamp{}, proposedExpiredID: config.Records.expiredID},
+	}
+	o.pollClocks()
+	return o
+}
+
+// Stop ends the leadership. Unanswered requests are dropped; clients resend them.
+func (o *Oracle) Stop() {
+	o.isStopped = true
+	batchRecordCount.Set(0)
+}
+
+// Advance follows the clock, and returns a lower bound of every timestamp that is issued later.
+func (o *Oracle) Advance() keyspace.Timestamp {
+	batchRecordCount.Set(float64(o.config.Records.count))
+	return o.allocate(0)
+}
+
+// Issue returns a timestamp, which may be used once a Group.Confirm that follows has completed.
+func (o *Oracle) Issue() keyspace.Timestamp { return o.allocate(1) }
+
+// AdvanceAbove makes later timestamps exceed floor, which is below MaxTimestamp.
+// That holds in later terms too, once a Group.Confirm that follows has completed.
+func (o *Oracle) AdvanceAbove(floor keyspace.Timestamp) {
+	o.next = max(o.next, floor+1)
+	o.Advance()
+}
+
+// SetBand changes OracleConfig.Band.
+func (o *Oracle) SetBand(band keyspace.Band) { o.config.Band = band }
+
+// HandleRequest receives a message of transport.ChannelOracleRequest. It is safe
+// for concurrent use.
+func (o *Oracle) HandleRequest(from keyspace.Address, message []byte) {
+	decoded, err := decodeRequest(message)
+	if err != nil || decoded.clusterID != o.config.ClusterID {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.queuedCount >= maxQueuedCount {
+		return
+	}
+	o.queuedCount += 1 + len(decoded.batches)
+	o.queue = append(o.queue, queuedRequest{request: decoded, from: from})
+	if len(o.queue) == 1 {
+		o.config.Group.Loop().Post(o.scheduleRound)
+	}
+}
+
+// scheduleRound serves the queue now, or at the end of minRoundInterval if a round is in flight.
+func (o *Oracle) scheduleRound() {
+	if o.roundTimer != nil {
+		o.roundTimer.Stop()
+		o.roundTimer = nil
+	}
+	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
+		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
+	} else if !o.isStopped && o.clock.isKnown {
+		o.startRound()
+	}
+}
+
+// startRound answers all queued requests with one Raft round.
+func (o *Oracle) startRound() {
+	o.mutex.Lock()
+	round := o.queue
+	o.queue = nil
+	o.mutex.Unlock()
+	if len(round) == 0 {
+		return
+	}
+	var totalCount uint64
+	queuedCount := len(round)
+	for _, queued := range round {
+		totalCount, queuedCount = totalCount+queued.count, queuedCount+len(queued.batches)
+	}
+	if o.config.GetClusterVersion() < keyspace.ClusterVersion2 {
+		// A follower of version 1 cannot apply a record. The client resends.
+		round = slices.DeleteFunc(round, func(queued queuedRequest) bool { return len(queued.batches) > 0 })
+	}
+	for index := range round {
+		round[index].first = o.allocate(round[index].count)
+	}
+	newIDs, batchTimestamps := o.assignBatchTimestamps(round)
+	o.openRoundCount, o.lastRoundAt = o.openRoundCount+1, o.config.Runtime.Now()
+	// Confirm also waits for every earlier proposal, so the bound and the records have committed.
+	o.config.Group.Confirm(func() {
+		o.sendReplies(round, batchTimestamps)
+		for _, id := range newIDs {
+			delete(o.batches.proposed, id)
+		}
+		issuedTimestamps.Add(float64(totalCount) + float64(len(newIDs)))
+		o.mutex.Lock()
+		o.queuedCount -= queuedCount
+		o.mutex.Unlock()
+		if o.openRoundCount--; o.openRoundCount == 0 && o.roundTimer != nil {
+			o.scheduleRound()
+		}
+	})
+}
+
+func (o *Oracle) sendReplies(round []queuedRequest, batchTimestamps []keyspace.Timestamp) {
+	for _, queued := range round {
+		answer := reply{id: queued.id, first: queued.first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
+		o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(answer))
+		batchTimestamps = batchTimestamps[len(queued.batches):]
+	}
+}
+
+// allocate reserves count timestamps, and proposes a bound above them once half
+// of the previous bound's lead is used.
+func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
+	clock := o.clock.read(o.config.Runtime.Now())
+	first := o.config.Band.Align(max(o.next, clock), count)
+	o.next = first + keyspace.Timestamp(count)
+	if o.proposedBound < max(clock+clockWindow/2, o.next+countWindow/2) {
+		o.proposedBound = max(clock+clockWindow, o.next+countWindow)
+		o.config.ProposeBound(o.proposedBound)
+	}
+	return first
+}

@@ -1,0 +1,146 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+const (
+	// pageReplacementInterval is the number of misses for which a full cache admits one page.
+	pageReplacementInterval = 16
+	// blockAdmissionCount is the number of block reads that cost as much as reading their partition.
+	blockAdmissionCount = 8
+	// blockReplacementInterval is the number of misses of one partition for which a full cache admits it.
+	blockReplacementInterval = 256
+)
+
+// pageSlot is the part of a partition that every lookup reads.
+type pageSlot struct {
+	lastPosition keyspace.Position
+	// page is nil while the partition's index page is not cached.
+	page atomic.Pointer[indexPage]
+}
+
+// blockSlot caches all blocks of a partition.
+type blockSlot struct {
+	// data is nil while the blocks are not cached. Their checksums have been verified.
+	data      atomic.Pointer[[]byte]
+	missCount atomic.Uint32
+}
+
+// partitionCache bounds the bytes in filled slots. A hit takes no lock and writes
+// nothing. Keys are hashed, so a store's partitions are equally popular, and random
+// eviction is as good as any other. Blocks get the space that index pages leave.
+type partitionCache struct {
+	capacity int64
+	// pageBytes and blockBytes change under mutex.
+	pageBytes, blockBytes atomic.Int64
+
+	mutex         sync.Mutex
+	pageSlots     map[*pageSlot]struct{}
+	blockSlots    map[*blockSlot]struct{}
+	pageMissCount int
+}
+
+func newPartitionCache(capacity int64) *partitionCache {
+	return &partitionCache{capacity: max(capacity, indexPageSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{}}
+}
+
+func (c *partitionCache) getFreeBytes() int64 {
+	return c.capacity - c.pageBytes.Load() - c.blockBytes.Load()
+}
+
+// getPreloadLimit returns the number of pages that may be cached before a lookup needs
+// them. They get half of the cache, because a follower's pages may never be used.
+func (c *partitionCache) getPreloadLimit() int {
+	return int((c.capacity/2 - c.pageBytes.Load()) / indexPageSize)
+}
+
+// offerPage may fill slot with a copy of page.
+func (c *partitionCache) offerPage(slot *pageSlot, page *indexPage) {
+	if !c.checkPageAdmission() {
+		return
+	}
+	copied := *page
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slot.page.CompareAndSwap(nil, &copied) {
+		return
+	}
+	if !c.evictBlocks(indexPageSize) {
+		for victim := range c.pageSlots {
+			c.evictPageSlot(victim)
+			break
+		}
+	}
+	c.pageSlots[slot] = struct{}{}
+	c.pageBytes.Add(indexPageSize)
+	cachedPageBytes.Add(indexPageSize)
+}
+
+// checkPageAdmission keeps a cache that is too small from allocating at every miss.
+func (c *partitionCache) checkPageAdmission() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pageMissCount++
+	return c.pageBytes.Load()+indexPageSize <= c.capacity || c.pageMissCount%pageReplacementInterval == 0
+}
+
+// admitsBlocks reports whether size bytes of blocks are worth caching after missCount reads of them.
+func (c *partitionCache) admitsBlocks(size int64, missCount uint32) bool {
+	if size <= c.getFreeBytes() {
+		return missCount >= blockAdmissionCount
+	}
+	return missCount%blockReplacementInterval == 0 && size <= c.capacity-c.pageBytes.Load()
+}
+
+// offerBlocks may fill slot with data.
+func (c *partitionCache) offerBlocks(slot *blockSlot, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slot.data.Load() == nil && c.evictBlocks(int64(len(data))) {
+		slot.data.Store(&data)
+		c.blockSlots[slot] = struct{}{}
+		c.blockBytes.Add(int64(len(data)))
+		cachedBlockBytes.Add(float64(len(data)))
+	}
+}
+
+// evictBlocks evicts blocks until size bytes are free, and reports whether they are.
+func (c *partitionCache) evictBlocks(size int64) bool {
+	for victim := range c.blockSlots {
+		if c.getFreeBytes() >= size {
+			break
+		}
+		c.evictBlockSlot(victim)
+	}
+	return c.getFreeBytes() >= size
+}
+
+func (c *partitionCache) evictSegment(closed *segment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range closed.slots {
+		c.evictPageSlot(&closed.slots[index])
+		c.evictBlockSlot(&closed.partitions[index].blocks)
+	}
+}
+
+func (c *partitionCache) evictPageSlot(slot *pageSlot) {
+	if slot.page.Swap(nil) != nil {
+		delete(c.pageSlots, slot)
+		c.pageBytes.Add(-indexPageSize)
+		cachedPageBytes.Sub(indexPageSize)
+	}
+}
+
+func (c *partitionCache) evictBlockSlot(slot *blockSlot) {
+	if data := slot.data.Swap(nil); data != nil {
+		slot.missCount.Store(0)
+		delete(c.blockSlots, slot)
+		c.blockBytes.Add(-int64(len(*data)))
+		cachedBlockBytes.Sub(float64(len(*data)))
+	}
+}

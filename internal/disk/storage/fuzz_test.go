@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/disk/durable"
+)
+
+// The fuzz tests add correct checksums, so that their input reaches the decoders.
+
+func FuzzManifest(f *testing.F) {
+	version1, err := os.ReadFile("testdata/version1/store/" + manifestName)
+	require.NoError(f, err)
+	version2 := encodeManifest(manifest{&testOwner, []byte("state"), []runRecord{{allPositions, []segmentRecord{{1, formatVersion, 5000, 5100, 77, 88}}}}})
+	for _, seed := range [][]byte{version1, version2, version2[:30]} {
+		f.Add(seed[:len(seed)-checksumSize])
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		expected, err := decodeManifest(appendChecksum(bytes.Clone(payload), 0, 0))
+		if err != nil {
+			return
+		}
+		expected.owner = cmp.Or(expected.owner, &testOwner)
+		actual, err := decodeManifest(encodeManifest(expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
+func FuzzStream(f *testing.F) {
+	f.Add([]byte{frameState, streamVersion}, appendCell([]byte{frameCells}, Cell{[]byte("abcde"), 1, []byte("value")}), []byte{frameEnd})
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		var stream []byte
+		var checksum uint32
+		for _, payload := range [][]byte{first, second, third} {
+			checksum = crc32.Update(checksum, crcTable, payload)
+			stream = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(stream, uint32(len(payload))), checksum)
+			stream = append(stream, payload...)
+		}
+		state, cells, err := decodeMemoryStore(stream)
+		if err != nil {
+			return
+		}
+		engine := NewEngine(newSmallConfig(vfs.NewMem(), true))
+		require.NoError(t, importStream(engine, "/store", stream, 7))
+		actual, err := readDirectory(engine, "/store")
+		require.NoError(t, err)
+		require.True(t, actual.isEqual(contents{state, cells}))
+	})
+}
+
+// FuzzSegment reads a segment of one partition with arbitrary contents.
+func FuzzSegment(f *testing.F) {
+	key := []byte("abcde")
+	cell, position := Cell{key, 1, []byte("value")}, keyspace.GetPosition(key)
+	blockEntry := binary.LittleEndian.AppendUint64(nil, uint64(position)<<blockOffsetBits)
+	encodeRecord := func(block []byte) []byte {
+		seed := partition{dataSize: uint32(len(block) + checksumSize), blockCount: 1, firstPosition: position, versionBounds: [2]uint64{1, 0}, lastKey: key}
+		return seed.appendRecord(nil)
+	}
+	block := s2.Encode(nil, appendCell(nil, cell))
+	record := encodeRecord(block)
+	f.Add(true, block, blockEntry, record[:len(record)-int(timeFieldCount)])
+	for _, sampleSize := range []int{0, minTemplateRecords} {
+		encoder := blockEncoder{templates: trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))}
+		block := encoder.appendCell(nil, &cell, 0, 0)
+		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, false, encoder.templates), encodeRecord(block)...))
+		block = s2.Encode(nil, block)
+		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, true, encoder.templates), encodeRecord(block)...))
+	}
+	f.Fuzz(func(t *testing.T, isVersion1 bool, block, blockEntries, footer []byte) {
+		page := bytes.Repeat([]byte{255}, indexPageSize-checksumSize)
+		copy(page[filterSize:], blockEntries)
+		record := segmentRecord{number: 1, format: formatVersion}
+		if isVersion1 {
+			record.format = 1
+		}
+		var file []byte
+		for _, unit := range [][]byte{block, page, footer} {
+			record.footerOffset = int64(len(file))
+			file = appendChecksum(append(file, unit...), len(file), record.getChecksumSeed(record.footerOffset))
+		}
+		record.size = int64(len(file))
+		disk := vfs.NewMem()
+		require.NoError(t, disk.MkdirAll("/store", 0o700))
+		require.NoError(t, durable.ReplaceFile(disk, "/store/"+getSegmentName(1), file))
+		require.NoError(t, durable.ReplaceFile(disk, "/store/"+manifestName, encodeManifest(manifest{&testOwner, nil, []runRecord{{allPositions, []segmentRecord{record}}}})))
+
+		store, err := NewEngine(newSmallConfig(disk, true)).Open("/store", testOwner)
+		var view View
+		if err == nil {
+			_, view, err = store.Load()
+		}
+		if err == nil {
+			err = view.Lookup([][]byte{key}, func(_ int, cell Cell) bool {
+				require.Equal(t, key, cell.Key)
+				return true
+			})
+		}
+		if err == nil {
+			_, err = loadContents(store)
+		}
+		if err == nil {
+			err = view.ScanAfter(nil, []byte{255}, CommitTime, 0, func(Cell) bool { return true })
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	})
+}
+
+// FuzzTemplates trains on records of one size that are cut from data, and encodes each.
+func FuzzTemplates(f *testing.F) {
+	f.Add([]byte("1a=x1b=y1c=z1d=w22e=22f=22g=22h=other"), uint8(4))
+	f.Add(bytes.Repeat([]byte("seventeen bytes.."), 100), uint8(maxTemplateSize))
+	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
+		records := slices.Collect(slices.Chunk(data, max(int(size), 1)))
+		encoding := trainTemplates(slices.Clone(records[:len(records)*3/4]))
+		reader := wire.NewReader(encoding.appendTemplates(nil))
+		decoding := readTemplates(&reader)
+		require.NoError(t, reader.Err())
+		require.Equal(t, encoding, decoding)
+		for _, expected := range records {
+			var input, output paddedRecord
+			copy(input[:], expected)
+			if id := encoding.findTemplate(&input, len(expected)); id != literalID {
+				stored := encoding.appendVariableBytes(make([]byte, 0, len(input)), id, &input)
+				require.Len(t, stored, int(decoding.variableSizes[id]))
+				require.Equal(t, expected, decoding.expandRecord(&output, id, stored))
+			}
+		}
+	})
+}

@@ -1,0 +1,223 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+var errStoreClosed = errors.New("store is closed")
+
+// runStore is one open store. Its caller and the merge workers change it.
+type runStore struct {
+	segmentDirectory
+	owner Owner
+	size  atomic.Int64
+	// generation changes when running merges must be abandoned.
+	generation atomic.Uint64
+
+	// mutex guards the fields below, and is held while the manifest is written.
+	mutex sync.Mutex
+	state []byte
+	view  *runView
+	// err refuses all further changes: the store is closed, corrupt or unreadable,
+	// or it is unknown which manifest is durable.
+	err error
+	// hasOwner is false while the manifest has format version 1. Such a store may be
+	// misplaced, so no merge gives it an owner before the caller has changed it.
+	hasOwner      bool
+	newFilter     func() Filter
+	filterVersion uint64
+	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
+	mayHoldGarbage bool
+	// mergingRuns holds the runs that each class is working on.
+	mergingRuns   [mergeClassCount][]*run
+	mergeFinished sync.Cond
+	// After a failed merge, none starts for mergeDelay checkpoints. mergeBackoff is
+	// the delay that the last of consecutive failures set.
+	mergeDelay, mergeBackoff int
+	hasDeferredMerge         bool
+}
+
+func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
+	stored, err := readManifest(engine.FS, path, owner)
+	if err != nil {
+		return nil, err
+	}
+	store := &runStore{segmentDirectory: segmentDirectory{engine: engine, path: path}, owner: owner, hasOwner: stored.owner != nil, mayHoldGarbage: true}
+	store.mergeFinished.L = &store.mutex
+	runs, err := store.openRuns(stored.runs)
+	if err != nil {
+		for _, run := range runs {
+			run.closeSegments()
+		}
+		return nil, err
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.view = newRunView(nil, engine)
+	store.replaceView(stored.state, runs)
+	store.scheduleMerges()
+	return store, nil
+}
+
+// openRuns opens the manifest's runs, then deletes the files that a crash left beside them.
+func (s *runStore) openRuns(records []runRecord) (runs []*run, err error) {
+	isListed := map[string]bool{manifestName: true}
+	for _, record := range records {
+		run, err := openRun(&s.segmentDirectory, record)
+		if err != nil {
+			return runs, err
+		}
+		runs = appendRun(runs, run)
+		for _, segment := range record.segments {
+			isListed[getSegmentName(segment.number)] = true
+			s.lastNumber.Store(max(s.lastNumber.Load(), segment.number))
+		}
+	}
+	names, err := listDirectory(s.engine.FS, s.path)
+	for _, name := range names {
+		if !isListed[name] && isStoreFile(name) {
+			s.engine.reclaimer.removeFile(s.engine.FS.PathJoin(s.path, name))
+		}
+	}
+	return runs, classifyReadError(s.path, err)
+}
+
+func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
+	if err := s.waitForMergeBacklog(); err != nil {
+		return nil, err
+	}
+	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true}, func(add func(Cell) error) error {
+		return addCells(checkpoint.Cells, add)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.installRuns(checkpoint.State, appendRun(s.view.runs, written)); err != nil {
+		return nil, err
+	}
+	if checkpoint.NewFilter != nil {
+		s.mayHoldGarbage = s.mayHoldGarbage || s.newFilter == nil || checkpoint.FilterVersion > s.filterVersion
+		s.newFilter, s.filterVersion = checkpoint.NewFilter, checkpoint.FilterVersion
+	}
+	s.mergeDelay = max(s.mergeDelay-1, 0)
+	return s.finishChange(), nil
+}
+
+func (s *runStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.generation.Add(1)
+	s.mayHoldGarbage = true
+	if err := s.installRuns(state, restrictRuns(s.view.runs, keys)); err != nil {
+		return nil, err
+	}
+	return s.finishChange(), nil
+}
+
+// finishChange starts the merges that a change made due, and returns a view for the caller.
+func (s *runStore) finishChange() View {
+	s.scheduleMerges()
+	s.view.Retain()
+	return s.view
+}
+
+// installRuns durably replaces the store's contents, and takes ownership of the
+// new segments in runs.
+func (s *runStore) installRuns(state []byte, runs []*run) error {
+	if s.err == nil {
+		s.err = s.engine.writeManifest(s.path, manifest{&s.owner, state, getRunRecords(runs)})
+	}
+	if s.err != nil {
+		// Either manifest may survive a crash, so no file is deleted.
+		newRunView(runs, s.engine).Release()
+		return s.err
+	}
+	s.hasOwner = true
+	s.removeUnlistedSegments(s.view.runs, runs)
+	s.replaceView(state, runs)
+	return nil
+}
+
+// removeUnlistedSegments unlinks the files of runs that listed lacks. Older views still read the open files.
+func (s *runStore) removeUnlistedSegments(runs, listed []*run) {
+	isListed := map[uint64]bool{}
+	for segment := range iterateSegments(listed) {
+		isListed[segment.number] = true
+	}
+	for segment := range iterateSegments(runs) {
+		if !isListed[segment.number] {
+			s.engine.reclaimer.removeFile(s.getSegmentPath(segment.number))
+		}
+	}
+}
+
+func (s *runStore) replaceView(state []byte, runs []*run) {
+	previous := s.view
+	s.state, s.view = append([]byte(nil), state...), newRunView(runs, s.engine)
+	size, _ := sumRunSizes(runs)
+	s.size.Store(size + int64(len(state)))
+	runCount.Add(float64(len(runs) - len(previous.runs)))
+	previous.Release()
+}
+
+func (s *runStore) Load() ([]byte, View, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return nil, nil, s.err
+	}
+	s.view.Retain()
+	return append([]byte(nil), s.state...), s.view, nil
+}
+
+func (s *runStore) Clone(directory string, owner Owner, keys keyspace.Range, state []byte) error {
+	// The mutex keeps a merge from unlinking the segments meanwhile.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return s.err
+	}
+	fileSystem, runs := s.engine.FS, restrictRuns(s.view.runs, keys)
+	return s.engine.buildDirectory(directory, func(temporary string) error {
+		for segment := range iterateSegments(runs) {
+			source, target := s.getSegmentPath(segment.number), fileSystem.PathJoin(temporary, getSegmentName(segment.number))
+			if err := s.engine.retryWhileFull(temporary, func() error { return fileSystem.Link(source, target) }); err != nil {
+				return classifyLinkError(source, err)
+			}
+		}
+		return s.engine.writeManifest(temporary, manifest{&owner, state, getRunRecords(runs)})
+	})
+}
+
+func (s *runStore) Export() (io.ReadCloser, error) {
+	state, view, err := s.Load()
+	if err != nil {
+		return nil, err
+	}
+	return newExportReader(state, view), nil
+}
+
+// Size leaves out the cells that a split has hidden and no merge has dropped yet.
+func (s *runStore) Size() int64 { return s.size.Load() }
+
+// Close stops all changes to the directory. Views stay readable, even if the
+// directory is then reopened, replaced or destroyed.
+func (s *runStore) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err = errStoreClosed
+	s.generation.Add(1)
+	s.scheduleMerges()
+	for s.isMerging() {
+		s.mergeFinished.Wait()
+	}
+	s.replaceView(nil, nil)
+	return nil
+}

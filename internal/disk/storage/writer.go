@@ -1,0 +1,316 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/jorvik-market/jorvik/internal/disk/durable"
+)
+
+// writeOptions distinguishes checkpoints, imports and merges.
+type writeOptions struct {
+	// afterWrite is called with the size of each write.
+	afterWrite func(byteCount float64)
+	// mayEvictRetired lets a full disk cost a retired store. A merge can wait instead.
+	mayEvictRetired bool
+}
+
+// runWriter writes sorted cells as the segments of one run, in bounded memory.
+type runWriter struct {
+	directory *segmentDirectory
+	tuning    tuning
+	writeOptions
+
+	// segments ends with the record of file, unless that is nil.
+	segments []segmentRecord
+	file     vfs.File
+	// pages and footer describe the finished partitions of the segment.
+	pages  []*indexPage
+	footer []byte
+	// buffer holds the bytes of the segment that follow its current size.
+	buffer []byte
+
+	// sample holds the first cells, until they have determined the encoding.
+	sample       cellSample
+	encoder      blockEncoder
+	isCompressed bool
+	checker      orderChecker
+
+	// blockStart and partitionStart are the offsets in buffer of the open block and partition.
+	blockStart, partitionStart int
+	blockCellCount             int
+	blockBounds                [maxPartitionBlocks]timeBounds
+	partition                  partition
+	// page is nil between partitions.
+	page *indexPage
+	// compressed is scratch space.
+	compressed []byte
+}
+
+func newRunWriter(directory *segmentDirectory, options writeOptions) *runWriter {
+	return &runWriter{directory: directory, tuning: directory.engine.tuning, writeOptions: options}
+}
+
+// writeRun durably writes and opens a run of the cells that produce passes to
+// add. It returns nil if there are none. After an error no file remains.
+func writeRun(directory *segmentDirectory, options writeOptions, produce func(add func(Cell) error) error) (written *run, err error) {
+	writer := newRunWriter(directory, options)
+	defer func() {
+		if err != nil {
+			writer.abortRun()
+		}
+	}()
+	if err := produce(writer.addCell); err != nil {
+		return nil, err
+	}
+	record, err := writer.finishRun()
+	if err != nil {
+		return nil, err
+	}
+	return openRun(directory, record)
+}
+
+func (w *runWriter) getSegment() *segmentRecord { return &w.segments[len(w.segments)-1] }
+
+// addCell fails if the cells are out of order.
+func (w *runWriter) addCell(cell Cell) error {
+	if w.encoder.templates != nil {
+		return w.encodeCell(&cell)
+	}
+	if err := w.sample.addCell(cell); err != nil || !w.sample.isFull(w.tuning.sampleCellCount) {
+		return err
+	}
+	return w.encodeSample()
+}
+
+func (w *runWriter) encodeSample() error {
+	w.encoder.templates, w.isCompressed = w.sample.chooseEncoding()
+	for index := range w.sample.cells {
+		if err := w.encodeCell(&w.sample.cells[index]); err != nil {
+			return err
+		}
+	}
+	w.sample = cellSample{}
+	return nil
+}
+
+func (w *runWriter) encodeCell(cell *Cell) error {
+	// A large cell gets a block of its own, so that no lookup of another cell reads it.
+	if w.blockCellCount > 0 && len(cell.Value) >= w.tuning.blockSize {
+		if err := w.finishBlock(); err != nil {
+			return err
+		}
+	}
+	previousPosition := w.checker.position
+	if err := w.checker.checkCell(cell); err != nil {
+		return err
+	}
+	isNewKey, sharedSize := w.checker.isNewKey, w.checker.sharedSize
+	if w.page == nil {
+		if err := w.startPartition(); err != nil {
+			return err
+		}
+		previousPosition, isNewKey = w.checker.position, true
+	}
+	if isNewKey {
+		w.addKey(cell)
+	}
+	if w.blockCellCount == 0 {
+		sharedSize = 0
+	}
+	bounds := &w.blockBounds[w.partition.blockCount]
+	for field := range timeFieldCount {
+		bounds[field] = max(bounds[field], w.directory.engine.GetExpiry.getTime(cell, field))
+	}
+	w.buffer = w.encoder.appendCell(w.buffer, cell, w.checker.position-previousPosition, sharedSize)
+	if w.blockCellCount++; w.blockCellCount < maxBlockCells && len(w.buffer)-w.blockStart < w.tuning.blockSize {
+		return nil
+	}
+	return w.finishBlock()
+}
+
+func (w *runWriter) startPartition() error {
+	w.page, w.partition = new(indexPage), partition{firstPosition: w.checker.position}
+	w.blockStart, w.partitionStart = len(w.buffer), len(w.buffer)
+	clear(w.blockBounds[:])
+	if w.file != nil {
+		return nil
+	}
+	w.footer = appendFooterHeader(w.footer[:0], w.isCompressed, w.encoder.templates)
+	return w.createSegment()
+}
+
+// addKey indexes a key by its newest cell in the open partition.
+func (w *runWriter) addKey(cell *Cell) {
+	class := getVersionClass(cell.Version)
+	w.partition.versionBounds[class] = max(w.partition.versionBounds[class], cell.Version, 1)
+	var key filterKey
+	key.setKey(cell.Key)
+	w.page.getLine(&key).addKey(&key, class)
+}
+
+// sealUnit appends the checksum of the buffer from start on.
+func (w *runWriter) sealUnit(start int) {
+	segment := w.getSegment()
+	w.buffer = appendChecksum(w.buffer, start, segment.getChecksumSeed(segment.size+int64(start)))
+}
+
+func (w *runWriter) finishBlock() error {
+	if w.isCompressed {
+		w.compressed = s2.Encode(w.compressed, w.buffer[w.blockStart:])
+		w.buffer = append(w.buffer[:w.blockStart], w.compressed...)
+	}
+	w.sealUnit(w.blockStart)
+	w.page.setBlock(int(w.partition.blockCount), w.checker.position, w.blockStart-w.partitionStart)
+	w.partition.blockCount++
+	w.blockStart, w.blockCellCount = len(w.buffer), 0
+	if int(w.partition.blockCount) < maxPartitionBlocks && len(w.buffer)-w.partitionStart < w.tuning.partitionSize {
+		return nil
+	}
+	w.finishPartition()
+	if w.getSegment().size+int64(len(w.buffer)+len(w.pages)*indexPageSize) >= w.tuning.segmentSize {
+		return w.finishSegment()
+	}
+	return w.flushFullBuffer()
+}
+
+func (w *runWriter) finishPartition() {
+	blockBounds := w.blockBounds[:w.partition.blockCount]
+	for field := range timeFieldCount {
+		for _, bounds := range blockBounds {
+			w.partition.timeBounds[field] = max(w.partition.timeBounds[field], bounds[field])
+		}
+		for index, bounds := range blockBounds {
+			w.page.setAge(index, field, newCompactAge(w.partition.timeBounds[field]-bounds[field]))
+		}
+	}
+	w.partition.dataSize, w.partition.lastKey = uint32(len(w.buffer)-w.partitionStart), w.checker.previous.Key
+	w.footer, w.pages, w.page = w.partition.appendRecord(w.footer), append(w.pages, w.page), nil
+}
+
+func (w *runWriter) flushFullBuffer() error {
+	if len(w.buffer) < w.tuning.writeSize {
+		return nil
+	}
+	return w.flushBuffer()
+}
+
+// runWrite runs an idempotent operation that needs disk space.
+func (w *runWriter) runWrite(write func() error) error {
+	if !w.mayEvictRetired {
+		return write()
+	}
+	return w.directory.engine.retryWhileFull(w.directory.path, write)
+}
+
+// runSync runs a sync once, because a second one may succeed without the data.
+// If the disk is full, it frees space for the caller's next attempt.
+func (w *runWriter) runSync(syncFile func() error) error {
+	engine := w.directory.engine
+	freeCount, err := engine.freeCount.Load(), syncFile()
+	if w.mayEvictRetired && IsDiskFull(err) {
+		engine.freeSpace(w.directory.path, freeCount)
+	}
+	return err
+}
+
+func (w *runWriter) createSegment() error {
+	engine, number := w.directory.engine, w.directory.lastNumber.Add(1)
+	return w.runWrite(func() error {
+		file, err := engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			w.file, w.segments = file, append(w.segments, segmentRecord{number: number, format: formatVersion, salt: uint32(engine.GenerateSalt())})
+		}
+		return err
+	})
+}
+
+// flushBuffer writes the buffer through to the disk, so that no sync has much to do.
+func (w *runWriter) flushBuffer() error {
+	segment, byteCount := w.getSegment(), len(w.buffer)
+	err := w.runWrite(func() error {
+		_, err := w.file.WriteAt(w.buffer, segment.size)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	segment.size += int64(byteCount)
+	w.buffer = w.buffer[:0]
+	if err := w.runSync(func() error { return w.writeBack(segment.size) }); err != nil {
+		return err
+	}
+	w.afterWrite(float64(byteCount))
+	return nil
+}
+
+func (w *runWriter) writeBack(size int64) error {
+	mutex := &w.directory.engine.writebackMutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	// SyncTo waits for earlier writeback and starts the rest, so the second call waits for the first.
+	if isSynced, err := w.file.SyncTo(size); isSynced || err != nil {
+		return err
+	}
+	_, err := w.file.SyncTo(size)
+	return err
+}
+
+func (w *runWriter) finishSegment() error {
+	for _, page := range w.pages {
+		w.buffer = append(w.buffer, page[:indexPageSize-checksumSize]...)
+		w.sealUnit(len(w.buffer) - (indexPageSize - checksumSize))
+		if err := w.flushFullBuffer(); err != nil {
+			return err
+		}
+	}
+	segment, footerStart := w.getSegment(), len(w.buffer)
+	segment.footerOffset = segment.size + int64(footerStart)
+	w.buffer, w.pages = append(w.buffer, w.footer...), nil
+	w.sealUnit(footerStart)
+	if err := w.flushBuffer(); err != nil {
+		return err
+	}
+	file := w.file
+	w.file = nil
+	return errors.Join(w.runSync(file.SyncData), file.Close())
+}
+
+// finishRun makes the segments and their directory entries durable.
+func (w *runWriter) finishRun() (runRecord, error) {
+	if len(w.sample.cells) > 0 {
+		if err := w.encodeSample(); err != nil {
+			return runRecord{}, err
+		}
+	}
+	if w.blockCellCount > 0 {
+		if err := w.finishBlock(); err != nil {
+			return runRecord{}, err
+		}
+	}
+	if w.page != nil {
+		w.finishPartition()
+	}
+	if w.file != nil {
+		if err := w.finishSegment(); err != nil {
+			return runRecord{}, err
+		}
+	}
+	if len(w.segments) == 0 {
+		return runRecord{}, nil
+	}
+	return runRecord{keys: allPositions, segments: w.segments}, durable.SyncDirectory(w.directory.engine.FS, w.directory.path)
+}
+
+// abortRun deletes the segments.
+func (w *runWriter) abortRun() {
+	if w.file != nil {
+		_ = w.file.Close() // The contents are discarded.
+	}
+	for _, segment := range w.segments {
+		w.directory.engine.reclaimer.removeFile(w.directory.getSegmentPath(segment.number))
+	}
+	w.file, w.segments = nil, nil
+}

@@ -1,0 +1,55 @@
+package mvcc
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// commitPrimary is the commit point of the attempt startTS (S2). Without its
+// lock, it reports the attempt's outcome.
+func (e *Evaluator) commitPrimary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
+	lock := e.FindLock(row, startTS)
+	if lock == nil {
+		return e.rollbackPrimary(row, startTS)
+	}
+	e.commitLock(lock, commitTS, now)
+	return kv.Reply{Status: kv.StatusCommitted, CommitTS: commitTS}
+}
+
+// commitSecondary commits the lock of an attempt whose primary has committed.
+// Without the lock, that has already been done.
+func (e *Evaluator) commitSecondary(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) kv.Reply {
+	if lock := e.FindLock(row, startTS); lock != nil {
+		e.commitLock(lock, commitTS, now)
+	}
+	return kv.Reply{Status: kv.StatusOK}
+}
+
+func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) {
+	row := lock.row
+	if commitTS <= lock.StartTS {
+		panic(fmt.Sprintf("commit_ts %d of key %q is not above its start_ts %d", commitTS, row.key, lock.StartTS))
+	}
+	if lock.Kind.IsCounter() {
+		row.counter.value += lock.Delta
+		row.counter.maxCommitTS = max(row.counter.maxCommitTS, commitTS)
+	} else {
+		row.addVersion(decision{lock.StartTS, commitTS}, lock.Value)
+	}
+	if lock.Kind.IsEscrow() {
+		if value := row.counter.value; lock.Delta < 0 && value < lock.Bound || lock.Delta > 0 && value > lock.Bound {
+			panic(fmt.Sprintf("delta %d moved counter %q to %d, past its bound %d", lock.Delta, row.key, value, lock.Bound))
+		}
+		e.commits.add(row, lock.StartTS, commitTS, now)
+	}
+	if lock.Kind == kv.SetGate {
+		e.commitGate(lock, commitTS, now)
+	} else {
+		e.effects.addCommit(lock, commitTS, &row.counter)
+	}
+	e.pinUntilApplied(row)
+	e.removeLock(lock)
+}

@@ -1,0 +1,80 @@
+package mvcc
+
+import (
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// expiryState bounds the expiries of a shard's pending keys. Both sides of a split inherit it.
+type expiryState struct {
+	// GetExpiry must be set before the first Apply, and must be the one of the store's engine.
+	// If it is nil, no key expires.
+	GetExpiry kv.ExpiryFunc
+	// No pending key, present or future, has an expiry at or below expiryCursor.
+	expiryCursor keyspace.Timestamp
+	// No pending key has an expiry above maxExpiry.
+	maxExpiry keyspace.Timestamp
+}
+
+// HasPendingExpiry reports whether a key may still fall due.
+func (s *expiryState) HasPendingExpiry() bool { return s.maxExpiry > s.expiryCursor }
+
+func (s *expiryState) observeVersion(key, value []byte, commitTS keyspace.Timestamp) {
+	if s.GetExpiry == nil {
+		return
+	}
+	if expiry, isPending := s.GetExpiry(key, value, commitTS); isPending {
+		s.maxExpiry = max(s.maxExpiry, expiry)
+	}
+}
+
+// observeCell takes a cell of any kind. Only a restore writes a version that way.
+func (s *expiryState) observeCell(cell storage.Cell) {
+	if expiry, isPending := getCellExpiry(s.GetExpiry, cell); isPending {
+		s.maxExpiry = max(s.maxExpiry, expiry)
+	}
+}
+
+// SetExpiryCursor raises the expiry cursor.
+func (e *Evaluator) SetExpiryCursor(cursor keyspace.Timestamp) {
+	e.effects.addTimestamp(effectSetExpiryCursor, cursor)
+}
+
+// NewCellExpiryFunc returns the storage.Config.GetExpiry that corresponds to getExpiry.
+func NewCellExpiryFunc(getExpiry kv.ExpiryFunc) storage.ExpiryFunc {
+	return func(cell storage.Cell) uint64 {
+		expiry, _ := getCellExpiry(getExpiry, cell)
+		return uint64(expiry)
+	}
+}
+
+func getCellExpiry(getExpiry kv.ExpiryFunc, cell storage.Cell) (expiry keyspace.Timestamp, isPending bool) {
+	if getExpiry == nil || getCellKind(cell) != cellVersion {
+		return 0, false
+	}
+	_, value, err := decodeVersion(cell)
+	if err != nil {
+		return 0, false
+	}
+	return getExpiry(cell.Key, value, keyspace.Timestamp(cell.Version))
+}
+
+// isOutsideWindow reports whether a scan by expiry leaves out cell, and with it every version of its key.
+func (b *pageBuilder) isOutsideWindow(cell storage.Cell) bool {
+	filter := &b.bounds.Filter
+	expiry, _ := getCellExpiry(b.getExpiry, cell)
+	if expiry > filter.ExpiresBy && (b.page.NextExpiry == 0 || expiry < b.page.NextExpiry) {
+		b.page.NextExpiry = expiry
+	}
+	return expiry <= filter.ExpiresAfter || expiry > filter.ExpiresBy
+}
+
+// isSelected reports whether a finished row belongs to the page.
+func (b *pageBuilder) isSelected() bool {
+	if b.row.Kind == kv.RowValue && b.bounds.Filter.ExpiresBy != 0 {
+		_, isPending := b.getExpiry(b.row.Key, b.row.Value, b.row.CommitTS)
+		return isPending
+	}
+	return b.row.Kind != kv.RowAbsent && (b.row.Kind != kv.RowFence || b.bounds.IncludeFences)
+}

@@ -1,0 +1,166 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// MustWait is the status of a command that has to be evaluated again after one
+// of its row's locks settles. It is never sent.
+const MustWait kv.Status = 0
+
+// maxComparedLockCount bounds the work of fitsBesideOlderLocks.
+const maxComparedLockCount = 1024
+
+var (
+	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
+	pathIncrementDeferred     = coverage.NewPath("increment_deferred")
+	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
+)
+
+// prewrite checks the command's condition and, if it holds, takes the lock.
+func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
+	if lock := e.FindLock(row, command.StartTS); lock != nil {
+		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
+	}
+	reply := e.checkLock(row, &command.Lock)
+	reply.Status = e.applyGate(row, command, reply.Status)
+	if reply.Status == kv.StatusOK {
+		lock := e.allocateLock()
+		e.addLock(row, lock, &command.Lock, now)
+		if command.Op == kv.OpPrewriteFast {
+			lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
+		}
+		e.effects.addLock(lock, command.EncodedLock)
+		reply.CommitTS = lock.MinCommitTS
+	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && mustYield(row, command) {
+		pathBlockedByOlder.Record()
+		reply.Status = kv.StatusBlocked
+	}
+	return reply
+}
+
+// checkCondition evaluates command for an attempt that is newer than all others.
+func (e *Evaluator) checkCondition(row *Row, command *kv.Command) kv.Reply {
+	request := command.Lock
+	request.StartTS = math.MaxUint64
+	reply := e.checkLock(row, &request)
+	if reply.Status = e.applyGate(row, command, reply.Status); reply.Status != MustWait {
+		return reply
+	}
+	return kv.Reply{Status: kv.StatusBlocked}
+}
+
+func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {
+	switch {
+	case request.StartTS < e.safePoint:
+		return kv.Reply{Status: kv.StatusConflict}
+	case request.Kind.IsCounter():
+		return kv.Reply{Status: e.checkCounter(row, request)}
+	default:
+		return checkValue(row, request)
+	}
+}
+
+func checkValue(row *Row, request *kv.Lock) kv.Reply {
+	// The attempt's own commit comes first, so StatusExists proves that it has none (S22).
+	reply, isDecided := row.findDecision(request.StartTS)
+	if reply.Status != kv.StatusCommitted && (row.isFenced || request.Kind == kv.Insert && row.hasVersion()) {
+		return row.inspect()
+	}
+	if isDecided {
+		if reply.Status == kv.StatusRolledBack {
+			pathPrewriteAfterRollback.Record()
+		}
+		return reply
+	}
+	status := kv.StatusOK
+	switch {
+	case request.Kind == kv.Put && row.latest.commitTS > request.StartTS:
+		status = kv.StatusConflict
+	case row.locks.first != nil:
+		status = MustWait
+	case request.Kind == kv.CompareAndPut && !row.hasVersion():
+		status = kv.StatusNotFound
+	case request.Kind == kv.CompareAndPut && !bytes.Equal(row.value, request.Expected):
+		status = kv.StatusMismatch
+	}
+	return kv.Reply{Status: status}
+}
+
+func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
+	exists, first := row.counter.maxCommitTS != 0, row.locks.first
+	switch {
+	case request.Kind == kv.CreateCounter && exists:
+		return kv.StatusExists
+	case first != nil && (request.Kind == kv.CreateCounter || first.Kind == kv.CreateCounter):
+		return MustWait
+	case request.Kind == kv.CreateCounter:
+		return kv.StatusOK
+	case request.Kind != kv.AddOrCreate && !exists:
+		return kv.StatusNotFound
+	case e.commits.mayContain(row, request.StartTS):
+		return kv.StatusConflict
+	case first != nil && (request.Kind == kv.SetGate || first.Kind == kv.SetGate):
+		return MustWait
+	case row.isBehindGateChange(request):
+		pathGateAwaited.Record()
+		return MustWait
+	}
+	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
+	case isGrantable && row.IsDeferring(request):
+		pathIncrementDeferred.Record()
+		return MustWait
+	case isGrantable:
+		return kv.StatusOK
+	case isFeasible:
+		return MustWait
+	}
+	return kv.StatusOutOfBounds
+}
+
+// IsDeferring reports whether request is an increment that waits for the row's decrements.
+func (r *Row) IsDeferring(request *kv.Lock) bool {
+	return r.DefersIncrements && request.IsIncrement() && request.Priority > r.ExemptPriority
+}
+
+// mustYield reports whether command may wait only without other locks. A deferred increment
+// would otherwise keep the waiters of its cart's other items from being rejected.
+func mustYield(row *Row, command *kv.Command) bool {
+	request := &command.Lock
+	return row.IsDeferring(request) || row.isBehindGateChange(request) ||
+		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
+}
+
+// isOlder is a total order, so that of two attempts with equal priorities one yields.
+func isOlder(a, b *kv.Lock) bool {
+	return a.Priority < b.Priority || a.Priority == b.Priority && a.StartTS < b.StartTS
+}
+
+func hasOlderLock(row *Row, request *kv.Lock) bool {
+	lock := row.locks.first
+	for lock != nil && !isOlder(&lock.Lock, request) {
+		lock = lock.NextInRow()
+	}
+	return lock != nil
+}
+
+// fitsBesideOlderLocks reports whether request is a decrement that needs only younger locks to settle.
+// If it yielded, only the oldest of all carts that compete for scarce units could complete its locks.
+func fitsBesideOlderLocks(row *Row, request *kv.Lock) bool {
+	if !request.Kind.IsEscrow() || request.Delta >= 0 || !row.locks.first.Kind.IsEscrow() || row.sharedCount > maxComparedLockCount {
+		return false
+	}
+	var older reservation
+	for lock := row.locks.first; lock != nil; lock = lock.NextInRow() {
+		if isOlder(&lock.Lock, request) {
+			older.add(&lock.Mutation)
+		}
+	}
+	isGrantable, _ := older.check(row.counter.value, &request.Mutation)
+	return isGrantable
+}

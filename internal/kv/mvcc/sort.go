@@ -1,0 +1,142 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+)
+
+const (
+	typicalRecordSize = 96
+	// maxUndividedCounterSize bounds the deltas that a read of a counter's latest value also reads.
+	maxUndividedCounterSize = 1 << 10
+)
+
+// cellSorter turns the records of one checkpoint into cells.
+type cellSorter struct {
+	records
+	// Counters are stored at index. If no earlier checkpoint can have had index - 1,
+	// hasSpareIndex is set, and a counter with many deltas stores them there.
+	index         uint64
+	hasSpareIndex bool
+
+	scratch []byte
+}
+
+// sortCells returns the records in the store's order, with each counter's records
+// merged, for the checkpoint at index.
+func (b *writeBuffer) sortCells(index uint64) storage.Cells {
+	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1}).generateCells
+}
+
+func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
+	sorted := sortByHash(s.locators)
+	groupStart := 0
+	for i, location := range sorted {
+		if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
+			record := s.getRecord(sorted[ahead])
+			prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
+		}
+		if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
+			continue
+		}
+		if !s.yieldGroup(sorted[groupStart:i+1], yield) {
+			return
+		}
+		groupStart = i + 1
+	}
+}
+
+// yieldGroup sorts and yields records that share a sort key and are in the order of their arrival.
+func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) bool {
+	// Most groups are one record, the deltas of one counter, or a balance and a hold.
+	count, order := s.countEqualRecords(group)
+	if order > 0 || order < 0 && len(group) > 2 {
+		slices.SortStableFunc(group, s.compareRecords)
+		count, _ = s.countEqualRecords(group)
+	}
+	for {
+		// Equal records are a counter's, or a version that was committed twice.
+		if key, version, value := s.getFields(group[count-1]); getCellKind(storage.Cell{Value: value}) != cellCounter {
+			if !yield(storage.Cell{Key: key, Version: version, Value: value}) {
+				return false
+			}
+		} else if !s.yieldCounter(key, s.mergeCounter(value, group[:count-1]), yield) {
+			return false
+		}
+		if group = group[count:]; len(group) == 0 {
+			return true
+		}
+		count, _ = s.countEqualRecords(group)
+	}
+}
+
+// countEqualRecords returns the length of the prefix of group that equals its first
+// record, and how that compares with the next record: zero if there is none.
+func (r *records) countEqualRecords(group []locator) (count, order int) {
+	for count = 1; count < len(group); count++ {
+		if order = r.compareRecords(group[0], group[count]); order != 0 {
+			break
+		}
+	}
+	return count, order
+}
+
+// mergeCounter returns the value of a counter's newest record, followed by the deltas of its older records.
+func (s *cellSorter) mergeCounter(newest []byte, older []locator) []byte {
+	if len(older) == 0 {
+		return newest
+	}
+	state, _ := decodeCounter(newest)
+	s.scratch = append(s.scratch[:0], newest...)
+	for _, location := range slices.Backward(older) {
+		_, _, value := s.getFields(location)
+		s.scratch = state.appendDeltasOf(s.scratch, value)
+	}
+	return s.scratch
+}
+
+func (s *cellSorter) yieldCounter(key, value []byte, yield func(storage.Cell) bool) bool {
+	if len(value) <= maxUndividedCounterSize || !s.hasSpareIndex {
+		return yield(storage.Cell{Key: key, Version: s.index, Value: value})
+	}
+	_, deltas := decodeCounter(value)
+	return yield(storage.Cell{Key: key, Version: s.index, Value: value[:len(value)-deltas.Len()]}) &&
+		yield(storage.Cell{Key: key, Version: s.index - 1, Value: value})
+}
+
+// compareRecords orders records by key ascending, then by version descending.
+func (r *records) compareRecords(a, b locator) int {
+	keyA, versionA, _ := r.getFields(a)
+	keyB, versionB, _ := r.getFields(b)
+	if order := bytes.Compare(keyA, keyB); order != 0 {
+		return order
+	}
+	return cmp.Compare(versionB, versionA)
+}
+
+// sortByHash returns a copy of locators, stably radix sorted by sort key.
+func sortByHash(locators []locator) []locator {
+	const digitBits = 10
+	source, target, spare := locators, make([]locator, len(locators)), make([]locator, len(locators))
+	for shift := addressBits; shift < 64; shift += digitBits {
+		var offsets [1 << digitBits]uint32
+		for _, location := range source {
+			offsets[location>>shift%(1<<digitBits)]++
+		}
+		var total uint32
+		for digit, count := range &offsets {
+			offsets[digit], total = total, total+count
+		}
+		for _, location := range source {
+			offset := &offsets[location>>shift%(1<<digitBits)]
+			target[*offset] = location
+			*offset++
+		}
+		source, target, spare = target, spare, target
+	}
+	return source
+}

@@ -1,0 +1,90 @@
+package router
+
+import (
+	"maps"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// contentionTimeout forgets a contended key. Each resend of a waiter renews it.
+const contentionTimeout = 2 * flow.ResendInterval
+
+// contendedKey is a key for which a shard has reported a waiter.
+type contendedKey struct {
+	window    flow.Window
+	noticedAt time.Duration
+}
+
+// GetShardWindow returns the window of the shard that holds position. If that is
+// suspect, the router looks for the shard's leader.
+func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
+	target := r.findShard(position)
+	if target == nil {
+		r.config.Directory.Refresh(position)
+		return &r.unroutedWindow
+	}
+	if target.window.IsSuspect() {
+		target.neededAt = r.now
+		r.startTicking()
+	}
+	return &target.window
+}
+
+// FindKeyWindow returns the window of key, or nil unless it is contended.
+func (r *Router) FindKeyWindow(key []byte) *flow.Window {
+	if len(r.contendedKeys) > 0 {
+		if contended := r.contendedKeys[string(key)]; contended != nil {
+			return &contended.window
+		}
+	}
+	return nil
+}
+
+// HasRecentWaiter reports whether a new command on key would probably wait too.
+func (r *Router) HasRecentWaiter(key []byte) bool {
+	const maxNoticeAge = 50 * time.Millisecond
+	contended := r.contendedKeys[string(key)]
+	return contended != nil && r.now-contended.noticedAt < maxNoticeAge
+}
+
+// handleWaitNotice moves a write from its shard's window to its key's, because a
+// waiter is no backlog of the shard.
+func (r *Router) handleWaitNotice(waiter *request) {
+	if waiter == nil || waiter.window == nil {
+		return
+	}
+	command := &r.group[0]
+	waiter.handler.FillCommand(int(waiter.tag), command)
+	key := r.contendedKeys[string(command.Key)]
+	if key == nil {
+		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
+		r.contendedKeys[string(command.Key)] = key
+	}
+	key.noticedAt, key.window.MayExhaust = r.now, key.window.MayExhaust || command.MayExhaust
+	r.moveToWindow(waiter, &key.window, !waiter.isWaiting)
+	waiter.isWaiting = true
+}
+
+func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bool) {
+	if moved.window != window {
+		moved.releaseWindow(r.now, isAnswered)
+		moved.window = window
+		for range 1 + moved.listedCount {
+			window.Acquire()
+		}
+	}
+}
+
+func (r *request) releaseWindow(now time.Duration, isAnswered bool) {
+	for range 1 + r.listedCount {
+		r.window.Release(now, isAnswered)
+	}
+}
+
+func (r *Router) pruneContendedKeys() {
+	maps.DeleteFunc(r.contendedKeys, func(_ string, key *contendedKey) bool {
+		return r.now-key.noticedAt > contentionTimeout
+	})
+}

@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+const (
+	// maxDeferral is how long a round that no caller waits for stays open.
+	maxDeferral = 10 * time.Millisecond
+	// maxLoadWait is how long a round waits for rows that are being loaded. Their commands
+	// usually came in the same messages, and would need a second round and second replies.
+	maxLoadWait = time.Millisecond
+	// targetEntrySize starts a round at once.
+	targetEntrySize = 512 << 10
+	// maxEntrySize ends a round in the middle of a task, which may evaluate any number of commands.
+	// An entry exceeds it by at most one command's effects.
+	maxEntrySize = 4 << 20
+)
+
+// barrier holds replies back until everything that their evaluation saw has
+// applied, and a quorum has confirmed the leadership since they arrived (S5).
+// One round covers all requests since the last: with a log entry if they had
+// effects, else with a ReadIndex.
+type barrier struct {
+	open round
+	// proposed are the rounds whose entries have not applied, oldest first.
+	proposed       []round
+	inFlightCount  int
+	unappliedBytes int
+	flushedAt      time.Duration
+	// appliedLockSequence is the Sequence of the last lock that has applied.
+	appliedLockSequence uint64
+	// nodeCommandRate is the result of the last Service.countCommands.
+	nodeCommandRate int
+	sampler         metrics.Sampler
+	// sampledArrivals are the times of receipt of some prewrites of the open round.
+	sampledArrivals    []time.Duration
+	compressed         []byte
+	isFlushTimerSet    bool
+	isFlushPosted      bool
+	isDeferralTimerSet bool
+}
+
+type round struct {
+	replies   outbox
+	reads     []read
+	startedAt time.Duration
+	// lockSequence is the Sequence of the last lock that was granted before the round ended.
+	lockSequence uint64
+	// loadDeadline is maxLoadWait after a caller began to wait for the round.
+	loadDeadline time.Duration
+	// isUrgent is set if a caller waits for one of the replies.
+	isUrgent bool
+}
+
+func (l *leader) reply(r *request, reply kv.Reply) {
+	if r.Op.IsPrewrite() && l.sampler.Sample() {
+		l.sampledArrivals = append(l.sampledArrivals, r.receivedAt)
+	}
+	l.open.replies.add(l, r, reply)
+	l.open.isUrgent = l.open.isUrgent || !r.Op.IsBackground()
+}
+
+func (l *leader) isBackedUp() bool {
+	return flow.ShouldDropPrewrite(l.unappliedBytes, len(l.queuedLoads))
+}
+
+// scheduleFlush ends the open round after the batches already queued on the loop.
+func (l *leader) scheduleFlush() {
+	entrySize := l.evaluator.EntrySize()
+	switch {
+	case entrySize >= targetEntrySize:
+		l.flush()
+	case l.isFlushPosted || l.isRoundEmpty():
+	case !l.open.isUrgent && len(l.open.reads) == 0 && (entrySize == 0 || len(l.blockedReads) == 0):
+		l.setTimer(&l.isDeferralTimerSet, maxDeferral, func(l *leader) { l.open.isUrgent = !l.isRoundEmpty() })
+	default:
+		l.scheduleUrgentFlush()
+	}
+}
+
+func (l *leader) scheduleUrgentFlush() {
+	var flushTime time.Duration
+	if l.inFlightCount > 0 {
+		flushTime = flow.GetNextRoundTime(l.flushedAt, l.nodeCommandRate)
+	}
+	if l.open.loadDeadline = cmp.Or(l.open.loadDeadline, l.now+maxLoadWait); l.isLoading {
+		flushTime = max(flushTime, l.open.loadDeadline)
+	}
+	if l.now < flushTime {
+		l.setTimer(&l.isFlushTimerSet, flushTime-l.now, func(*leader) {})
+		return
+	}
+	l.isFlushPosted = true
+	l.machine.loop.Post(func() {
+		l.isFlushPosted = false
+		l.run(l.flush)
+	})
+}
+
+func (l *leader) isRoundEmpty() bool {
+	return l.evaluator.EntrySize() == 0 && len(l.open.replies.messages) == 0 && len(l.open.reads) == 0
+}
+
+func (l *leader) flush() {
+	l.unblockReads()
+	l.reportLockCount(l.evaluator.LockCount())
+	for _, receivedAt := range l.sampledArrivals {
+		roundWait.Observe((l.now - receivedAt).Seconds())
+	}
+	l.sampledArrivals = l.sampledArrivals[:0]
+	closed := l.open
+	closed.startedAt, closed.lockSequence = l.now, l.evaluator.LockSequence()
+	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
+	l.inFlightCount++
+	l.flushedAt = l.now
+	if l.evaluator.EntrySize() == 0 {
+		l.machine.group.Confirm(func() { l.release(closed) })
+		return
+	}
+	entry := l.evaluator.TakeEntry()
+	l.unappliedBytes += len(entry)
+	l.proposed = append(l.proposed, closed)
+	proposalCount.Inc()
+	proposedBytes.Add(float64(len(entry)))
+	// Compression halves the bytes that every replica receives and logs (journal/disk-bandwidth.md).
+	l.compressed = s2.Encode(l.compressed, entry)
+	l.machine.group.Propose(l.compressed)
+}
+
+// finishProposal is called when the oldest proposed entry has applied.
+func (l *leader) finishProposal(entrySize int) {
+	applied := l.proposed[0]
+	l.proposed[0] = round{}
+	l.proposed = l.proposed[1:]
+	l.unappliedBytes -= entrySize
+	l.appliedLockSequence = applied.lockSequence
+	l.release(applied)
+	l.evaluator.FinishEntry()
+}
+
+func (l *leader) release(confirmed round) {
+	l.run(func() {
+		l.inFlightCount--
+		roundDuration.Observe((l.now - confirmed.startedAt).Seconds())
+		confirmed.replies.send(l)
+		l.executeReads(confirmed.reads)
+	})
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
+)
+
+// machine is the replica.StateMachine of a data shard.
+type machine struct {
+	*mvcc.State
+	service *Service
+	group   replica.Group
+	loop    loop.Loop
+	id      keyspace.ShardID
+	keys    keyspace.Range
+	// leader is nil on a follower.
+	leader *leader
+	// isExpiryPending is the last value passed to Config.OnPendingExpiry.
+	isExpiryPending bool
+}
+
+func (m *machine) Apply(proposal []byte) {
+	entry, err := s2.Decode(nil, proposal)
+	if err != nil {
+		panic(fmt.Sprintf("proposal of %d bytes for shard %d: %v", len(proposal), m.id, err))
+	}
+	m.State.Apply(entry)
+	if m.leader != nil {
+		m.leader.finishProposal(len(entry))
+		m.UpdateIndex()
+		m.reportPendingExpiry()
+	}
+}
+
+func (m *machine) reportPendingExpiry() {
+	if isPending := m.leader != nil && m.GetExpiry != nil && m.HasPendingExpiry(); isPending != m.isExpiryPending {
+		m.isExpiryPending = isPending
+		m.service.config.OnPendingExpiry(m.keys, isPending)
+	}
+}
+
+func (m *machine) StartLeading() {
+	m.leader = newLeader(m)
+	m.reportPendingExpiry()
+}
+
+func (m *machine) StopLeading() {
+	if m.leader != nil {
+		m.leader.stop()
+		m.leader = nil
+		m.reportPendingExpiry()
+	}
+}
+
+func (m *machine) Close() {
+	m.StopLeading()
+	m.service.removeMachine(m)
+	m.State.Close()
+}
+
+func (m *machine) handleBatch(from client, commands []byte) {
+	if m.leader == nil {
+		if report, isFound := kv.DecodeCommitReport(commands); isFound {
+			m.group.ObserveCommit(report.Term, report.Index)
+		}
+		m.sendRedirect(from)
+		return
+	}
+	m.leader.handleBatch(from, commands)
+}
+
+func (m *machine) sendRedirect(to client) {
+	leader, _ := m.group.Leader()
+	m.service.sendRedirect(to, m.id, leader)
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+)
+
+var (
+	pathScanBlocked     = coverage.NewPath("scan_blocked_by_fast_lock")
+	pathScanSkippedLock = coverage.NewPath("scan_skipped_fast_lock")
+)
+
+// read is an OpRead, an OpScan, or the lock scan of an OpSetSafePoint or an
+// OpCloseOldAttempts. It waits only for the locks that existed when it arrived:
+// later ones commit above its snapshot (S1, S11, S18).
+type read struct {
+	request
+	lockSequence uint64
+	bounds       kv.ScanBounds
+}
+
+func (l *leader) startRead(r *request) {
+	started := read{request: *r, lockSequence: l.evaluator.LockSequence()}
+	if r.Op.IsRead() {
+		bounds, pushTS, err := r.DecodeReadValue()
+		if err != nil {
+			l.refuseInvalid(r)
+			return
+		}
+		started.bounds = bounds
+		l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)
+	}
+	if !l.tryUnblock(&started) {
+		l.blockedReads = append(l.blockedReads, started)
+	}
+}
+
+// getBlockers returns the locks that r must wait for, oldest first.
+func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
+	return func(yield func(*mvcc.Lock) bool) {
+		lock, next := l.evaluator.OldestLock(), (*mvcc.Lock).NextInShard
+		if r.Op == kv.OpRead {
+			lock, next = l.evaluator.FindOldestLock(r.Key), (*mvcc.Lock).NextInRow
+		}
+		for ; lock != nil && lock.Sequence <= r.lockSequence; lock = next(lock) {
+			isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
+			isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
+			if r.Op == kv.OpScan && isInScan {
+				recordScannedLock(lock, r.StartTS)
+			}
+			if lock.StartTS <= r.StartTS && !isAboveSnapshot && isInScan && !yield(lock) {
+				return
+			}
+		}
+	}
+}
+
+func recordScannedLock(lock *mvcc.Lock, snapshotTS keyspace.Timestamp) {
+	switch {
+	case lock.MinCommitTS == 0 || lock.StartTS > snapshotTS:
+	case lock.MinCommitTS > snapshotTS:
+		pathScanSkippedLock.Record()
+	default:
+		pathScanBlocked.Record()
+	}
+}
+
+// tryUnblock moves r into the open round if no lock blocks it.
+func (l *leader) tryUnblock(r *read) bool {
+	for range l.getBlockers(r) {
+		return false
+	}
+	if !r.Op.IsRead() {
+		l.replyWithRangeEnd(&r.request)
+	} else {
+		l.open.reads = append(l.open.reads, *r)
+	}
+	return true
+}
+
+// unblockReads runs before each round, since a settlement always causes one.
+func (l *leader) unblockReads() {
+	blocked := l.blockedReads[:0]
+	for i := range l.blockedReads {
+		if r := &l.blockedReads[i]; !l.tryUnblock(r) {
+			blocked = append(blocked, *r)
+		}
+	}
+	clear(l.blockedReads[len(blocked):])
+	l.blockedReads = blocked
+}
+
+// addReadReply checks the safe point after the read (S11).
+func (l *leader) addReadReply(replies *outbox, r *read, reply kv.Reply) {
+	reply.Status = kv.StatusOK
+	if r.StartTS < l.machine.SafePoint() {
+		reply = kv.Reply{Status: kv.StatusBelowSafePoint}
+	}
+	replies.add(l, &r.request, reply)
+}

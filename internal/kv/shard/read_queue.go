@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// A row can be 300 times the size of its key, so these bound what reads hold (journal/memory.md).
+const (
+	maxRunningKeyCount = 2048
+	maxPartKeyCount    = 512
+	// A full page is about 256 of the largest orders.
+	maxRunningScanCount = 8
+)
+
+// readQueue holds the reads that have passed the barrier. From then on the applied
+// state has every commit at or below their snapshots, however late they run.
+type readQueue struct {
+	queuedReads     []read
+	runningKeyCount int
+	// Scans have their own queue and limit, because one can take as long as thousands of key reads.
+	queuedScans      []read
+	runningScanCount int
+	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
+	runningRows map[rowID]runningRow
+}
+
+type rowID struct {
+	key        string
+	snapshotTS keyspace.Timestamp
+}
+
+// runningRow is one row of a background task, whose receivers may still grow.
+type runningRow struct {
+	receivers *[]rowReceiver
+	index     int
+}
+
+type rowReceiver struct {
+	read     *read
+	rowIndex int
+}
+
+// executeReads takes over reads. The router repeats those that find their queue full.
+func (l *leader) executeReads(reads []read) {
+	keyReads := reads[:0]
+	for i := range reads {
+		if reads[i].Op != kv.OpScan {
+			keyReads = append(keyReads, reads[i])
+		} else if len(l.queuedScans) <= flow.MaxQueuedLoads {
+			l.queuedScans = append(l.queuedScans, reads[i])
+		}
+	}
+	if len(l.queuedReads) == 0 {
+		l.queuedReads = keyReads
+	} else if len(l.queuedReads) <= flow.MaxQueuedLoads {
+		l.queuedReads = append(l.queuedReads, keyReads...)
+	}
+	l.startQueuedReads()
+}
+
+func (l *leader) startQueuedReads() {
+	for len(l.queuedReads) > 0 && l.runningKeyCount < maxRunningKeyCount {
+		if part := l.takeReads(&l.queuedReads, maxPartKeyCount); len(part) > 0 {
+			l.executeKeyReads(part)
+		}
+	}
+	for len(l.queuedScans) > 0 && l.runningScanCount < maxRunningScanCount {
+		if part := l.takeReads(&l.queuedScans, 1); len(part) > 0 {
+			l.executeScan(&part[0])
+		}
+	}
+}
+
+// takeReads drops the expired reads at the head of queue, and removes and returns up to maxCount others.
+func (l *leader) takeReads(queue *[]read, maxCount int) []read {
+	reads := *queue
+	for len(reads) > 0 && l.now-reads[0].receivedAt > waiterTimeout {
+		// If its caller still waits, the router has sent it again.
+		reads[0], reads = read{}, reads[1:]
+	}
+	part := reads[:min(len(reads), maxCount)]
+	if *queue = reads[len(part):]; len(*queue) == 0 {
+		*queue = nil // An empty slice would keep the requests' messages.
+	}
+	return part
+}
+
+func (l *leader) executeKeyReads(reads []read) {
+	keys, snapshots := make([][]byte, 0, len(reads)), make([]keyspace.Timestamp, 0, len(reads))
+	receivers := make([]rowReceiver, 0, len(reads))
+	for i := range reads {
+		id := rowID{string(reads[i].Key), reads[i].StartTS}
+		row, isRunning := l.runningRows[id]
+		if !isRunning || len(*row.receivers) >= maxPartKeyCount {
+			row = runningRow{&receivers, len(keys)}
+			l.runningRows[id] = row
+			keys, snapshots = append(keys, reads[i].Key), append(snapshots, id.snapshotTS)
+		}
+		*row.receivers = append(*row.receivers, rowReceiver{&reads[i], row.index})
+	}
+	if l.runningKeyCount += len(reads); len(keys) == 0 {
+		return
+	}
+	reader := l.machine.NewReader(keys)
+	var rows []kv.Row
+	l.runRead(func() (err error) {
+		rows, err = reader.Read(snapshots)
+		return err
+	}, func(replies *outbox) {
+		for i, key := range keys {
+			delete(l.runningRows, rowID{string(key), snapshots[i]})
+		}
+		var encoded []byte
+		for _, receiver := range receivers {
+			encoded = rows[receiver.rowIndex].Append(encoded[:0])
+			l.addReadReply(replies, receiver.read, kv.Reply{Value: encoded})
+		}
+		l.runningKeyCount -= len(receivers)
+	})
+}
+
+func (l *leader) executeScan(r *read) {
+	scanner := l.machine.NewScanner()
+	var reply kv.Reply
+	l.runningScanCount++
+	l.runRead(func() error {
+		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
+		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
+		return err
+	}, func(replies *outbox) {
+		l.addReadReply(replies, r, reply)
+		l.runningScanCount--
+	})
+}
+
+func (l *leader) runRead(work func() error, addReplies func(*outbox)) {
+	l.readInBackground(work, func() {
+		var replies outbox
+		addReplies(&replies)
+		replies.send(l)
+		l.startQueuedReads()
+	})
+}

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+)
+
+const (
+	// blockerInterval is how often the locks that block a request are examined.
+	blockerInterval = 4 * time.Millisecond
+	// sweepInterval is how often all locks are compared with maxLockTimeout.
+	sweepInterval    = 250 * time.Millisecond
+	maxSettlingCount = 1 << 14
+	// minExpiredLockAge leaves an attempt with a very short expiry the time to commit by itself.
+	minExpiredLockAge = 500 * time.Millisecond
+)
+
+var (
+	pathRollForward = coverage.NewPath("roll_forward")
+	pathRollBack    = coverage.NewPath("stale_lock_rolled_back")
+	pathSweep       = coverage.NewPath("lock_swept")
+)
+
+// settlement resolves stale locks through their primaries. That is safe at any
+// time, so its timers decide only how long others wait.
+type settlement struct {
+	timeout           lockTimeout
+	settlingCount     int
+	reportedLockCount int
+	// orphanForgottenAt is lifetimeMemory after the last settlement.
+	orphanForgottenAt time.Duration
+
+	isBlockerTimerSet, isSweepTimerSet bool
+}
+
+// scheduleTimers sets timers only while there is something to time, so that an
+// idle shard costs nothing.
+func (l *leader) scheduleTimers() {
+	if len(l.queues) > 0 || len(l.blockedReads) > 0 {
+		l.setTimer(&l.isBlockerTimerSet, blockerInterval, (*leader).settleBlockers)
+	}
+	if l.evaluator.LockCount() > 0 {
+		l.setTimer(&l.isSweepTimerSet, sweepInterval, (*leader).sweepLocks)
+	}
+}
+
+func (l *leader) setTimer(isSet *bool, delay time.Duration, task func(*leader)) {
+	if *isSet {
+		return
+	}
+	*isSet = true
+	l.machine.loop.After(delay, func() {
+		*isSet = false
+		l.run(func() { task(l) })
+	})
+}
+
+func (l *leader) settleBlockers() {
+	timeout := l.timeout.get(l.now)
+	// settleIfStale reports whether younger locks can be stale too.
+	settleIfStale := func(lock *mvcc.Lock) bool {
+		age := l.now - lock.GrantedAt
+		if age >= max(timeout, getMinimumTimeout(lock.RetryCount)) {
+			l.settleLock(lock)
+		}
+		return age >= timeout
+	}
+	l.pruneQueues()
+	for _, queue := range l.queues {
+		lock := queue.row.OldestLock()
+		for lock != nil && settleIfStale(lock) {
+			lock = lock.NextInRow()
+		}
+		l.limitDeferral(queue)
+	}
+	for i := range l.blockedReads {
+		for lock := range l.getBlockers(&l.blockedReads[i]) {
+			if !settleIfStale(lock) {
+				break
+			}
+		}
+	}
+}
+
+func (l *leader) sweepLocks() {
+	for lock := l.evaluator.OldestLock(); lock != nil && l.now-lock.GrantedAt >= minExpiredLockAge; lock = lock.NextInShard() {
+		if l.now-lock.GrantedAt >= maxLockTimeout || l.hasExpiredValue(lock) {
+			pathSweep.Record()
+			l.settleLock(lock)
+		}
+	}
+}
+
+// hasExpiredValue reports whether a fast primary lock may stand for a committed value that is due.
+// The expiry learns of a value only once its lock has settled.
+func (l *leader) hasExpiredValue(lock *mvcc.Lock) bool {
+	if !lock.IsFastPrimary() || l.machine.GetExpiry == nil {
+		return false
+	}
+	expiry, isPending := l.machine.GetExpiry(lock.Key, lock.Value, lock.MinCommitTS)
+	return isPending && l.now-lock.GrantedAt >= expiry.Time().Sub(lock.MinCommitTS.Time())
+}
+
+// settleLock asks the lock's primary once for all who wait, and then commits or
+// rolls back the lock as a coordinator would. A fast primary asks the attempt's other
+// keys instead. The result applies only in the leadership that saw the lock, so it
+// can commit only after that very lock has (S5, S24).
+func (l *leader) settleLock(lock *mvcc.Lock) {
+	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
+		return
+	}
+	if lock.IsFastPrimary() && lock.Sequence > l.appliedLockSequence {
+		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
+	}
+	lock.IsSettling, l.orphanForgottenAt = true, l.now+lifetimeMemory
+	l.settlingCount++
+	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
+	done := func(commitTS keyspace.Timestamp, err error) {
+		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, commitTS), CommitTS: commitTS}}
+		settle.Key, settle.StartTS = key, startTS
+		l.post(func() { l.finishSettlement(&settle, err) })
+	}
+	if isFastPrimary {
+		resolver.RecoverAttempt(lock.Lock, done)
+	} else {
+		resolver.ResolveLock(lock.GetPrimary(), startTS, done)
+	}
+}
+
+func chooseSettlement(isFastPrimary bool, commitTS keyspace.Timestamp) kv.Op {
+	switch {
+	case isFastPrimary && commitTS != 0:
+		return kv.OpCommitPrimary
+	case isFastPrimary:
+		return kv.OpAbort
+	case commitTS != 0:
+		return kv.OpCommitSecondary
+	default:
+		return kv.OpRollbackSecondary
+	}
+}
+
+func (l *leader) finishSettlement(settle *request, err error) {
+	l.settlingCount--
+	switch {
+	case err != nil:
+		row := l.evaluator.Pin(settle.Key)
+		if lock := l.evaluator.FindLock(row, settle.StartTS); lock != nil {
+			lock.IsSettling = false
+		}
+		l.evaluator.Unpin(row)
+		return
+	case settle.CommitTS == 0:
+		pathRollBack.Record()
+	default:
+		pathRollForward.Record()
+	}
+	l.handleRequest(settle)
+}
+
+// sampleLifetime records how long a lock lived until its own coordinator
+// committed it. The lifetime of an attempt that waited may include a lock timeout,
+// which would then raise itself.
+func (l *leader) sampleLifetime(row *mvcc.Row, r *request) {
+	if lock := l.evaluator.FindLock(row, r.StartTS); lock != nil && r.client.address != "" && !r.HasWaited {
+		l.timeout.add(l.now-lock.GrantedAt, l.now)
+	}
+}
+
+func (l *leader) reportLockCount(count int) {
+	lockGauge.Add(float64(count - l.reportedLockCount))
+	l.reportedLockCount = count
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+)
+
+// waiterTimeout drops a waiter or blocked read that its router has stopped
+// repeating. Otherwise each waiter of a dead gateway would in turn hold the key
+// for a lock timeout.
+const waiterTimeout = flow.WaiterTimeout
+
+// waitQueues holds the requests that wait for a lock to settle. A queue pins its row.
+type waitQueues struct {
+	queues     []*waitQueue
+	queueByRow map[*mvcc.Row]*waitQueue
+	// settledQueues have had a lock settle since their waiters were evaluated.
+	settledQueues     []*waitQueue
+	joinsPeriodsUntil time.Duration
+	// cartLead is the number of recent waiters of carts, less that of single items.
+	cartLead int
+	// hasCartsUntil is two periods after a cart last began to wait at maxCartLead.
+	hasCartsUntil time.Duration
+}
+
+type waitQueue struct {
+	row *mvcc.Row
+	// waiters are in priority order. A fence has priority zero, so it goes first.
+	waiters   []*request
+	isSettled bool
+	// rolledBack holds the start_ts of the rollbacks since the waiters were evaluated.
+	rolledBack map[keyspace.Timestamp]bool
+	// deferralStart is the last time at which no increment was deferred.
+	deferralStart time.Duration
+	// newestStartTS is the highest of all waiters so far, and tells the current deferral period.
+	newestStartTS keyspace.Timestamp
+}
+
+func (l *leader) addWaiter(row *mvcc.Row, r *request) {
+	l.countWaiter(r)
+	queue := l.queueByRow[row]
+	if queue == nil {
+		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}
+		l.exemptEarlierPeriods(row, r.StartTS)
+		if l.queueByRow == nil {
+			l.queueByRow = map[*mvcc.Row]*waitQueue{}
+		}
+		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
+	}
+	queue.newestStartTS = max(queue.newestStartTS, r.StartTS)
+	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, kv.Reply{Status: kv.StatusOK})
+	added := new(*r)
+	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))
+	})
+	if isRepeated {
+		queue.waiters[index] = added
+		return
+	}
+	queue.waiters = slices.Insert(queue.waiters, index, added)
+	row.WaiterCount++
+	lockWaits.Inc()
+	if added.isDecrement() && !row.DefersIncrements || added.isGateChange() {
+		l.updateDeferral(queue)
+	}
+}
+
+func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, shouldRemove)
+	q.row.WaiterCount = int32(len(q.waiters))
+}
+
+func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind.IsEscrow() && r.Delta < 0 }
+
+func (r *request) isGateChange() bool { return r.Op.IsPrewrite() && r.Kind == kv.SetGate }
+
+// updateDeferral makes new increments wait while decrements do. A waiter cannot be rejected while an
+// increment is locked, so overlapping restocks would keep it forever (journal/storms.md).
+// A waiting SetGate defers all that is younger.
+func (l *leader) updateDeferral(queue *waitQueue) {
+	row := queue.row
+	wasDeferring, formerPriority := row.DefersIncrements, row.GateChangePriority
+	row.GateChangePriority = 0
+	if index := slices.IndexFunc(queue.waiters, (*request).isGateChange); index >= 0 {
+		row.GateChangePriority = queue.waiters[index].Priority
+	}
+	row.DefersIncrements = slices.ContainsFunc(queue.waiters, (*request).isDecrement)
+	if (wasDeferring && !row.DefersIncrements || formerPriority != 0 && row.GateChangePriority != formerPriority) && len(queue.waiters) > 0 {
+		l.scheduleEvaluation(queue)
+	}
+}
+
+// removePrewrites drops the queued prewrites of an attempt that was rolled back, before any waiter is
+// evaluated. A pass over the queue for each of a burst of rollbacks would block the shard for seconds.
+func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
+	queue := l.queueByRow[row]
+	if queue.rolledBack == nil {
+		queue.rolledBack = map[keyspace.Timestamp]bool{}
+	}
+	queue.rolledBack[startTS] = true
+	l.scheduleEvaluation(queue)
+}
+
+// markSettled notes that a lock on row has settled. Waiters go ahead of the rest
+// of the batch if the row is now free; otherwise once per task is enough.
+func (l *leader) markSettled(row *mvcc.Row) {
+	queue := l.queueByRow[row]
+	if row.OldestLock() == nil {
+		l.evaluateWaiters(queue)
+	} else {
+		l.scheduleEvaluation(queue)
+	}
+}
+
+func (l *leader) scheduleEvaluation(queue *waitQueue) {
+	if !queue.isSettled {
+		queue.isSettled = true
+		l.settledQueues = append(l.settledQueues, queue)
+	}
+}
+
+func (l *leader) wakeWaiters() {
+	for index := 0; index < len(l.settledQueues); index++ { // An evaluation may schedule another.
+		queue := l.settledQueues[index]
+		queue.isSettled = false
+		l.evaluateWaiters(queue)
+	}
+	l.settledQueues = l.settledQueues[:0]
+}
+
+// evaluateWaiters evaluates every waiter, so one that fits passes one that does not.
+func (l *leader) evaluateWaiters(queue *waitQueue) {
+	queue.removeWaiters(func(w *request) bool {
+		if w.Op.IsPrewrite() && queue.rolledBack[w.StartTS] {
+			l.reply(w, kv.Reply{Status: kv.StatusRolledBack})
+			return true
+		}
+		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
+		if reply.Status != mvcc.MustWait {
+			reply.HasWaited = true
+			l.finishEvaluation(w, reply)
+		}
+		return reply.Status != mvcc.MustWait
+	})
+	queue.rolledBack = nil
+	l.updateDeferral(queue)
+}
+
+// pruneQueues drops expired waiters and reads, and empty queues.
+func (l *leader) pruneQueues() {
+	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r read) bool { return l.now-r.receivedAt > waiterTimeout })
+	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
+		waiterCount := len(queue.waiters)
+		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
+		if len(queue.waiters) < waiterCount {
+			l.updateDeferral(queue)
+		}
+		if len(queue.waiters) > 0 {
+			return false
+		}
+		delete(l.queueByRow, queue.row)
+		l.evaluator.Unpin(queue.row)
+		return true
+	})
+}

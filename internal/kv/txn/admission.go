@@ -1,0 +1,238 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+var (
+	errQueueFull    = fmt.Errorf("%w: the request needs a shard or a key that has more requests than it can serve", ErrOverloaded)
+	errUnreachable  = fmt.Errorf("%w: a shard that the request needs has no leader", ErrOverloaded)
+	errTooManyReads = fmt.Errorf("%w: too many reads are in progress", ErrOverloaded)
+	errContended    = fmt.Errorf("%w: a key that the request needs stayed locked or unreachable", ErrOverloaded)
+
+	pathRefused = coverage.NewPath("admission_refused")
+	pathStalled = coverage.NewPath("admission_awaited_leader")
+)
+
+// admission connects a worker to flow.Admission, which decides when a transaction
+// starts. It never delays the commits and rollbacks of those that started.
+type admission struct {
+	inbox  flow.Inbox
+	queues flow.Admission
+	// reservations has a shard's window for each key of the transactions that wait for
+	// a start_ts. Otherwise any number could start before the first sends a command.
+	reservations []*flow.Window
+	scans        flow.ScanLimiter
+	activeCount  int
+	readKeyCount int
+	// urgentScanRowCount is the row limits of urgent scans, which flow.ScanLimiter does not
+	// bound. They are not part of readKeyCount, or idle watches would get other reads refused.
+	urgentScanRowCount int
+	isPollDue          bool
+}
+
+// heldWindows is what a started transaction has acquired. The router charges its commands.
+type heldWindows struct {
+	// keyWindow belongs to a key that was contended at the start.
+	keyWindow       *flow.Window
+	hasReservations bool
+}
+
+func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
+
+// enqueue is safe for concurrent use.
+func (w *worker) enqueue(transactions []transaction, keyCount int) {
+	w.openCount.Add(int64(len(transactions)))
+	w.inbox.Reserve(keyCount)
+	w.loop.Post(func() {
+		if w.inbox.Push(keyCount, func() { w.submit(transactions) }) {
+			w.post(w.runInboxTurn)
+		}
+	})
+}
+
+func (w *worker) runInboxTurn() {
+	if w.inbox.RunTurn(w.now) {
+		w.post(w.runInboxTurn)
+	}
+}
+
+func (w *worker) submit(transactions []transaction) {
+	for i := range transactions {
+		t, priority := &transactions[i], flow.PriorityHigh
+		if t.Class.isBulk() {
+			priority = flow.PriorityLow
+		}
+		t.worker, t.submittedAt = w, w.now
+		w.queues.Submit(w.now, t, len(t.positions), priority)
+	}
+}
+
+func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
+	if read.scan.IsUrgent {
+		w.admitUrgentScan(read, done)
+		return
+	}
+	if read.scan.Limit < flow.MinBulkScanRows {
+		w.admitRead(read, read.scan.Limit, done)
+		return
+	}
+	finish := func(result ReadResult) {
+		w.scans.Finish()
+		done(result)
+	}
+	if !w.scans.Submit(func() { w.admitRead(read, read.scan.Limit, finish) }) {
+		done(ReadResult{Err: errTooManyReads})
+	}
+}
+
+func (w *worker) admitUrgentScan(read *snapshotRead, done func(ReadResult)) {
+	if freeCount := flow.MaxReadKeys - w.readKeyCount - w.urgentScanRowCount; freeCount <= 0 {
+		done(ReadResult{Err: errTooManyReads})
+		return
+	}
+	w.urgentScanRowCount += read.scan.Limit
+	w.admitRead(read, 0, func(result ReadResult) {
+		w.urgentScanRowCount -= read.scan.Limit
+		done(result)
+	})
+}
+
+func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
+	// The readiness probe has no keys.
+	if keyCount > 0 && w.readKeyCount >= flow.MaxReadKeys {
+		done(ReadResult{Err: errTooManyReads})
+		return
+	}
+	read.worker, read.chargedKeyCount = w, keyCount+1
+	w.readKeyCount += read.chargedKeyCount
+	read.done = func(result ReadResult) {
+		w.readKeyCount -= read.chargedKeyCount
+		done(result)
+	}
+	w.waiting.reads = append(w.waiting.reads, read)
+}
+
+func (w *worker) admitQueued() {
+	w.scans.Poll(w.now)
+	if w.queues.GetQueuedCount() == 0 {
+		return
+	}
+	w.queues.Poll(w.now)
+	if !w.isPollDue {
+		w.isPollDue = true
+		w.loop.After(flow.PollInterval, func() { w.run(func() { w.isPollDue = false }) })
+	}
+}
+
+// FindClosedWindow implements flow.Transaction. It prefers an overloaded window, or the
+// transaction would queue at another one only to be refused afterwards. Increments and changes
+// of a gate end the waits of a key's orders, so they do not queue behind those.
+func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Window) {
+	w := t.worker
+	examineWindow := func(window *flow.Window) {
+		if state := window.GetState(w.now, priority); state == flow.StateOverloaded || state != flow.StateOpen && closed == nil {
+			closed = window
+		}
+	}
+	t.keyWindow = nil
+	if t.HasFailed() {
+		examineWindow(w.router.GetShardWindow(t.positions[0])) // Only the fence remains.
+		return closed
+	}
+	for i, position := range t.positions {
+		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && t.Mutations[i].Kind != kv.SetGate {
+			t.keyWindow = window
+			examineWindow(window)
+		}
+		examineWindow(w.router.GetShardWindow(position))
+	}
+	if closed != nil && closed.IsSuspect() {
+		pathStalled.Record()
+	}
+	return closed
+}
+
+// IsSheddable implements flow.Transaction.
+func (t *transaction) IsSheddable() bool {
+	return t.Class == ClassBatched || t.Class == ClassBackground
+}
+
+// HasFailed implements flow.Transaction.
+func (t *transaction) HasFailed() bool { return t.findSharedFailure() != noKey }
+
+// Start implements flow.Transaction.
+func (t *transaction) Start() {
+	w := t.worker
+	w.activeCount++
+	w.starts.Add(w.now, 1)
+	if t.keyWindow != nil {
+		t.keyWindow.Acquire()
+		if t.keyWindow.MayExhaust && !t.Class.isBulk() {
+			t.spentKeyWait = flow.GetSpentKeyWait(w.now - t.submittedAt)
+		}
+		for i := range t.Mutations {
+			if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil {
+				window.RecordStart(w.now)
+			}
+		}
+	}
+	t.start()
+	if t.hasReservations = t.first.state == stateAwaitingStartTS; t.hasReservations {
+		for _, position := range t.positions {
+			window := w.router.GetShardWindow(position)
+			window.Acquire()
+			w.reservations = append(w.reservations, window)
+		}
+	}
+}
+
+// releaseReservations releases the oldest, which are t's own unless the oracle's
+// answers have passed each other.
+func (t *transaction) releaseReservations() {
+	if !t.hasReservations {
+		return
+	}
+	w, count := t.worker, len(t.positions)
+	for _, window := range w.reservations[:count] {
+		window.Release(w.now, false)
+	}
+	t.hasReservations, w.reservations = false, w.reservations[count:]
+}
+
+// Refuse implements flow.Transaction.
+func (t *transaction) Refuse(state flow.State) {
+	pathRefused.Record()
+	err := errQueueFull
+	if state == flow.StateStalled {
+		err = errUnreachable
+	}
+	t.Handler.Finish(Result{Err: err})
+}
+
+// getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted
+// no attempt can commit, so its timeout is a refusal.
+func (t *transaction) getWaitDeadline() time.Duration {
+	return min(t.worker.now+flow.GetKeyWaitTimeout(t.worker.config.Timeout)-t.spentKeyWait, t.getDeadline())
+}
+
+func (w *worker) recordFinish(t *transaction, result Result) {
+	w.activeCount--
+	t.releaseReservations()
+	if !t.Class.isBulk() {
+		w.scans.RecordTransaction(w.now, w.now-t.submittedAt)
+	}
+	if t.keyWindow == nil {
+		return
+	}
+	isUnsold := t.keyWindow.MayExhaust && result.Status == kv.StatusFenced
+	if isUnsold {
+		t.keyWindow.RecordRejection(w.now)
+	}
+	t.keyWindow.Release(w.now, result.Err == nil && !isUnsold)
+}

@@ -1,0 +1,156 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+var (
+	pathRetry         = coverage.NewPath("attempt_retried")
+	pathCommitRefused = coverage.NewPath("commit_after_rollback")
+)
+
+// handleFailedCondition ends the transaction with the primary's answer (S7).
+func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
+	if reply.Status == kv.StatusOutOfBounds {
+		a.worker.exhausted.add(&a.Mutations[index])
+	}
+	if index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced) {
+		a.handleDecision(reply)
+		return
+	}
+	if reply.Status == kv.StatusInvalid {
+		a.abort(newResult(reply))
+		return
+	}
+	switch a.fence = a.Handler.BuildFence(index, reply.Status); {
+	case a.fence != nil:
+		// The fence itself removes the attempt's lock from the primary.
+		a.releaseKey(0)
+		if !a.isFast() {
+			a.rollBack()
+		}
+		a.askPrimary(kv.OpFence, a.getDeadline())
+	case a.isFast():
+		a.retry(noKey) // A recovery may yet commit it, so the failure is no answer.
+	default:
+		a.abort(newResult(reply))
+	}
+}
+
+func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
+	if a.CommitDeadline != 0 && commitTS >= a.CommitDeadline {
+		a.abort(Result{Err: ErrCommitDeadline})
+		return
+	}
+	a.commitTS = commitTS
+	a.askPrimary(kv.OpCommitPrimary, a.getDeadline())
+}
+
+// askPrimary stops the open prewrites, and leaves the outcome to the primary.
+func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
+	a.state = stateDeciding
+	for i := 0; i < len(a.keys) && a.missingLocks > 0; i++ {
+		if a.releaseKey(i) {
+			a.keys[i] = keyLocked
+		}
+	}
+	a.send(op, 0, deadline)
+	if a.awaitsRollback = !op.IsCommit() && a.canWithdraw(); a.awaitsRollback && !a.reviewRollback() {
+		a.worker.watchAttempt(a)
+	}
+}
+
+// handleDecision settles the other keys as the primary says (S2, S22).
+func (a *attempt) handleDecision(reply kv.Reply) {
+	a.state = stateEnded
+	switch reply.Status {
+	case kv.StatusCommitted:
+		a.commitTS = reply.CommitTS
+		for i := 1; i < len(a.keys); i++ {
+			a.send(kv.OpCommitSecondary, i, a.worker.getDeadline())
+		}
+		a.finish(newResult(reply))
+	case kv.StatusRolledBack:
+		if a.missingLocks == 0 {
+			pathCommitRefused.Record()
+		}
+		a.batch, a.keys[0] = nil, 0
+		a.retry(a.firstKey)
+	case kv.StatusExists, kv.StatusFenced:
+		a.batch = nil
+		a.releaseKey(0)
+		a.abort(newResult(reply))
+	default:
+		// The attempt may still commit, so its locks are left to the primary (S3).
+		a.finish(Result{Err: a.describeTimeout("decision", 0)})
+	}
+}
+
+// retry rolls the attempt back and starts another. A fast attempt returns here once
+// its primary has confirmed the rollback.
+func (a *attempt) retry(firstKey int) {
+	switch {
+	case a.isFast():
+		a.firstKey = firstKey
+		a.askPrimary(kv.OpAbort, a.getDeadline())
+	case a.isFinished:
+		a.rollBack()
+	case a.worker.now >= a.getDeadline():
+		a.abort(Result{Err: fmt.Errorf("%w: no attempt finished within %v", ErrUnavailable, a.worker.config.Timeout)})
+	default:
+		pathRetry.Record()
+		a.rollBack()
+		next := &attempt{}
+		next.initialize(a.transaction, a.getNextRetryCount(), firstKey)
+		if !next.applySharedFailure() && !next.checkOtherKeys() {
+			next.takeStartTS()
+		}
+	}
+}
+
+// getNextRetryCount counts only the first yield to an older transaction. Each count doubles the lock timeout,
+// and a cart may yield so often that its orphaned lock would hold a contended key for seconds.
+func (a *attempt) getNextRetryCount() uint8 {
+	if a.hasYielded {
+		return max(a.retryCount, 1)
+	}
+	return max(a.retryCount, a.retryCount+1)
+}
+
+// abort ends the transaction. The primary's commit was not sent, or was refused (S3). For
+// a fast attempt, result must not deny a commit that a recovery may make.
+func (a *attempt) abort(result Result) {
+	if a.isFast() {
+		a.askPrimary(kv.OpAbort, a.worker.getDeadline())
+	} else {
+		a.rollBack()
+	}
+	a.finish(result)
+}
+
+// rollBack removes the locks of an attempt that no one can commit.
+func (a *attempt) rollBack() {
+	a.state = stateEnded
+	for i := range a.keys {
+		if a.releaseKey(i) {
+			a.send(selectOp(i, kv.OpRollbackPrimary, kv.OpRollbackSecondary), i, a.worker.getDeadline())
+		}
+	}
+}
+
+// releaseKey stops a key's prewrite, and reports whether it may hold a lock.
+func (a *attempt) releaseKey(index int) (mayBeLocked bool) {
+	request := a.keys[index]
+	a.keys[index] = 0
+	return request == keyLocked || request != 0 && a.worker.router.Cancel(request)
+}
+
+func (a *attempt) describeTimeout(phase string, index int) error {
+	return fmt.Errorf("%w: %s of key %q at start_ts %d got no answer within %v",
+		ErrUnavailable, phase, a.Mutations[index].Key[keyspace.PrefixSize:], a.startTS, a.worker.config.Timeout)
+}

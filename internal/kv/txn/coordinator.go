@@ -1,0 +1,145 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/router"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+const (
+	// submitChunkSize spreads a large submission over the workers.
+	submitChunkSize = 1024
+	// From largeShardCount on, a worker takes all work up to busyWorkerOpenCount transactions.
+	largeShardCount     = 64
+	busyWorkerOpenCount = 4096
+)
+
+// Directory tells where the shards are, and which commands they all know.
+type Directory interface {
+	router.Directory
+	GetClusterVersion() keyspace.ClusterVersion
+}
+
+// Config holds the dependencies and settings of a Coordinator.
+type Config struct {
+	Runtime   loop.Runtime
+	Network   transport.Network
+	Directory Directory
+	Oracle    Oracle
+	// IsSlow is that of router.Config.
+	IsSlow func(keyspace.Address) bool
+	// FastLayout is needed on servers.
+	FastLayout FastLayout
+	// IsFastCommitDisabled makes every attempt classic. An order then takes six round trips
+	// instead of two, but its outcome depends on its primary's shard alone. Set it only if
+	// ResolveOrder must work while another shard has no majority (journal/fast-commit.md).
+	IsFastCommitDisabled bool
+	// LoopCount is the number of workers; the default is 1.
+	LoopCount int
+	// AbandonRate is the share of ClassFaultInjected attempts that stop at a
+	// random step without cleaning up. It is zero except in fault tests, because
+	// each such transaction ends with ErrUnavailable (journal/gateway.md).
+	AbandonRate float64
+	// Timeout is how long a call may take before it ends with ErrUnavailable.
+	Timeout time.Duration
+}
+
+// Coordinator runs transactions and reads. Its methods are safe for concurrent
+// use and never block. Each calls its callback once, on a worker's loop.
+type Coordinator struct {
+	config       Config
+	firstSession kv.SessionID
+	workers      []*worker
+	nextWorker   atomic.Uint64
+}
+
+// NewCoordinator returns the process's Coordinator, which handles
+// transport.ChannelShardReply.
+func NewCoordinator(config Config) *Coordinator {
+	config.Timeout = cmp.Or(config.Timeout, flow.TransactionTimeout)
+	c := &Coordinator{config: config, firstSession: kv.SessionID(config.Runtime.Uint64())}
+	for i := range max(config.LoopCount, 1) {
+		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))
+		c.workers = append(c.workers, newWorker(&c.config, workerLoop, c.firstSession+kv.SessionID(i)))
+	}
+	config.Network.Handle(transport.ChannelShardReply, c.handleReplies)
+	config.Network.OnDisconnect(func(peer keyspace.Address) {
+		for _, w := range c.workers {
+			w.post(func() { w.router.HandleDisconnect(peer) })
+		}
+	})
+	return c
+}
+
+func (c *Coordinator) handleReplies(from keyspace.Address, message []byte) {
+	header, replies, err := kv.DecodeReplyHeader(message)
+	if index := uint64(header.Session - c.firstSession); err == nil && index < uint64(len(c.workers)) {
+		w := c.workers[index]
+		w.post(func() { w.router.HandleReplies(from, header, replies) })
+	}
+}
+
+// dispatch runs task on the next worker.
+func (c *Coordinator) dispatch(task func(*worker)) {
+	w := c.chooseWorker()
+	w.post(func() { task(w) })
+}
+
+// chooseWorker rotates, except that in a large cluster it fills one worker before
+// the next. Each worker in use sends its own packet to every node (journal/scale.md).
+func (c *Coordinator) chooseWorker() *worker {
+	if routes, _ := c.config.Directory.GetRoutes(); len(routes) >= largeShardCount {
+		for _, w := range c.workers {
+			if w.openCount.Load() < busyWorkerOpenCount {
+				return w
+			}
+		}
+	}
+	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
+}
+
+// Submit runs each transaction and reports to its Handler.
+func (c *Coordinator) Submit(transactions []Transaction) {
+	for len(transactions) > 0 {
+		chunk := make([]transaction, min(len(transactions), submitChunkSize))
+		keyCount := 0
+		for i := range chunk {
+			chunk[i].initialize(transactions[i])
+			keyCount += len(chunk[i].positions)
+		}
+		transactions = transactions[len(chunk):]
+		w := c.chooseWorker()
+		if !w.hasRoom() {
+			w = cmp.Or(c.findWorkerWithRoom(), w)
+		}
+		w.enqueue(chunk, keyCount)
+	}
+}
+
+// IsOverloaded reports that no worker has time for more. The caller should then refuse
+// a request before it spends anything on its transaction.
+func (c *Coordinator) IsOverloaded() bool { return c.findWorkerWithRoom() == nil }
+
+func (c *Coordinator) findWorkerWithRoom() *worker {
+	for _, w := range c.workers {
+		if w.hasRoom() {
+			return w
+		}
+	}
+	return nil
+}
+
+// Close stops the workers. Unfinished calls get no callback.
+func (c *Coordinator) Close() {
+	for _, w := range c.workers {
+		w.loop.Close()
+	}
+}

@@ -1,0 +1,81 @@
+package txn
+
+import (
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+var (
+	pathFastCommit      = coverage.NewPath("fast_commit")
+	pathFastFallback    = coverage.NewPath("fast_attempt_fell_back")
+	pathSilentSecondary = coverage.NewPath("fast_attempt_met_silent_shard")
+)
+
+// batch is the fast attempts of one flush. They share a timestamp that is requested
+// beside their prewrites, and that the oracle logs for their recovery (S17).
+type batch struct {
+	// id is the highest start_ts.
+	id         keyspace.Timestamp
+	isAnswered bool
+	// timestamp stays zero if the oracle gives none.
+	timestamp keyspace.Timestamp
+	// waiting holds the attempts in stateAwaitingBatchTS.
+	waiting []*attempt
+}
+
+func (a *attempt) isFast() bool { return a.batch != nil }
+
+// joinBatch makes the attempt fast if it may be. Retries are classic, so that they
+// release their locks at once and need no other shard to be settled.
+func (a *attempt) joinBatch() {
+	w := a.worker
+	if !a.MayCommitFast || a.retryCount > 0 || w.config.IsFastCommitDisabled {
+		return
+	}
+	if w.openBatch == nil && w.hasVersion2() {
+		w.openBatch = &batch{}
+	}
+	if a.batch = w.openBatch; a.isFast() {
+		a.batch.id = max(a.batch.id, a.startTS)
+	}
+}
+
+// closeBatch must precede the flush that sends the batch's prewrites.
+func (w *worker) closeBatch() {
+	closed := w.openBatch
+	if closed == nil {
+		return
+	}
+	w.openBatch = nil
+	w.config.Oracle.GetBatchTimestamp(closed.id, false, func(batchTS keyspace.Timestamp, err error) {
+		w.post(func() {
+			if closed.isAnswered = true; err == nil {
+				closed.timestamp = batchTS
+			}
+			for _, waiting := range closed.waiting {
+				waiting.chooseCommitPath()
+			}
+			closed.waiting = nil
+		})
+	})
+}
+
+// chooseCommitPath continues an attempt that has all its locks (S21).
+func (a *attempt) chooseCommitPath() {
+	switch hasFastLocks := a.isFast() && !a.hasClassicLock; {
+	case hasFastLocks && !a.batch.isAnswered:
+		a.state, a.batch.waiting = stateAwaitingBatchTS, append(a.batch.waiting, a)
+	case hasFastLocks && a.batch.timestamp != 0:
+		pathFastCommit.Record()
+		a.commitTS = max(a.commitTS, a.batch.timestamp)
+		a.askPrimary(kv.OpCommitAnswered, a.worker.getDeadline())
+		a.finish(Result{Status: kv.StatusCommitted, CommitTS: a.commitTS})
+	default:
+		if a.isFast() {
+			pathFastFallback.Record()
+		}
+		a.state = stateAwaitingCommitTS
+		a.worker.waiting.commits = append(a.worker.waiting.commits, a)
+	}
+}

@@ -1,0 +1,27 @@
+package txn_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// A suspended machine resumes with a wall clock that has advanced, and a monotonic clock that has not.
+func TestStartTimestampFromBeforeASuspendIsNotUsed(t *testing.T) {
+	for suspendDuration, expectsPrefetched := range map[time.Duration]bool{0: true, 3 * time.Second: false} {
+		s := newScript(t, 10)
+		submitFast(s.gateway, "first", takeUnit)
+		s.RunFor(stepTime)
+		s.host.JumpClock(suspendDuration)
+		firstUnallocatedTS, prewrite := s.timestamp, s.holdCommands(primaryTable, kv.OpPrewriteFast)
+		s.submitOrder(takeUnit)
+		prewrite.waitForMessage()
+		var startTS keyspace.Timestamp
+		visitCommands(prewrite.messages[0], func(command *kv.Command) { startTS = max(startTS, command.StartTS) })
+		require.Equal(t, expectsPrefetched, startTS < firstUnallocatedTS, "suspended for %v", suspendDuration)
+	}
+}

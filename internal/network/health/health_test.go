@@ -1,0 +1,267 @@
+package health
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+const (
+	usualDelay = 2 * time.Millisecond
+	lateDelay  = 40 * time.Millisecond
+	noReply    = time.Duration(-1)
+)
+
+// observation runs an Observer against servers whose delays are below TickInterval.
+type observation struct {
+	*Observer
+	now         time.Duration
+	servers     []keyspace.Address
+	incarnation uint64
+	actions     Actions
+}
+
+func newObservation(serverCount int) *observation {
+	o := &observation{Observer: NewObserver(true, 0), incarnation: 1}
+	for i := range serverCount {
+		o.servers = append(o.servers, keyspace.Address(fmt.Sprintf("server-%02d", i)))
+	}
+	return o
+}
+
+// run accumulates the resets and reroutes of duration in o.actions.
+func (o *observation) run(duration time.Duration, getDelay func(Probe) time.Duration) {
+	for end := o.now + duration; o.now < end; o.now += TickInterval {
+		for _, server := range o.servers {
+			o.Watch(o.now, server, true)
+		}
+		actions := o.Tick(o.now)
+		o.actions = Actions{actions.Probes, append(o.actions.Resets, actions.Resets...), append(o.actions.Reroutes, actions.Reroutes...)}
+		for _, probe := range actions.Probes {
+			if delay := getDelay(probe); delay != noReply {
+				o.RecordReply(o.now+delay, probe, Reply{SentAt: o.now, Incarnation: o.incarnation})
+			}
+		}
+	}
+}
+
+// delayFirst returns the delays of a cluster in which only the first server differs.
+func (o *observation) delayFirst(direct, relayed time.Duration) func(Probe) time.Duration {
+	return func(probe Probe) time.Duration {
+		switch {
+		case probe.To != o.servers[0]:
+			return usualDelay
+		case probe.Relay == "":
+			return direct
+		}
+		return relayed
+	}
+}
+
+func TestSlowServerIsSuspectedAndNotRelayed(t *testing.T) {
+	for _, serverCount := range []int{2, 9, 90} {
+		o := newObservation(serverCount)
+		o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
+		o.run(1300*time.Millisecond, o.delayFirst(lateDelay, lateDelay))
+		require.Equal(t, []Suspect{{Address: o.servers[0]}}, o.ListSuspects(), "%d servers", serverCount)
+		require.LessOrEqual(t, len(o.actions.Probes), maxProbesPerTick+2)
+		o.run(4*time.Second, o.delayFirst(usualDelay, usualDelay))
+		require.NotEmpty(t, o.ListSuspects())
+		o.run(10*time.Second, o.delayFirst(usualDelay, usualDelay))
+		require.Empty(t, o.ListSuspects())
+	}
+}
+
+func TestBadLinkIsRelayedAndASilentOneReset(t *testing.T) {
+	for _, direct := range []time.Duration{lateDelay, noReply} {
+		o := newObservation(9)
+		o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
+		// The first relay has a bad link too.
+		getDelay := func(probe Probe) time.Duration {
+			if probe.Relay == o.servers[1] {
+				return noReply
+			}
+			return o.delayFirst(direct, 2*usualDelay)(probe)
+		}
+		o.run(4*time.Second, getDelay)
+		require.Equal(t, []Suspect{{Address: o.servers[0], Relay: o.servers[2]}}, o.ListSuspects())
+		var expected []keyspace.Address
+		if direct == noReply {
+			expected = o.servers[:1]
+		}
+		require.Equal(t, expected, o.actions.Resets)
+		require.Equal(t, expected, o.actions.Reroutes)
+	}
+}
+
+func TestNoiseAndCommonFaultsRaiseNoSuspicion(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	o := newObservation(9)
+	for name, getDelay := range map[string]func(Probe) time.Duration{
+		"all late":   func(Probe) time.Duration { return lateDelay },
+		"all silent": func(Probe) time.Duration { return noReply },
+		"2% late": func(Probe) time.Duration {
+			return map[bool]time.Duration{true: lateDelay, false: usualDelay}[random.IntN(50) == 0]
+		},
+	} {
+		for range 600 {
+			o.run(time.Second, getDelay)
+			require.Empty(t, o.ListSuspects(), name)
+		}
+	}
+	o.run(10*time.Second, o.delayFirst(usualDelay, usualDelay))
+	o.run(500*time.Millisecond, o.delayFirst(noReply, noReply))
+	o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
+	require.Empty(t, o.ListSuspects(), "one stall")
+}
+
+func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
+	random, o := rand.New(rand.NewPCG(1, 1)), newObservation(9)
+	getSaturatedDelay := func(Probe) time.Duration { return time.Duration(random.Int64N(int64(lateDelay))) + usualDelay }
+	withFirst := func(delay time.Duration) func(Probe) time.Duration {
+		return func(probe Probe) time.Duration {
+			if probe.To == o.servers[0] {
+				return delay
+			}
+			return getSaturatedDelay(probe)
+		}
+	}
+	o.run(time.Minute, withFirst(TickInterval-usualDelay))
+	require.Empty(t, o.ListSuspects())
+	o.run(2*brokenTimeout, withFirst(noReply))
+	require.Len(t, o.ListSuspects(), 1)
+
+	o.run(10*time.Second, withFirst(usualDelay))
+	require.Empty(t, o.ListSuspects())
+	o.run(5*time.Second, o.delayFirst(lateDelay, lateDelay))
+	require.Len(t, o.ListSuspects(), 1, "after the overload")
+}
+
+func TestComplaintsNameAtMostAThird(t *testing.T) {
+	for seed := range uint64(20) {
+		random, o := rand.New(rand.NewPCG(seed, 1)), newObservation(3+int(seed))
+		for range 10 {
+			delays := map[keyspace.Address]time.Duration{}
+			for _, server := range o.servers {
+				delays[server] = []time.Duration{usualDelay, usualDelay, lateDelay, noReply}[random.IntN(4)]
+			}
+			o.run(2*time.Second, func(probe Probe) time.Duration { return delays[probe.To] })
+			require.LessOrEqual(t, len(o.BuildReport(o.now).Complaints), len(o.servers)/3)
+		}
+	}
+}
+
+func TestRetransmissionsCountAsDelay(t *testing.T) {
+	for percent, expectedCount := range map[uint32]int{1: 0, 5: 1} {
+		o := newObservation(3)
+		for range 12 {
+			o.run(TickInterval, o.delayFirst(noReply, noReply))
+			sentCount := 100 * uint32(o.now/TickInterval)
+			o.RecordReply(o.now-TickInterval+usualDelay, Probe{To: o.servers[0]}, Reply{
+				SentAt: o.now - TickInterval, Incarnation: 1, ServerSegments: Segments{sentCount, sentCount * percent / 100},
+			})
+		}
+		require.Len(t, o.ListSuspects(), expectedCount, "%d%% loss", percent)
+	}
+}
+
+func TestRestartEndsASuspicion(t *testing.T) {
+	o := newObservation(3)
+	o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
+	o.run(2*time.Second, o.delayFirst(noReply, noReply))
+	require.NotEmpty(t, o.ListSuspects())
+	o.incarnation++
+	o.run(2*TickInterval, o.delayFirst(usualDelay, usualDelay))
+	require.Empty(t, o.ListSuspects())
+}
+
+func TestVerdictNeedsAMajorityOfObservers(t *testing.T) {
+	complaints := []Complaint{{Address: "x", Incarnation: 7}}
+	gatewayAgainst, gatewayFor := Report{IsFromGateway: true, Complaints: complaints}, Report{IsFromGateway: true}
+	peerAgainst, peerFor := Report{Complaints: complaints}, Report{Timely: []keyspace.Address{"x"}}
+	for i, test := range []struct {
+		reports  []Report
+		expected bool
+	}{
+		{[]Report{gatewayAgainst, gatewayFor}, false},
+		{[]Report{gatewayAgainst, gatewayAgainst, gatewayFor, peerFor, peerFor}, true},
+		{[]Report{peerAgainst}, false},
+		{[]Report{peerAgainst, peerAgainst, gatewayFor, {}, {}}, true},
+		{[]Report{peerAgainst, peerAgainst, peerFor, peerFor}, false},
+	} {
+		judge, restarted := NewJudge("x", 7), NewJudge("x", 8)
+		for observer, report := range test.reports {
+			report.Lifetime = time.Second
+			judge.RecordReport(0, keyspace.Address(fmt.Sprint(observer)), report)
+			restarted.RecordReport(0, keyspace.Address(fmt.Sprint(observer)), report)
+		}
+		view, hasChanged := judge.Update(0)
+		require.Equal(t, [2]bool{test.expected, test.expected}, [2]bool{view.IsDegraded("x"), hasChanged}, "case %d", i)
+		view, _ = restarted.Update(0)
+		require.False(t, view.HasFaults(), "case %d after a restart", i)
+		view, _ = judge.Update(time.Second)
+		require.True(t, !view.HasFaults() && judge.IsIdle(), "case %d after the reports' lifetime", i)
+	}
+}
+
+func TestVerdictOutlastsAlternatingReports(t *testing.T) {
+	judge, now := NewJudge("y", 1), time.Duration(0)
+	reports := []Report{{IsFromGateway: true, Lifetime: time.Second, Complaints: []Complaint{{Address: "x"}}}, {IsFromGateway: true, Lifetime: time.Second}}
+	for i := range 20 {
+		now += TickInterval / 2
+		judge.RecordReport(now, "gateway", reports[i%2])
+		_, hasChanged := judge.Update(now)
+		require.Equal(t, i == 0, hasChanged, "report %d", i)
+	}
+	view, _ := judge.Update(now + verdictHold)
+	require.False(t, view.HasFaults())
+}
+
+func TestLeaderIsPoorOnlyIfAnotherMemberReachesMore(t *testing.T) {
+	members := []keyspace.Replica{{Address: "x"}, {Address: "y"}, {Address: "z"}}
+	view := View{BrokenLinks: []Link{{"x", "y"}}, WorkingLinks: []Link{{"outsider", "y"}}}
+	require.False(t, view.IsPoorLeader("x", members))
+	view.WorkingLinks = []Link{{"z", "y"}}
+	require.True(t, view.IsPoorLeader("x", members))
+	require.False(t, view.IsPoorLeader("z", members))
+}
+
+func TestProbationDoublesWithEachRelapse(t *testing.T) {
+	var p Probation
+	now := time.Duration(0)
+	measureProbation := func() (duration time.Duration) {
+		p.Update(now, true)
+		for p.Update(now, false); p.IsActive(now); duration += time.Second {
+			now += time.Second
+		}
+		return duration
+	}
+	for expected := minProbation; expected < 4*maxProbation; expected *= 2 {
+		require.Equal(t, min(expected, maxProbation), measureProbation())
+	}
+	now += 2 * maxProbation
+	require.Equal(t, minProbation, measureProbation())
+}
+
+func TestOnlyAGatewayThatDiffersIsSlow(t *testing.T) {
+	fast, slow := GatewaySample{20 * time.Millisecond, true}, GatewaySample{100 * time.Millisecond, true}
+	stalled, idle := GatewaySample{Latency: time.Second}, GatewaySample{}
+	scores := make([]GatewayScore, 2)
+	for i, step := range []struct {
+		samples  []GatewaySample
+		expected bool
+	}{
+		{[]GatewaySample{slow, slow}, false}, {[]GatewaySample{stalled, stalled}, false}, {[]GatewaySample{slow, fast}, true},
+		{[]GatewaySample{idle, fast}, true}, {[]GatewaySample{fast, fast}, false}, {[]GatewaySample{stalled, fast}, true},
+	} {
+		for range slowGatewayScore {
+			CompareGateways(scores, step.samples)
+		}
+		require.Equal(t, [2]bool{step.expected, false}, [2]bool{scores[0].IsSlow, scores[1].IsSlow}, "step %d", i)
+	}
+}

@@ -1,0 +1,293 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// TickInterval is the period of Observer.Tick while it has links.
+const TickInterval = 100 * time.Millisecond
+
+// SlowLinkDelay is the round trip from which a quorum across a link makes orders take seconds.
+// It exceeds the round trip to a distant zone.
+const SlowLinkDelay = 500 * time.Millisecond
+
+const (
+	// watchDuration is how long a server is probed after the last call of Watch.
+	watchDuration = 3 * time.Second
+	// A gateway sends maxProbesPerTick probes a tick, besides those to doubtful servers.
+	maxProbesPerTick = 25
+	serverProbeTicks = 2
+	// minBroadcastTicks spaces the rounds that bring a changed report to all servers at once.
+	minBroadcastTicks = 5
+
+	// A delay is late above twice the baseline plus lateMargin.
+	lateMargin = 10 * time.Millisecond
+	// A late tick adds lateScore to a link and a timely one subtracts 1, so a link that is
+	// late a seventh of the time hardly reaches suspectScore, and one stall of 500 ms does not.
+	lateScore    = 6
+	suspectScore = 7 * lateScore
+	// recoveryTicks consecutive timely ticks end a suspicion. A lossy link without load has
+	// about one late tick in ten, which 20 did not tell from a recovery.
+	recoveryTicks = 50
+	// From the third recent tick with a baseline above overloadBaseline, the cluster counts as overloaded.
+	overloadBaseline = 20 * time.Millisecond
+	overloadScore    = 2 * lateScore
+	// brokenTimeout is the silence that is reported. It exceeds two of TCP's retransmissions.
+	brokenTimeout = time.Second
+	// resetTimeout is the silence after which a suspect's connection is replaced.
+	resetTimeout = 3 * time.Second
+	// reconnectionTime is how long the other observers may need to reach a restarted server too.
+	reconnectionTime = resetTimeout + 2*brokenTimeout
+)
+
+// Reply is a server's answer to a probe.
+type Reply struct {
+	// SentAt is the observer's time of the probe.
+	SentAt    time.Duration
+	DiskDelay time.Duration
+	// Incarnation identifies the server's process, and is not zero.
+	Incarnation uint64
+	// These describe each end's first hop. The observer adds its own on arrival.
+	ServerSegments, ObserverSegments Segments
+}
+
+// Probe is a probe to send. Relay is empty for the direct path.
+type Probe struct{ To, Relay keyspace.Address }
+
+// Actions is the outcome of a tick.
+type Actions struct {
+	Probes []Probe
+	// Resets are the servers whose connections deliver nothing and must be replaced.
+	Resets []keyspace.Address
+	// Reroutes are the servers whose former path has lost the requests in flight.
+	Reroutes []keyspace.Address
+}
+
+// Observer watches the servers that one process works with.
+type Observer struct {
+	isGateway bool
+	// links is sorted by address.
+	links                    []*link
+	tickCount, broadcastTick int
+	// complaints is immutable, and hasNewComplaints is set until all servers have been sent it.
+	complaints       []Complaint
+	hasNewComplaints bool
+	// relayCount rotates the choice of relays.
+	relayCount uint64
+	// baselineScore is a link's score for the baseline.
+	baselineScore int
+}
+
+type link struct {
+	address                           keyspace.Address
+	incarnation                       uint64
+	watchedAt, reportedUntil, resetAt time.Duration
+	direct                            path
+	score, timelyTicks                int
+	// suspectTick is the tick at which the suspicion began, or zero.
+	suspectTick int
+	detour      detour
+	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
+	// it would otherwise make the others' links, which are about to work, look broken.
+	reconnectingUntil time.Duration
+}
+
+func (l *link) isSuspect() bool { return l.suspectTick != 0 }
+
+// NewObserver returns an Observer. Processes with different seeds prefer different relays.
+func NewObserver(isGateway bool, seed uint64) *Observer {
+	return &Observer{isGateway: isGateway, relayCount: seed}
+}
+
+func (o *Observer) searchLink(address keyspace.Address) (index int, isFound bool) {
+	return slices.BinarySearchFunc(o.links, address, func(l *link, address keyspace.Address) int { return cmp.Compare(l.address, address) })
+}
+
+func (o *Observer) findLink(address keyspace.Address) *link {
+	if index, isFound := o.searchLink(address); isFound {
+		return o.links[index]
+	}
+	return nil
+}
+
+// Watch has the server at address probed for the next few seconds. Unless isReported, it is only given
+// a relay: a server that rarely calls another has no say in where that one's leaderships go.
+func (o *Observer) Watch(now time.Duration, address keyspace.Address, isReported bool) {
+	index, isFound := o.searchLink(address)
+	if !isFound {
+		o.links = slices.Insert(o.links, index, &link{address: address})
+	}
+	if o.links[index].watchedAt = now; isReported {
+		o.links[index].reportedUntil = now + watchDuration
+	}
+}
+
+// IsIdle reports that Tick has nothing to do until the next Watch.
+func (o *Observer) IsIdle() bool { return len(o.links) == 0 }
+
+// RecordReply takes the reply to a probe.
+func (o *Observer) RecordReply(now time.Duration, probe Probe, reply Reply) {
+	l := o.findLink(probe.To)
+	wasSilent := l != nil && l.direct.isSilent(now)
+	switch {
+	case l == nil:
+	case probe.Relay != "":
+		if probe.Relay == l.detour.relay && l.detour.recordReply(now, reply) && l.incarnation == 0 {
+			l.incarnation = reply.Incarnation
+		}
+	case !l.direct.recordReply(now, reply):
+	case reply.Incarnation != l.incarnation:
+		if l.incarnation != 0 || wasSilent {
+			l.reconnectingUntil = now + reconnectionTime
+		}
+		// A restarted server does not inherit the suspicion of the time when it was down.
+		l.incarnation, l.score, l.suspectTick = reply.Incarnation, 0, 0
+	}
+}
+
+// Tick updates the suspicions and the relays.
+func (o *Observer) Tick(now time.Duration) (actions Actions) {
+	o.tickCount++
+	o.links = slices.DeleteFunc(o.links, func(l *link) bool { return now-l.watchedAt > watchDuration })
+	// If no server answers, the fault may as well be this process's.
+	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
+		o.updateScores(now, baseline)
+		for _, l := range o.links {
+			o.updateDetour(now, l, baseline, &actions)
+		}
+	}
+	if complaints := o.listComplaints(now); !slices.Equal(complaints, o.complaints) {
+		o.complaints, o.hasNewComplaints = complaints, true
+	}
+	isBroadcast := o.hasNewComplaints && o.tickCount-o.broadcastTick >= minBroadcastTicks
+	if isBroadcast {
+		o.hasNewComplaints, o.broadcastTick = false, o.tickCount
+	}
+	for i, l := range o.links {
+		if isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && l.score > 0 {
+			l.direct.recordProbe(now)
+			actions.Probes = append(actions.Probes, Probe{To: l.address})
+		}
+		if l.isSuspect() && min(l.direct.getWait(now), now-l.resetAt) >= resetTimeout {
+			l.resetAt, actions.Resets = now, append(actions.Resets, l.address)
+		}
+	}
+	return actions
+}
+
+// updateScores counts only a broken link while the cluster is overloaded. Saturated servers are
+// late in turn, and to move their work halves the throughput (journal/flow-control.md).
+func (o *Observer) updateScores(now, baseline time.Duration) {
+	o.baselineScore = addToScore(o.baselineScore, baseline > overloadBaseline)
+	for _, l := range o.links {
+		isLate := l.direct.isSilent(now) || l.direct.getDelay(now) > 2*baseline+lateMargin
+		l.updateScore(o.tickCount, isLate && (o.baselineScore <= overloadScore || l.direct.getWait(now) >= brokenTimeout))
+	}
+}
+
+func addToScore(score int, isLate bool) int {
+	if isLate {
+		return min(score+lateScore, suspectScore)
+	}
+	return max(score-1, 0)
+}
+
+func (o *Observer) getProbeTicks() int {
+	if !o.isGateway {
+		return serverProbeTicks
+	}
+	return max((len(o.links)+maxProbesPerTick-1)/maxProbesPerTick, 1)
+}
+
+// getMinority returns how many of count servers may be degraded at once.
+func getMinority(count int) int { return max(count/3, 1) }
+
+// computeBaseline returns the delay that only a minority of the answering servers exceed.
+func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, hasBaseline bool) {
+	var delays []time.Duration
+	for _, l := range o.links {
+		if l.direct.isAnswering(now) {
+			delays = append(delays, l.direct.getDelay(now))
+		}
+	}
+	if len(delays) == 0 {
+		return 0, false
+	}
+	slices.Sort(delays)
+	return delays[max(len(delays)-1-getMinority(len(delays)), 0)], true
+}
+
+func (l *link) updateScore(tick int, isLate bool) {
+	if l.score = addToScore(l.score, isLate); isLate {
+		l.timelyTicks = 0
+	} else {
+		l.timelyTicks++
+	}
+	if l.timelyTicks >= recoveryTicks {
+		l.score, l.suspectTick = 0, 0
+	} else if l.score == suspectScore && !l.isSuspect() {
+		l.suspectTick = tick
+	}
+}
+
+// listComplaints names at most a minority of the servers, the oldest suspects first.
+func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
+	var suspects []*link
+	for _, l := range o.links {
+		if l.isSuspect() && now <= l.reportedUntil {
+			suspects = append(suspects, l)
+		}
+	}
+	slices.SortStableFunc(suspects, func(a, b *link) int { return cmp.Compare(a.suspectTick, b.suspectTick) })
+	for _, l := range suspects[:min(len(suspects), getMinority(len(o.links)))] {
+		complaints = append(complaints, Complaint{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.getWait(now) >= brokenTimeout})
+	}
+	return complaints
+}
+
+// BuildReport returns what the probes of this tick carry.
+func (o *Observer) BuildReport(now time.Duration) Report {
+	report := Report{IsFromGateway: o.isGateway, Complaints: o.complaints, Lifetime: time.Second + 2*time.Duration(o.getProbeTicks())*TickInterval}
+	for _, l := range o.links {
+		if !o.isGateway && l.isTimely(now) && now >= l.reconnectingUntil {
+			report.Timely = append(report.Timely, l.address)
+		}
+	}
+	return report
+}
+
+func (l *link) isTimely(now time.Duration) bool {
+	return !l.isSuspect() && l.score < suspectScore/2 && l.direct.isAnswering(now)
+}
+
+// Suspect is a server whose direct path is late or silent.
+type Suspect struct {
+	Address keyspace.Address
+	// Relay is the server that passes on the requests for Address, or empty.
+	Relay keyspace.Address
+}
+
+// ListSuspects returns the suspects, sorted by address.
+func (o *Observer) ListSuspects() (suspects []Suspect) {
+	for _, l := range o.links {
+		if l.isSuspect() {
+			suspects = append(suspects, Suspect{Address: l.address, Relay: l.detour.getRelayInUse()})
+		}
+	}
+	return suspects
+}
+
+// ListSlowPeers returns the servers whose direct delay is at least SlowLinkDelay. Unlike a
+// suspicion, that depends neither on the other links nor on the load.
+func (o *Observer) ListSlowPeers(now time.Duration) (addresses []keyspace.Address) {
+	for _, l := range o.links {
+		if l.direct.getDelay(now) >= SlowLinkDelay {
+			addresses = append(addresses, l.address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,71 @@
+package monitor
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/network/health"
+)
+
+var (
+	pathRelayedRequest = coverage.NewPath("monitor_request_relayed")
+	pathDegraded       = coverage.NewPath("monitor_server_degraded")
+
+	relayedLinks = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "jorvik_relayed_link", Help: "One for each server that this process reaches through another.",
+	}, []string{"server"})
+	isDegradedGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_degraded", Help: "One while gateways or peers find this server much slower than the others.",
+	})
+	forwardedMessages = metrics.Server.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_relayed_messages_total", Help: "Messages passed on between two processes whose own link is slow or broken.",
+	})
+	degradations = metrics.Server.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_degradations_total", Help: "Times that gateways or peers have found this server degraded.",
+	})
+)
+
+func init() { resetRelayedLinks() }
+
+// resetRelayedLinks leaves one series without a server, so that the metric always exists.
+func resetRelayedLinks() {
+	relayedLinks.Reset()
+	relayedLinks.WithLabelValues("").Set(0)
+}
+
+func (m *Monitor) logSuspects(former, current []health.Suspect) {
+	if slices.Equal(former, current) {
+		return
+	}
+	resetRelayedLinks()
+	for _, suspect := range current {
+		if suspect.Relay != "" {
+			relayedLinks.WithLabelValues(string(suspect.Address)).Set(1)
+		}
+		if !slices.Contains(former, suspect) {
+			m.config.Logger.Warn("a server answers late or not at all", "server", suspect.Address, "relay", suspect.Relay)
+		}
+	}
+	for _, suspect := range former {
+		if !m.IsSuspect(suspect.Address) {
+			m.config.Logger.Info("a server is no longer suspect", "server", suspect.Address)
+		}
+	}
+}
+
+func (m *Monitor) logVerdicts(former, current health.View) {
+	switch wasDegraded, isDegraded := former.IsDegraded(m.LocalAddress()), current.IsDegraded(m.LocalAddress()); {
+	case isDegraded && !wasDegraded:
+		pathDegraded.Record()
+		degradations.Inc()
+		isDegradedGauge.Set(1)
+		m.config.Logger.Warn("this server answers later than the others; handing over leadership", "disk_delay", m.server.GetDiskDelay())
+	case wasDegraded && !isDegraded:
+		isDegradedGauge.Set(0)
+		m.config.Logger.Info("this server is no longer degraded")
+	}
+}

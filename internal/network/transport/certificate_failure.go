@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// certificateFailureLifetime outlasts the time between two dials of a peer that the process waits for.
+const certificateFailureLifetime = 10 * time.Second
+
+// CertificateInspector is a Network that verifies certificates.
+type CertificateInspector interface {
+	// CheckCertificates fails if either end has rejected the other's certificate at the last dial of some peer.
+	CheckCertificates() error
+}
+
+type certificateFailure struct {
+	err       error
+	expiresAt time.Time
+}
+
+// CheckCertificates calls network's CheckCertificates if it is a CertificateInspector, and otherwise returns nil.
+func CheckCertificates(network Network) error {
+	if inspector, isInspector := network.(CertificateInspector); isInspector {
+		return inspector.CheckCertificates()
+	}
+	return nil
+}
+
+// CheckCertificates implements CertificateInspector.
+func (t *TCP) CheckCertificates() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.certificateFailures, func(_ keyspace.Address, failure certificateFailure) bool { return time.Now().After(failure.expiresAt) })
+	peers := slices.Sorted(maps.Keys(t.certificateFailures))
+	if len(peers) == 0 {
+		return nil
+	}
+	remedy := "check those addresses, and --cert-dir at both ends"
+	if expired := slices.DeleteFunc(slices.Clone(peers), func(peer keyspace.Address) bool { return !IsCertificateExpired(t.certificateFailures[peer].err) }); len(expired) > 0 {
+		peers, remedy = expired, "those servers are running and not lost, so check the clocks, or renew their certificates and restart them"
+	}
+	return fmt.Errorf("the TLS handshake with %v fails (%w); %s", peers, t.certificateFailures[peers[0]].err, remedy)
+}
+
+// IsCertificateExpired reports whether err rejects a certificate that is outside its validity period.
+func IsCertificateExpired(err error) bool {
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	return isInvalid && invalid.Reason == x509.Expired
+}
+
+// recordDialResult keeps err for CheckCertificates if it rejects a certificate, and otherwise clears the failure of peer.
+func (t *TCP) recordDialResult(peer keyspace.Address, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected || isTLSAlert(err) {
+		t.certificateFailures[peer] = certificateFailure{err, time.Now().Add(certificateFailureLifetime)}
+	} else {
+		delete(t.certificateFailures, peer)
+	}
+}

@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+const (
+	// foreignConnectionLifetime is how long the metadata channels have to tell a process
+	// of another cluster so. Then it must dial, and so resolve the name, again.
+	foreignConnectionLifetime = time.Second
+	// A connection starts with the small read buffer, since most carry only heartbeats.
+	// Metadata messages never enlarge it: their leader has a connection from every node.
+	smallReadBufferSize  = 2 << 10
+	largeReadBufferSize  = 128 << 10
+	smallWriteBufferSize = 4 << 10
+	largeWriteBufferSize = 256 << 10
+)
+
+var (
+	errIdle       = errors.New("connection closed because it was idle")
+	errSuperseded = errors.New("the peer opened another connection")
+
+	// A process may write to hundreds of connections at once, mostly a few bytes.
+	smallWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, smallWriteBufferSize) }}
+	largeWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, largeWriteBufferSize) }}
+)
+
+// connection is a socket to a peer. Cancelling its context closes the socket, and
+// the first cause says why.
+type connection struct {
+	network *TCP
+	// stream is socket, or TLS over it.
+	socket, stream net.Conn
+	// reader buffers stream. The handshake sets it.
+	reader  *bufio.Reader
+	context context.Context
+	close   context.CancelCauseFunc
+	// wasActive is set by traffic and cleared by the idle check.
+	wasActive     atomic.Bool
+	isClosingIdle atomic.Bool
+	// The handshake sets these. minVersion is the network's, for this kind of peer.
+	peerVersion keyspace.ClusterVersion
+	minVersion  *atomicVersion
+}
+
+// newConnection takes over socket.
+func (t *TCP) newConnection(socket net.Conn) *connection {
+	c := &connection{network: t, socket: socket, stream: socket}
+	c.context, c.close = context.WithCancelCause(t.context)
+	openConnections.Inc()
+	t.goroutines.Add(1)
+	context.AfterFunc(c.context, func() {
+		defer t.goroutines.Done()
+		_ = socket.Close()
+		openConnections.Dec()
+	})
+	return c
+}
+
+// receiveFrames delivers messages until the connection ends.
+func (c *connection) receiveFrames(peer keyspace.Address) {
+	reader := c.reader
+	var foreignSince time.Time
+	for {
+		f, clusterID, err := readFrame(reader)
+		if err == nil && f.channel >= ChannelCount {
+			err = c.handleControlFrame(peer, f, clusterID)
+		} else if err == nil {
+			err = c.checkVersion()
+		}
+		if err != nil {
+			c.close(err)
+			return
+		}
+		if reader.Size() == smallReadBufferSize && !f.channel.isMetadata() && len(f.message)+reader.Buffered() > smallReadBufferSize/2 {
+			// The small reader hands over what it holds, and then passes large reads through.
+			reader = bufio.NewReaderSize(reader, largeReadBufferSize)
+		}
+		c.wasActive.Store(true)
+		if err = c.network.checkClusterID(clusterID, f.channel); err == nil {
+			c.network.deliver(peer, f)
+			continue
+		}
+		c.network.logFailure(peer, err)
+		if foreignSince.IsZero() {
+			foreignSince = time.Now()
+		} else if time.Since(foreignSince) > foreignConnectionLifetime {
+			c.close(err)
+			return
+		}
+	}
+}
+
+// handleControlFrame returns an error if the frame ends the connection.
+func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterID uint64) error {
+	if f.channel == channelIdleClose {
+		return errIdle
+	}
+	if f.channel == channelAddressUnverified {
+		return c.network.recordAdvertiseFailure(peer, string(f.message))
+	}
+	if f.channel != channelAddressInUse {
+		return nil
+	}
+	// In another cluster the same address may well name another process.
+	if err := c.network.checkClusterID(clusterID, f.channel); err != nil {
+		return err
+	}
+	return c.network.reportAddressInUse(string(peer))
+}
+
+// sendFrames writes whatever is queued, in as few writes as possible, until the
+// connection ends. Each value from idleChecks ends it if it has been unused since the last.
+func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
+	var frames []frame
+	for {
+		if frames = queue.takeAll(frames); len(frames) > 0 {
+			c.wasActive.Store(true)
+			err := c.checkVersion()
+			if err == nil {
+				err = c.writeFrames(frames)
+			}
+			if err != nil {
+				c.close(err)
+				return
+			}
+			clear(frames)
+		}
+		select {
+		case <-queue.wake:
+			if beforeWrite := c.network.config.BeforeWrite; beforeWrite != nil {
+				beforeWrite()
+			}
+		case <-c.context.Done():
+			return
+		case <-idleChecks:
+			if !c.wasActive.Swap(false) && queue.isEmpty() {
+				c.closeIdle()
+				return
+			}
+		}
+	}
+}
+
+// closeIdle tells the peer why the connection ends, so that it reports no failure.
+func (c *connection) closeIdle() {
+	c.isClosingIdle.Store(true)
+	_ = c.writeFrames([]frame{{channel: channelIdleClose}})
+	c.close(errIdle)
+}
+
+// getFailure returns why an ended connection broke, or nil if it closed in an orderly way.
+func (c *connection) getFailure() error {
+	cause := context.Cause(c.context)
+	if c.isClosingIdle.Load() || errors.Is(cause, errIdle) || errors.Is(cause, errSuperseded) {
+		return nil
+	}
+	return cause
+}
+
+func (c *connection) writeFrames(frames []frame) error {
+	clusterID, size := c.network.clusterID.Load(), 0
+	for _, f := range frames {
+		size += frameHeaderSize + len(f.message)
+	}
+	writers := &largeWriters
+	if size <= smallWriteBufferSize {
+		writers = &smallWriters
+	}
+	writer := writers.Get().(*bufio.Writer)
+	writer.Reset(c.stream)
+	for _, f := range frames {
+		if len(f.message) > f.channel.getSizeLimit(c.peerVersion) {
+			droppedTooLarge.Inc() // The peer would close the connection.
+			continue
+		}
+		writeFrame(writer, clusterID, f)
+	}
+	err := writer.Flush()
+	writer.Reset(nil)
+	writers.Put(writer)
+	sentBatches.Inc()
+	sentMessages.Add(float64(len(frames)))
+	sentBytes.Add(float64(size))
+	return err
+}

@@ -1,0 +1,56 @@
+// Package transport carries messages between the processes of a cluster.
+package transport
+
+import "github.com/jorvik-market/jorvik/internal/base/keyspace"
+
+// Channel selects the handler of a message.
+type Channel uint8
+
+// The channels, by owning package.
+const (
+	ChannelRaft           Channel = iota // replica: Raft messages
+	ChannelReplicaControl                // replica: node heartbeats and the rejoin handshake
+	ChannelSnapshot                      // replica: bulk data, on its own connection
+	ChannelShardRequest                  // kv: router to shard
+	ChannelShardReply                    // kv: shard to router
+	ChannelOracleRequest                 // tso
+	ChannelOracleReply                   // tso
+	ChannelMetaRequest                   // meta
+	ChannelMetaReply                     // meta
+	ChannelMonitor                       // monitor: probes and relayed messages, from cluster version 2 on
+	ChannelClockRequest                  // tso, from cluster version 2 on
+	ChannelClockReply                    // tso
+	ChannelCount
+)
+
+func (c Channel) isMetadata() bool { return c == ChannelMetaRequest || c == ChannelMetaReply }
+
+// Handler receives a message and owns it from then on. It is called
+// concurrently and must not block: it normally posts to a loop. A reply sent
+// to from reaches the sender even if that process has no listener.
+type Handler func(from keyspace.Address, message []byte)
+
+// Network sends messages without guarantees: any may be lost, delayed,
+// reordered or duplicated, but none is altered. Its methods are safe for
+// concurrent use.
+type Network interface {
+	// LocalAddress returns the address that peers see as the sender.
+	LocalAddress() keyspace.Address
+	// Send queues message, which must not be modified afterwards. It never blocks,
+	// connects on demand, and drops the message if the peer's bounded queue is
+	// full. Only a process whose LocalAddress is to receives it, which may be this one.
+	Send(to keyspace.Address, channel Channel, message []byte)
+	// SendToSeed is Send to whichever server seed leads to. seed may be another
+	// spelling of a server's address, or one name for several servers.
+	SendToSeed(seed keyspace.Address, channel Channel, message []byte)
+	// Handle sets the handler of channel. Messages without one are dropped.
+	Handle(channel Channel, handler Handler)
+	// OnDisconnect adds a callback for a connection that broke or could not be
+	// opened, but not for one closed because it was idle. It must not block.
+	OnDisconnect(callback func(peer keyspace.Address))
+	// SetClusterID makes this process and the peers that have another ID drop each
+	// other's messages. Zero, the initial value, means unknown and matches every ID.
+	// The metadata channels stay open: they check the ID themselves, and tell a
+	// foreign node why it is refused.
+	SetClusterID(id uint64)
+}

@@ -1,0 +1,161 @@
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
+// without bound, which cannot be undone.
+const maxBackupClockSkew = 365 * 24 * time.Hour
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ValidateBackupSnapshot returns the reason for which Restore refuses snapshotTS at the time now, if any.
+func ValidateBackupSnapshot(snapshotTS keyspace.Timestamp, now time.Time) error {
+	if snapshotTS == 0 {
+		return errors.New("snapshot_ts 0 is not the timestamp of a backup")
+	}
+	if snapshotTS.Time().After(now.Add(maxBackupClockSkew)) {
+		return fmt.Errorf("snapshot_ts %d is %s, more than a year ahead of this machine's clock", snapshotTS, snapshotTS.Time().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// ValidateBackupRow returns the reason for which Restore refuses a row of the backup at snapshotTS, if any.
+func ValidateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
+	_, err := decodeBackupRow(snapshotTS, encoded)
+	return err
+}
+
+// appendBackupRow appends the version that the row needs, the row and a checksum.
+func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
+	start := len(buffer)
+	buffer = wire.AppendBytes(append(buffer, byte(getRowVersion(row)), byte(row.Kind)), row.Key)
+	switch row.Kind {
+	case kv.RowCounter:
+		buffer = append(wire.AppendVarint(buffer, row.Counter), row.Value...)
+	case kv.RowValue:
+		buffer = append(wire.AppendUint64(buffer, row.CommitTS), row.Value...)
+	default:
+		buffer = append(buffer, row.Value...)
+	}
+	return binary.LittleEndian.AppendUint32(buffer, computeRowChecksum(snapshotTS, buffer[start:]))
+}
+
+// computeRowChecksum is seeded with the snapshot, so rows of two backups cannot be mixed.
+func computeRowChecksum(snapshotTS keyspace.Timestamp, data []byte) uint32 {
+	return crc32.Update(uint32(snapshotTS)^uint32(snapshotTS>>32), checksumTable, data)
+}
+
+func hasValidChecksum(snapshotTS keyspace.Timestamp, encoded []byte) bool {
+	size := len(encoded) - crc32.Size
+	return size > 0 && binary.LittleEndian.Uint32(encoded[size:]) == computeRowChecksum(snapshotTS, encoded[:size])
+}
+
+// decodeBackupRows returns the rows that have data, and the numbers of all.
+func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, []rowRun, error) {
+	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
+		return nil, nil, err
+	}
+	rows, numbers := make([]kv.Row, 0, len(encodedRows)), make([]rowRun, len(encodedRows))
+	for index, encoded := range encodedRows {
+		if numbers[index], encoded = splitNumberedRow(snapshotTS, encoded); len(encoded) == 0 && numbers[index] != (rowRun{}) {
+			continue
+		}
+		row, err := decodeBackupRow(snapshotTS, encoded)
+		if err != nil {
+			return nil, nil, newInvalidError("rows[%d]: %v", index, err)
+		}
+		rows = append(rows, row)
+	}
+	return rows, numbers, nil
+}
+
+func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+	if !hasValidChecksum(snapshotTS, encoded) {
+		return kv.Row{}, fmt.Errorf("the row is corrupt, or is not from the backup of snapshot_ts %d", snapshotTS)
+	}
+	if version := keyspace.ClusterVersion(encoded[0]); version < keyspace.ClusterVersion1 || version > maxRowVersion {
+		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads versions 1 to %d", version, maxRowVersion)
+	}
+	reader := wire.NewReader(encoded[1 : len(encoded)-crc32.Size])
+	row := kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}
+	switch row.Kind {
+	case kv.RowCounter:
+		row.Counter, row.Value = reader.Varint(), append([]byte(nil), reader.Rest()...)
+	case kv.RowValue:
+		row.CommitTS, row.Value = keyspace.Timestamp(reader.Uint64()), reader.Rest()
+	case kv.RowFence:
+		row.Value = reader.Rest()
+	default:
+		reader.Fail()
+	}
+	if reader.Err() != nil || reader.Len() > 0 {
+		return kv.Row{}, errors.New("the row is malformed")
+	}
+	return row, nil
+}
+
+// decodeBackupRow is parseBackupRow, and also validates the row's contents.
+func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+	row, err := parseBackupRow(snapshotTS, encoded)
+	switch {
+	case err != nil:
+		return kv.Row{}, err
+	case !kv.IsValidKey(row.Key):
+		return kv.Row{}, fmt.Errorf("the row's key has %d bytes; expected %d to %d", len(row.Key), keyspace.PrefixSize, kv.MaxKeySize)
+	case len(row.Value) > kv.MaxRowValueSize:
+		return kv.Row{}, fmt.Errorf("the row's value has %d bytes; the maximum is %d", len(row.Value), kv.MaxRowValueSize)
+	case row.Kind == kv.RowValue && (row.CommitTS == 0 || row.CommitTS > snapshotTS):
+		return kv.Row{}, fmt.Errorf("the row's commit_ts is %d; expected 1 to snapshot_ts %d", row.CommitTS, snapshotTS)
+	case !isStorableRow(row):
+		return kv.Row{}, fmt.Errorf("the row with the key %q is not one that a cluster stores", row.Key)
+	}
+	return row, nil
+}
+
+// isStorableRow reports whether row's key is one that calls can reach, and whether they can
+// decode what it holds. That excludes the markers, which would open a partly restored cluster.
+func isStorableRow(row kv.Row) bool {
+	table := keyspace.Table(row.Key[0])
+	stored, tag, _ := splitKey(row.Key)
+	identifier := string(stored)
+	if table == TableOrder {
+		identifier = decodeOrderID(stored)
+	}
+	untaggedKey := appendKey(nil, table, identifier)
+	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) || tag == tagNone && len(row.Key) != len(untaggedKey) {
+		return false
+	}
+	var err error
+	isLedger := table == TableStock || table == TableShopper
+	switch {
+	case table == TableOrder && row.Kind == kv.RowFence:
+		_, _, err = decodeFence(identifier, row.Value)
+	case table == TableOrder && row.Kind == kv.RowValue:
+		_, err = decodeOrderRow(row)
+	case isLedger && tag == tagInitial && row.Kind == kv.RowValue:
+		_, err = decodeInitial(identifier, row.Value)
+	case table == TableShopper && tag == tagHold && row.Kind == kv.RowValue:
+		_, err = decodeHoldRow(row)
+	case row.Kind == kv.RowCounter && len(row.Value) > 0:
+		_, err = kv.DecodeGate(row.Value)
+		return err == nil && table == TableStock && tag == tagNone && row.Counter >= 0
+	case isLedger && row.Kind == kv.RowCounter:
+		return tag == tagAdjusted || row.Counter >= 0 && (tag == tagNone || tag == tagPurchased && table == TableShopper)
+	case table == TableAdjustment:
+		return row.Kind != kv.RowCounter && (tag == tagNone || tag == tagRefund && len(row.Key) == len(untaggedKey)+1)
+	default:
+		return tag == tagNone && table == TableCoupon && row.Kind == kv.RowValue
+	}
+	return err == nil
+}

@@ -1,0 +1,62 @@
+package order
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+)
+
+// receiptCoordinator returns one of receipts for each scan.
+type receiptCoordinator struct {
+	Coordinator
+	receipts []kv.Row
+}
+
+func (c *receiptCoordinator) Scan(_ txn.ScanRequest, done func(txn.ReadResult)) {
+	result := txn.ReadResult{Rows: c.receipts[:1]}
+	if c.receipts = c.receipts[1:]; len(c.receipts) > 0 {
+		result.Resume = c.receipts[0].Key
+	}
+	done(result)
+}
+
+func TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall(t *testing.T) {
+	const rowCount, batchSize = 30_000, 10_000
+	var receipts []kv.Row
+	var numbers []rowRun
+	for index, row := range rand.New(rand.NewPCG(1, 1)).Perm(rowCount) {
+		start := uint64(row / 2)
+		numbers = append(numbers, rowRun{partitionCount: 2, partitionIndex: uint64(row % 2), start: start, end: start + 1, isLast: start == rowCount/2-1})
+		if len(numbers) < batchSize {
+			continue
+		}
+		receipts, numbers = append(receipts, buildReceipts(numbers)...), nil
+		for _, receipt := range receipts {
+			require.True(t, isMarkerKey(receipt.Key))
+			require.LessOrEqual(t, len(receipt.Value), kv.MaxRowValueSize)
+		}
+		service := Service{Config: Config{Coordinator: &receiptCoordinator{receipts: receipts}}}
+		var received []rowRun
+		service.readReceipts(receiptKeyStart, nil, func(runs []rowRun, _ error) { received = runs })
+		require.Equal(t, index == rowCount-1, checkRuns(received) == nil)
+	}
+}
+
+func TestOnePartitionCountOrAnUnnumberedRowCompletesARestore(t *testing.T) {
+	partial := rowRun{partitionCount: 1, end: 500}
+	require.ErrorContains(t, checkRuns([]rowRun{partial}), "row 500 (from 0) of partition_index 0 of partition_count 1")
+	require.NoError(t, checkRuns([]rowRun{partial, {}}))
+	require.NoError(t, checkRuns([]rowRun{partial, {partitionCount: 2, end: 1, isLast: true}, {partitionCount: 2, partitionIndex: 1, end: 9, isLast: true}}))
+}
+
+func TestDamagedRowNumberOfAPageTokenIsNotDecoded(t *testing.T) {
+	numbered := []byte(encodeNumberedToken("token", 12))
+	numbered[len("token.")]++
+	token, _, isNumbered := decodeNumberedToken(string(numbered))
+	require.False(t, isNumbered)
+	require.Equal(t, string(numbered), token)
+}

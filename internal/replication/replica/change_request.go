@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+type changeStage uint8
+
+const (
+	stageWaiting changeStage = iota
+	// stageCheckpointing: a split has proposed its checkpoint command.
+	stageCheckpointing
+	stageProposed
+	stageTransferring
+)
+
+// pendingChange is a call of ApplyChange in progress.
+type pendingChange struct {
+	Change
+	done      func(keyspace.Descriptor, error)
+	startTime time.Duration
+	stage     changeStage
+	// leadership is the term in which the change began.
+	leadership *leadership
+}
+
+func (r *replica) beginChange(change Change, done func(keyspace.Descriptor, error)) {
+	switch {
+	case r.leadership == nil:
+		done(r.appliedMembership.Descriptor, ErrNotLeader)
+	case r.change != nil:
+		done(r.appliedMembership.Descriptor, ErrChangeInProgress)
+	default:
+		r.change = &pendingChange{Change: change, done: done, startTime: r.config.Runtime.Now(), leadership: r.leadership}
+		r.scheduleFlush()
+	}
+}
+
+func (r *replica) finishChange(err error) {
+	if change := r.change; change != nil {
+		r.change = nil
+		r.publishState()
+		change.done(r.appliedMembership.Descriptor, err)
+	}
+}
+
+// advanceChange runs in every flush.
+func (r *replica) advanceChange() {
+	c := r.change
+	switch {
+	case c == nil:
+	case r.config.Runtime.Now()-c.startTime > r.config.ChangeTimeout:
+		r.finishChange(ErrTimeout)
+	case c.stage == stageTransferring:
+		r.observeTransfer()
+	case r.leadership != c.leadership:
+		r.finishChange(ErrNotLeader)
+	case r.applied.Index < r.leadership.urgentIndex || r.leadership.transferTarget != 0:
+		// Raft would silently drop a command while another, or an earlier term's entry, is unapplied.
+	case c.stage == stageProposed:
+		r.finishChange(nil)
+	case c.Epoch != r.appliedMembership.Epoch:
+		r.finishChange(fmt.Errorf("%w: shard %d is at epoch %d, not %d", ErrStaleEpoch, r.shard, r.appliedMembership.Epoch, c.Epoch))
+	case c.Kind != TransferLeadership && r.hasUnconfirmedChild():
+	default:
+		r.refreshFollowers()
+		if err := r.executeChange(c); err != nil {
+			r.finishChange(err)
+		}
+	}
+}
+
+func (r *replica) observeTransfer() {
+	c := r.change
+	leader, _ := r.findContact(r.leaderID)
+	switch {
+	case r.leadership == c.leadership && r.leadership.transferTarget == 0:
+		r.finishChange(ErrTimeout)
+	case r.leadership == c.leadership || r.leaderID == 0:
+	case c.Kind == TransferLeadership && leader.NodeID == c.NodeID:
+		r.finishChange(nil)
+	default:
+		r.finishChange(ErrNotLeader)
+	}
+}
+
+// executeChange takes the next step of c, or returns nil to be called again.
+func (r *replica) executeChange(c *pendingChange) error {
+	switch c.Kind {
+	case AddLearner:
+		return r.proposeLearner(c)
+	case Split:
+		return r.proposeSplit(c)
+	case Promote, Demote, Remove, TransferLeadership:
+	default:
+		return fmt.Errorf("%w: unknown kind %d", ErrInvalidChange, c.Kind)
+	}
+	member, isMember := r.appliedMembership.FindMemberOnNode(c.NodeID)
+	f := r.findFollower(member.ID)
+	switch {
+	case !isMember:
+		return fmt.Errorf("%w: shard %d has no member on node %d", ErrInvalidChange, r.shard, c.NodeID)
+	case c.Kind == Promote && !member.IsLearner, c.Kind == Demote && member.IsLearner, c.Kind == TransferLeadership && f == nil:
+		r.finishChange(nil)
+		return nil
+	case f == nil:
+		return r.transferForChange(c, r.chooseSuccessor())
+	case c.Kind == TransferLeadership:
+		return r.transferForChange(c, f)
+	default:
+		return r.proposeMemberChange(c, f)
+	}
+}
+
+func (r *replica) transferForChange(c *pendingChange, target *follower) error {
+	if target == nil || !r.canSucceed(target) || c.Kind == TransferLeadership && r.isPoorLeader(target.Address) {
+		return fmt.Errorf("%w: no suitable voter can take over shard %d", ErrNotCaughtUp, r.shard)
+	}
+	c.stage = stageTransferring
+	r.beginTransfer(target.ID)
+	return nil
+}
+
+// copyMembership returns the applied membership at the next epoch.
+func (r *replica) copyMembership() membership {
+	next := r.appliedMembership
+	next.Epoch++
+	next.Replicas, next.Entry = slices.Clone(next.Replicas), entryID{}
+	return next
+}
+
+func (r *replica) proposeLearner(c *pendingChange) error {
+	next := r.copyMembership()
+	isTaken := slices.ContainsFunc(next.Replicas, func(member keyspace.Replica) bool {
+		return member.NodeID == c.NodeID || member.Address == c.Address
+	})
+	if isTaken || c.Address == "" {
+		return fmt.Errorf("%w: shard %d cannot take a second member on node %d or at address %q", ErrInvalidChange, r.shard, c.NodeID, c.Address)
+	}
+	learner := keyspace.Replica{ID: next.NextReplicaID, NodeID: c.NodeID, Address: c.Address, IsLearner: true}
+	status := r.host.getPeerStatus(learner)
+	if !status.isLive {
+		if r.config.Runtime.Now()-c.startTime > r.config.FailureTimeout {
+			return fmt.Errorf("%w: node %d does not answer at %s", ErrNotCaughtUp, c.NodeID, c.Address)
+		}
+		r.host.contactPeer(c.Address)
+		return nil
+	}
+	if !status.canLead() {
+		return fmt.Errorf("%w: the node at %s has a disk fault or is shutting down", ErrNotCaughtUp, c.Address)
+	}
+	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.incarnation
+	c.stage = stageProposed
+	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
+}
+
+func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
+	next := r.copyMembership()
+	index := slices.Index(next.Replicas, f.Replica)
+	changeType := raftpb.ConfChangeRemoveNode
+	switch c.Kind {
+	case Promote:
+		next.Replicas[index].IsLearner, changeType = false, raftpb.ConfChangeAddNode
+	case Demote:
+		next.Replicas[index].IsLearner, changeType = true, raftpb.ConfChangeAddLearnerNode
+	default:
+		next.Replicas = slices.Delete(next.Replicas, index, index+1)
+	}
+	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.getPeerStatus(f.Replica).isLive }
+	if c.Kind == Promote && (!isCurrent(f) || !r.getMemberCondition(f.Replica).canLead()) || !r.hasFollowerQuorum(next.Descriptor, isCurrent) {
+		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
+	}
+	if c.Kind != Promote && !f.IsLearner {
+		// A voter that may return is worth more than one whose disk may accept no entry. A server
+		// that is shutting down gains by a demotion, since it restarts without that voter (S15).
+		isReliable := func(member keyspace.Replica) bool {
+			condition := r.getMemberCondition(member)
+			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.hasDiskFault && (!condition.isDraining || c.Kind == Demote)
+		}
+		isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).canLead() }
+		prefersFaultyVoter := c.Kind == Remove && isReliable(f.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
+		if !r.isLost(f.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
+			return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, c.NodeID, r.shard)
+		}
+		switch err := recovery.CheckDeparture(next.Descriptor, r.hasEveryCommit); {
+		case errors.Is(err, recovery.ErrVotersLag):
+			return nil // They are caught up, so they have it within a round trip.
+		case err != nil:
+			return fmt.Errorf("%w: shard %d, node %d: %w", ErrNotCaughtUp, r.shard, c.NodeID, err)
+		}
+	}
+	c.stage = stageProposed
+	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
+}
+
+func (r *replica) getMemberCondition(member keyspace.Replica) nodeCondition {
+	if member.ID == r.id {
+		return r.host.getCondition()
+	}
+	return r.host.getPeerStatus(member).condition
+}
+
+func (r *replica) hasEveryCommit(member keyspace.Replica) bool {
+	commitIndex := r.node.BasicStatus().GetCommit()
+	if f := r.findFollower(member.ID); f != nil {
+		return f.match >= commitIndex && !r.isLost(member)
+	}
+	return r.leadership.durableIndex >= commitIndex
+}
+
+func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
+	err := r.node.ProposeConfChange(newConfChange(c, changeType, member))
+	if err != nil {
+		// Raft has already counted the command as pending, and would turn the next one into an empty entry.
+		r.stepDown("a command was dropped")
+		return fmt.Errorf("%w: %w", ErrNotLeader, err)
+	}
+	l := r.leadership
+	l.lastIndex++
+	l.urgentIndex, r.logged = l.lastIndex, c.membership.Descriptor
+	return nil
+}

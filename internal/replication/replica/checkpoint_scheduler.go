@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+)
+
+// A replica checkpoints when the node's log has grown by a quarter of its budget, or by
+// maxLogGrowth, since the replica's last checkpoint. That bounds the replay after a restart,
+// and keeps the log in a few files, which are cheaper to overwrite than to extend.
+// The rest of the budget is for followers that lag.
+const maxLogGrowth = 256 << 20
+
+func (c *Config) getReplaySize() int64 { return min(c.Log.SizeBudget/4, maxLogGrowth) }
+
+// Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
+const overdueUrgency = 1.5
+
+// checkpointSchedule is the host loop's state for one replica.
+type checkpointSchedule struct {
+	isRunning bool
+	// threshold is drawn anew for every checkpoint, so that replicas that fill at
+	// the same rate do not stay in step.
+	threshold int
+	// logOffset is the size of all log writes where the entries for the next checkpoint begin.
+	logOffset int64
+	// appliedIndex was reached at idleTick. The metadata group keeps it until a checkpoint covers it.
+	appliedIndex uint64
+	idleTick     int64
+}
+
+type checkpointCandidate struct {
+	replica       *replica
+	bufferedBytes int
+	// urgency is at least 1 if the checkpoint is due.
+	urgency float64
+}
+
+// scheduleCheckpoints starts the checkpoints that are due, and
+// the truncations that have become possible.
+func (h *Host) scheduleCheckpoints() {
+	pinnedIndexes := map[raftlog.GroupID]uint64{}
+	for _, pin := range h.log.ListPins() {
+		pinnedIndexes[pin.Group] = pin.Index
+	}
+	var candidates []checkpointCandidate
+	runningCount, waitingBytes := 0, 0
+	for _, r := range h.listReplicas() {
+		state, pinnedIndex := r.getPublishedState(), pinnedIndexes[raftlog.GroupID{Shard: r.shard, Replica: r.id}]
+		if state.isRunning && min(max(r.retainedIndex.Load(), pinnedIndex), state.checkpointIndex) > r.log.getTruncatedIndex() {
+			r.loop.Post(func() { r.truncateLog(pinnedIndex) })
+		}
+		if state.isApplyPaused {
+			r.loop.Post(r.scheduleFlush)
+		}
+		if r.schedule.isRunning {
+			runningCount++
+		} else if state.isRunning && state.appliedIndex > state.checkpointIndex {
+			candidates = append(candidates, checkpointCandidate{r, state.bufferedBytes, h.computeUrgency(r, state, pinnedIndex)})
+			waitingBytes += state.bufferedBytes
+		} else {
+			// Entries that the replica has yet to apply, as after a restart, count toward its next checkpoint.
+			r.schedule.logOffset = r.log.GetWrittenSizeAt(state.checkpointIndex)
+		}
+	}
+	writeBufferBytes.Set(float64(h.bufferedBytes.Load()))
+	// The other half of the budget absorbs the checkpoints in progress.
+	isOverBudget := func() bool { return waitingBytes > h.config.WriteBufferBytes/2 }
+	if isOverBudget() {
+		slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.bufferedBytes, a.bufferedBytes) })
+	} else {
+		slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.urgency, a.urgency) })
+	}
+	for _, candidate := range candidates {
+		mayRunBesideOthers := candidate.urgency >= overdueUrgency || isOverBudget()
+		if runningCount == 0 && candidate.urgency >= 1 || runningCount < h.config.CheckpointConcurrency && mayRunBesideOthers {
+			runningCount++
+			waitingBytes -= candidate.bufferedBytes
+			h.startCheckpoint(candidate.replica)
+		}
+	}
+}
+
+// computeUrgency returns the progress toward the nearest trigger of a checkpoint, as a multiple of that trigger.
+func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint64) float64 {
+	schedule := &r.schedule
+	// The metadata group logs the oracle's bound even when idle. Without checkpoints, a bad bit
+	// anywhere in two logs could stop the cluster.
+	if schedule.appliedIndex != state.appliedIndex && (r.shard != keyspace.MetaShardID || schedule.appliedIndex <= state.checkpointIndex) {
+		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.tickCount.Load()
+	}
+	if schedule.threshold == 0 {
+		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
+	}
+	urgency := max(float64(state.bufferedBytes)/float64(schedule.threshold),
+		float64(h.log.WrittenSize()-schedule.logOffset)/float64(h.config.getReplaySize()))
+	switch {
+	case state.isApplyPaused || pinnedIndex > state.checkpointIndex:
+		return max(urgency, overdueUrgency)
+	case h.tickCount.Load()-schedule.idleTick > h.countTicks(h.config.IdleCheckpointDelay):
+		return max(urgency, 1)
+	}
+	return urgency
+}
+
+func (h *Host) startCheckpoint(r *replica) {
+	r.schedule.isRunning, r.schedule.threshold, r.schedule.logOffset = true, 0, h.log.WrittenSize()
+	r.loop.Post(func() {
+		r.requestCheckpoint(func() {
+			h.loop.Post(func() {
+				r.schedule.isRunning = false
+				h.scheduleCheckpoints()
+			})
+		})
+	})
+}

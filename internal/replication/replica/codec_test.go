@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+func newAppendMessage() *raftpb.Message {
+	return &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(0)), To: new(uint64(0)), Reject: new(true), Context: []byte("context"),
+		Term: new(uint64(7)), LogTerm: new(uint64(6)), Index: new(uint64(300)), Commit: new(uint64(299)), RejectHint: new(uint64(5)),
+		Entries: []*raftpb.Entry{
+			{Type: raftpb.EntryNormal.Enum(), Term: new(uint64(6)), Index: new(uint64(301)), Data: []byte("first")},
+			{Type: raftpb.EntryConfChange.Enum(), Term: new(uint64(7)), Index: new(uint64(302)), Data: []byte("last")},
+		},
+	}
+}
+
+func TestRaftMessageRoundTripAliasesInput(t *testing.T) {
+	expected, expectedRoute := newAppendMessage(), route{shard: 9, from: 1, to: 2}
+	encoded := encodeRaftMessage(expectedRoute, expected)
+	e, err := decode(encoded, readEnvelope)
+	require.NoError(t, err)
+	require.Equal(t, expectedRoute, e.route)
+	actual, err := decode(e.body, readRaftMessage)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, &actual.Message), "%v", &actual.Message)
+	require.Same(t, &encoded[len(encoded)-len("last")], &actual.Entries[1].Data[0])
+}
+
+func TestLocalRaftMessagesAreRefused(t *testing.T) {
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgHup, raftpb.MsgProp, raftpb.MsgSnap, raftpb.MsgStorageApplyResp} {
+		message := newAppendMessage()
+		message.Type = &messageType
+		e, _ := decode(encodeRaftMessage(route{}, message), readEnvelope)
+		_, err := decode(e.body, readRaftMessage)
+		require.ErrorIs(t, err, wire.ErrMalformed, messageType)
+	}
+}
+
+// requireRoundTrip checks that whatever data decodes to survives encoding.
+func requireRoundTrip[T any](t *testing.T, data []byte, read func(*wire.Reader) T, encode func(T) []byte) {
+	expected, err := decode(data, read)
+	if err == nil {
+		actual, err := decode(encode(expected), read)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func toEncoder[T any](appendValue func([]byte, T) []byte) func(T) []byte {
+	return func(value T) []byte { return appendValue(nil, value) }
+}
+
+func FuzzDecoders(f *testing.F) {
+	descriptor := keyspace.Descriptor{ID: 2, Range: keyspace.Range{Start: 1, End: 9}, Epoch: 3, NextReplicaID: 5,
+		Replicas: []keyspace.Replica{{ID: 4, NodeID: 77, Address: "node:1", IsLearner: true}}}
+	m := membership{Descriptor: descriptor, Entry: entryID{Index: 10, Term: 2}, NamedProcess: 99}
+	f.Add(encodeRaftMessage(route{}, newAppendMessage())[sessionHeaderSize+4:])
+	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}, continuity{7, 8, 9, 10}}))
+	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
+	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
+	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
+	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
+	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
+		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
+		f.Add(registration{true, true, true, 7, m, history}.encode())
+	}
+	f.Add(command{commandSplit, m, descriptor}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decode(data, readEnvelope)
+		requireRoundTrip(t, data, readRaftMessage, func(m *raftMessage) []byte {
+			return encodeRaftMessage(route{}, &m.Message)[sessionHeaderSize+4:]
+		})
+		requireRoundTrip(t, data, readHeartbeat, toEncoder(appendHeartbeat))
+		requireRoundTrip(t, data, readRejoinRequest, toEncoder(appendRejoinRequest))
+		requireRoundTrip(t, data, readRejoinResponse, toEncoder(appendRejoinResponse))
+		requireRoundTrip(t, data, readRejoinResponseV1, toEncoder(appendRejoinResponseV1))
+		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))
+		requireRoundTrip(t, data, readChunk, toEncoder(appendChunk))
+		requireRoundTrip(t, data, readChunkAck, toEncoder(appendChunkAck))
+		requireRoundTrip(t, data, readStateRecord, stateRecord.encode)
+		requireRoundTrip(t, data, readRegistration, registration.encode)
+		requireRoundTrip(t, data, readCommand, command.encode)
+	})
+}
+
+func TestTombstoneWithInitialRangesIsReadable(t *testing.T) {
+	m := membership{Descriptor: keyspace.Descriptor{ID: 2, Epoch: 5, NextReplicaID: 4, Range: keyspace.Range{End: 4}}, Entry: entryID{Index: 9, Term: 2}}
+	const parent, rangeCount, start, end, replicaID = 7, 1, 0, 8, 3
+	record, err := decode(appendMembership([]byte{registrationVersion, 1, 0, parent, rangeCount, start, end, replicaID}, m), readRegistration)
+	require.NoError(t, err)
+	require.Equal(t, registration{isRemoved: true, parent: parent, membership: m}.encode(), record.encode())
+}

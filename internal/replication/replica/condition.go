@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+)
+
+// maxSlowDiskTicks keeps leadership from returning to a disk that is fast only briefly.
+const maxSlowDiskTicks = 25
+
+// nodeCondition is what a node's heartbeats say of its fitness to lead.
+type nodeCondition struct {
+	hasDiskFault, isDraining bool
+	// hasApplyBacklog means that a leadership would be unable to serve at first.
+	hasApplyBacklog bool
+}
+
+// canLead is false if the node should also give up the leaderships that it has.
+func (c nodeCondition) canLead() bool { return !c.hasDiskFault && !c.isDraining }
+
+func (h *Host) getCondition() nodeCondition {
+	return nodeCondition{h.hasDiskFault.Load(), h.isDraining.Load(), h.hasApplyBacklog.Load()}
+}
+
+// HasDiskFault reports that the disk is slow, stalled, full or failing, or has rejected a snapshot that a
+// replica still needs. The latter is no part of nodeCondition, because the node's other replicas work.
+func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() || h.hasFailedSnapshot.Load() }
+
+// checkDisk makes the leaders hand over while the disk is slow, stalled, full or failing.
+func (h *Host) checkDisk() {
+	h.log.Probe(5 * h.config.DiskStallTimeout)
+	health := h.log.GetHealth()
+	h.isLogBacklogged.Store(health.PendingBytes > 2*int64(h.config.MaxUncommittedBytes))
+	h.isLogStalled.Store(health.StallDuration > h.config.DiskStallTimeout)
+	// A disk that a leader has found slow stays so while most samples agree.
+	slowTicks := h.slowDiskTicks.Load()
+	if slowTicks > 0 && health.PendingAge <= h.config.getRetryInterval() {
+		h.slowDiskTicks.Add(-1)
+	} else if slowTicks > 0 && slowTicks < maxSlowDiskTicks {
+		h.slowDiskTicks.Add(1)
+	}
+	hasFault := health.Err != nil || health.StallDuration > h.config.DiskStallTimeout || slowTicks > 0 ||
+		h.tickCount.Load() < h.storeFailureEndTick.Load()
+	h.hasFailedSnapshot.Store(slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot))
+	if h.hasDiskFault.Swap(hasFault) == hasFault {
+		return
+	}
+	if hasFault {
+		pathDiskFault.Record()
+		h.config.Logger.Warn("the disk is slow, stalled or failing; handing over leadership", "write_age", health.PendingAge, "error", health.Err)
+	} else {
+		h.config.Logger.Info("the disk has recovered")
+	}
+	h.notifyReplicas((*replica).checkLiveness)
+}
+
+// recordSnapshotFailure reports a disk fault until the replica has reached index or is removed.
+// A corrupt stream says nothing of this disk.
+func (r *replica) recordSnapshotFailure(index uint64, err error) {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		r.failedSnapshotIndex.Store(index)
+	}
+}
+
+// lacksFailedSnapshot runs outside the replica's loop.
+func (r *replica) lacksFailedSnapshot() bool {
+	state := r.getPublishedState()
+	return state.phase < phaseLost && state.appliedIndex < r.failedSnapshotIndex.Load()
+}
+
+// checkDiskLag runs on a leader's retry timer. Raft applies only entries that are
+// on the local disk, so a disk that trails the followers' delays every reply. The
+// comparison is with them, so nothing changes hands when all disks are slow.
+func (r *replica) checkDiskLag() {
+	l, interval := r.leadership, r.config.getRetryInterval()
+	l.commitLatency.update(l.lastIndex, r.commitIndex, interval)
+	if l.durableIndex >= min(l.pastCommits[1], r.commitIndex) || l.commitLatency.explainsWait(r.host.log.GetHealth().PendingAge, interval) {
+		l.diskLag = max(l.diskLag-interval, 0)
+	} else if l.diskLag += interval; l.diskLag >= r.config.DiskStallTimeout {
+		pathSlowDisk.Record()
+		l.diskLag = 0
+		r.host.slowDiskTicks.Store(maxSlowDiskTicks)
+	}
+}
+
+// checkApplyBacklog looks for a replica that has not applied what it knew to be
+// committed at the last tick.
+func (h *Host) checkApplyBacklog() {
+	hasBacklog := false
+	for _, r := range h.listReplicas() {
+		state := r.getPublishedState()
+		hasBacklog = hasBacklog || state.isRunning && state.appliedIndex < min(r.commitAtTick, state.commitIndex)
+		r.commitAtTick = state.commitIndex
+	}
+	h.hasApplyBacklog.Store(hasBacklog)
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// Every replica that restarts waits for every other voter (S15), but not for a learner. So a
+// leader demotes a voter that is lost or silent, without the metadata group (S26). Placement
+// promotes it when it returns, or replaces it.
+
+// hasFailingVoter reports whether demoteFailedVoter may soon have work.
+func (r *replica) hasFailingVoter() bool {
+	return slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		return !f.IsLearner && (r.goneReplicas[f.ID] || r.host.getPeerStatus(f.Replica).isSilent)
+	})
+}
+
+// demoteFailedVoter runs on a leader's retry timer.
+func (r *replica) demoteFailedVoter() {
+	if r.change != nil {
+		return
+	}
+	// A new leader may have been cut off itself, and not have heard from a healthy voter yet.
+	isSettled := r.host.hasTimedOut(r.leadership.startTick)
+	for _, f := range r.leadership.followers {
+		status := r.host.getPeerStatus(f.Replica)
+		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && status.silentTicks > r.host.countTicks(r.config.DemotionDelay)) {
+			change := Change{Kind: Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: f.NodeID}
+			r.beginChange(change, func(_ keyspace.Descriptor, err error) {
+				if err == nil {
+					pathVoterDemoted.Record()
+				}
+			})
+			return
+		}
+	}
+}
+
+// isMuted reports whether this replica, as a leader or candidate, sends member id nothing.
+func (r *replica) isMuted(id keyspace.ReplicaID) bool {
+	return recovery.IsMuted(r.appliedMembership.Descriptor, r.logged, id)
+}
+
+// readLoggedDescriptor sets r.logged. It reports false if Raft has stopped.
+func (r *replica) readLoggedDescriptor() bool {
+	memberships, err := r.log.listMemberships(r.applied.Index)
+	if err != nil {
+		r.handleStoreFailure(err)
+		return false
+	}
+	if r.logged = r.appliedMembership.Descriptor; len(memberships) > 0 {
+		r.logged = memberships[len(memberships)-1].Descriptor
+	}
+	return true
+}

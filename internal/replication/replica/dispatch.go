@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// receiveMessage is the network handler of all three channels.
+func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
+	e, err := decode(message, readEnvelope)
+	e.address = from
+	switch {
+	case err != nil || e.fromIncarnation == 0:
+		malformedMessages.Inc()
+	case e.kind == kindHeartbeat:
+		h.receiveHeartbeat(e)
+	default:
+		h.dispatchMessage(e, func(r *replica) { r.loop.Post(func() { r.receiveMessage(e) }) })
+	}
+}
+
+func (h *Host) receiveHeartbeat(e envelope) {
+	beat, err := decode(e.body, readHeartbeat)
+	if err != nil {
+		malformedMessages.Inc()
+		return
+	}
+	h.sendHeartbeat(e.address, h.acceptHeartbeat(e, beat))
+	for _, claim := range beat.claims {
+		e.kind, e.route, e.body = kindRaft, claim.route, nil
+		h.dispatchMessage(e, func(r *replica) { r.acceptClaim(e.getSender(), claim) })
+	}
+}
+
+// acceptClaim runs outside the replica's loop, and wakes it only if claim has news.
+func (r *replica) acceptClaim(leader keyspace.Replica, claim leaderClaim) {
+	state := r.getPublishedState()
+	if state.leader.ID == leader.ID && state.term == claim.term {
+		r.leaderContactTick.Store(r.host.tickCount.Load())
+		r.retainedIndex.Store(claim.retainedIndex)
+		if claim.commitIndex <= state.commitIndex {
+			return
+		}
+	}
+	r.loop.Post(func() { r.receiveRaftMessage(leader, newClaimHeartbeat(claim)) })
+}
+
+// dispatchMessage calls deliver if e belongs to the current session and its
+// replica exists. The mutex is held meanwhile, so that whatever deliver posts
+// precedes every message of the sender's next process: this is the draining
+// that S15 requires.
+func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
+	h.mutex.RLock()
+	p, r, isClosed := h.peers[e.address], h.replicas[e.shard], h.isClosed
+	isCurrent := p != nil && p.incarnation == e.fromIncarnation && e.toIncarnation == h.incarnation
+	isDelivered := isCurrent && r != nil && r.id == e.to
+	var removed tombstone
+	if isCurrent {
+		p.lastHeardTick.Store(h.tickCount.Load())
+	}
+	if isDelivered {
+		deliver(r)
+	} else {
+		removed = h.tombstones[e.shard]
+	}
+	h.mutex.RUnlock()
+	switch {
+	case isDelivered || isClosed:
+	case !isCurrent:
+		pathStaleSession.Record()
+		h.contactPeer(e.address)
+	case e.kind == kindLogRequest:
+		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
+	case e.to <= removed.id:
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history})
+	case r != nil && e.to < r.id:
+		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
+	default:
+		h.replyForAbsentReplica(e)
+	}
+}
+
+// replyGone answers a request, but never a reply, to a replica that is removed or lost.
+func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership, e evidence) {
+	if kind == kindRaft || kind == kindRejoinRequest || kind == kindChunk {
+		h.send(sender, h.appendEvidence(appendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
+	}
+}
+
+// replyGone answers for this replica, or for one that it has succeeded on this node.
+func (r *replica) replyGone(sender keyspace.Replica, kind messageKind, request route) {
+	if r.phase < phaseRemoved {
+		r.host.replyGone(sender, kind, request, r.membership, r.getEvidence())
+	}
+}
+
+func (r *replica) receiveMessage(e envelope) {
+	sender := e.getSender()
+	if r.phase.isUnusable() && e.kind != kindMembership && e.kind != kindGone && e.kind != kindLogRequest {
+		r.replyGone(sender, e.kind, e.route)
+		return
+	}
+	if r.node == nil && e.kind != kindRaft && e.kind != kindRejoinRequest {
+		r.heardPeers[e.address] = true
+	}
+	switch e.kind {
+	case kindRaft:
+		handleBody(e, readRaftMessage, func(m *raftMessage) {
+			m.from, m.to = uint64(e.from), uint64(e.to)
+			r.receiveRaftMessage(sender, &m.Message)
+			// Raft's response points into m until the log is durable, and must not keep a repeated append's data alive.
+			m.Entries, m.Context = nil, nil
+		})
+	case kindRejoinRequest:
+		handleBody(e, readRejoinRequest, func(request rejoinRequest) { r.receiveRejoinRequest(sender, request) })
+	case kindRejoinResponse:
+		handleBodyWithEvidence(e, readRejoinResponse, func(response recovery.RejoinResponse, attached evidence) {
+			r.receiveRejoinResponse(sender, response, attached)
+		})
+	case kindRejoinResponseV1:
+		handleBodyWithEvidence(e, readRejoinResponseV1, func(response recovery.RejoinResponse, attached evidence) {
+			r.receiveRejoinResponse(sender, response, attached)
+		})
+	case kindLogRequest:
+		handleBody(e, readLogChunk, func(request logChunk) { r.receiveLogRequest(sender, request) })
+	case kindLogChunk:
+		handleBody(e, readLogChunk, r.receiveLogChunk)
+	case kindSplitChild:
+		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
+			if child.ID != r.shard {
+				r.createChildWithoutStore(child, attached, r.startChildRejoin(child.Entry))
+			}
+		})
+	case kindMembershipRequest:
+		r.sendMembership(sender)
+	case kindGone:
+		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveGone(sender, m, attached) })
+	case kindMembership:
+		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveMembership(sender, m, attached) })
+	case kindChunk:
+		handleBody(e, readChunk, func(chunk snapshotChunk) { r.receiveChunk(sender, chunk) })
+	case kindChunkAck:
+		handleBody(e, readChunkAck, func(ack snapshotAck) { r.receiveChunkAck(sender.ID, ack) })
+	default:
+		malformedMessages.Inc()
+	}
+	r.scheduleFlush()
+}
+
+func handleBody[T any](e envelope, read func(*wire.Reader) T, handle func(T)) {
+	body, err := decode(e.body, read)
+	if err != nil {
+		malformedMessages.Inc()
+		return
+	}
+	handle(body)
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// lastResortAttempt is the attempt from which a node that should not lead
+// campaigns anyway, since its log may be the only one that can win.
+const lastResortAttempt = 5
+
+// maxCampaignBacklog is a number of committed entries that a healthy follower
+// may have yet to sync when its leader fails.
+const maxCampaignBacklog = 32
+
+// election is the state of a replica that knows no leader.
+type election struct {
+	timer loop.Timer
+	// attemptCount counts timeouts, and termCount the terms that have found no leader.
+	attemptCount, termCount int
+	// preferredLeader campaigns first in a new group.
+	preferredLeader keyspace.ReplicaID
+	degradation     degradationRecord
+}
+
+// getElectionStagger returns the delay between the first campaigns of two voters.
+func (r *replica) getElectionStagger() time.Duration { return r.config.HeartbeatInterval / 10 }
+
+// startElectionTimer schedules the first campaign. The voters other than
+// formerLeader take turns in an order that they all compute alike, which avoids
+// split votes, and which rotates with the shard, which spreads the leaders.
+func (r *replica) startElectionTimer(formerLeader keyspace.ReplicaID) {
+	voters := slices.DeleteFunc(r.appliedMembership.ListVoters(), func(voter keyspace.Replica) bool {
+		return voter.ID == formerLeader && voter.ID != r.id
+	})
+	position := slices.IndexFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == r.id })
+	switch preferred := r.election.preferredLeader; {
+	case preferred == r.id:
+		r.setElectionTimer(0)
+	case preferred != 0 || position < 0:
+		r.setElectionTimer(r.host.drawDuration(r.config.FailureTimeout / 2))
+	default:
+		rank := (uint64(position) + uint64(r.shard)) % uint64(len(voters))
+		r.setElectionTimer(time.Duration(rank) * r.getElectionStagger())
+	}
+}
+
+// getElectionBackoff returns the delay before the next pre-vote.
+func (r *replica) getElectionBackoff() time.Duration {
+	return r.host.drawDuration(min(r.getElectionStagger()<<min(r.election.attemptCount, 8), r.config.FailureTimeout/2))
+}
+
+// awaitElectionResult leaves a vote in progress time for its two fsyncs, and
+// doubles that time until the slowest disk can finish.
+func (r *replica) awaitElectionResult() {
+	r.setElectionTimer(r.host.drawDuration(r.config.HeartbeatInterval << min(r.election.termCount, 4)))
+	r.election.termCount++
+}
+
+func (r *replica) setElectionTimer(delay time.Duration) {
+	r.stopElectionTimer()
+	r.election.timer = r.loop.After(delay, r.handleElectionTimeout)
+}
+
+func (r *replica) stopElectionTimer() {
+	if r.election.timer != nil {
+		r.election.timer.Stop()
+		r.election.timer = nil
+	}
+}
+
+func (r *replica) handleElectionTimeout() {
+	timer := r.election.timer
+	if r.processReady(); r.election.timer != timer {
+		r.scheduleFlush()
+		return
+	}
+	if r.isReplaying() {
+		r.setElectionTimer(r.getElectionStagger())
+		r.scheduleFlush()
+		return
+	}
+	isEligible := r.host.getCondition().canLead() && !r.host.isDegraded() || r.election.attemptCount >= lastResortAttempt
+	r.setElectionTimer(r.getElectionBackoff())
+	r.election.attemptCount++
+	if r.canCampaign() && isEligible {
+		r.campaign(r.node.campaign)
+	} else {
+		// The responses tell a replica that was removed in its absence.
+		r.sendRejoinRequests(r.membership.Replicas)
+	}
+	r.scheduleFlush()
+}
+
+// isReplaying reports a backlog that rules out a campaign: Raft would first read
+// all of it in search of membership changes, and the winner could not serve yet.
+func (r *replica) isReplaying() bool {
+	return r.commitIndex > r.applied.Index+uint64(len(r.applyQueue))+maxCampaignBacklog
+}
+
+// canCampaign applies S15 rule 2 to the vote requests that this replica would send.
+func (r *replica) canCampaign() bool {
+	return r.appliedMembership.HasVoter(r.id) && r.mayLead()
+}
+
+// mayLead is false while the log lacks a commit that a peer has reported (R4).
+func (r *replica) mayLead() bool { return r.rejoin.MayCampaign() && r.checkDivergences() == nil }
+
+// receivePreVoteResponse skips a random number of terms if message starts the first election after S15 (S28).
+func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
+	wasPreCandidate := r.node.BasicStatus().RaftState == raft.StatePreCandidate
+	r.node.step(message)
+	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
+		skip := 1 + r.config.Runtime.Uint64()%recovery.ColdStartTermSkip
+		if !r.witness.isWarm {
+			skip += recovery.ColdStartTermSkip - 1
+		}
+		r.callWithDiskReads(func() { r.node.campaignAfterTerm(status.GetTerm() + skip) })
+	}
+}
+
+// campaign calls start, which makes Raft send vote requests.
+func (r *replica) campaign(start func()) {
+	if r.processReady(); r.node != nil && r.readLoggedDescriptor() {
+		r.callWithDiskReads(start)
+	}
+}
+
+func (r *replica) receiveVoteRequest(message *raftpb.Message) {
+	candidateLog := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
+	if !r.rejoin.MayVoteFor(candidateLog) {
+		pathVoteBelowFloor.Record()
+		return
+	}
+	if message.GetType() == raftpb.MsgPreVote && !r.admitPreVote(message) {
+		return
+	}
+	r.node.step(message)
+}
+
+// admitPreVote protects a working leader from a member that merely cannot reach it.
+func (r *replica) admitPreVote(message *raftpb.Message) bool {
+	if r.processReady(); r.node == nil {
+		return false
+	}
+	r.scheduleFlush()
+	switch {
+	case r.leaderID == 0:
+		return !r.defersCandidate(keyspace.ReplicaID(message.GetFrom()))
+	case r.leaderID == r.id:
+		r.node.sendHeartbeats()
+		return false
+	case r.leaderID == keyspace.ReplicaID(message.GetFrom()) && message.GetTerm() > r.term:
+		r.forgetLeader()
+		return r.node != nil
+	default:
+		return false
+	}
+}
+
+// forgetLeader takes effect at once, so that a message still in flight from
+// that leader counts as a new leader, whose liveness is checked again.
+func (r *replica) forgetLeader() {
+	pathLeaderForgotten.Record()
+	r.node.forgetLeader()
+	r.processReady()
+}
+
+// handleNewProcess is called when the process at address has been replaced.
+func (r *replica) handleNewProcess(address keyspace.Address) {
+	delete(r.heardPeers, address)
+	delete(r.consistentPeers, address)
+	for _, member := range r.membership.Replicas {
+		if member.Address != address {
+			continue
+		}
+		delete(r.goneReplicas, member.ID)
+		if f := r.findFollower(member.ID); f != nil {
+			r.cancelSnapshot(f)
+			// The new process stays out of Raft until it has rejoined (S15).
+			f.unansweredCount = max(f.unansweredCount, maxUnansweredCount+1)
+		}
+	}
+	r.processReady()
+	if leader, _ := r.findContact(r.leaderID); r.leaderID != r.id && leader.Address == address {
+		r.forgetLeader()
+	}
+	if r.needsRejoinResponses() {
+		r.repeatRejoinRequests()
+	}
+	// A process with another identity makes the member silent, although its address never was.
+	r.checkLiveness()
+}
+
+// checkLiveness reacts to a change in the condition of this node or of a peer.
+func (r *replica) checkLiveness() {
+	switch leader, isKnown := r.findContact(r.leaderID); {
+	case r.leadership != nil:
+		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.getPeerStatus(f.Replica).isSilent }) {
+			r.stepDown("a quorum of nodes is silent")
+		}
+	case r.leaderID == 0:
+	case !isKnown || !r.host.getPeerStatus(leader).isLive || r.host.hasTimedOut(r.leaderContactTick.Load()):
+		r.forgetLeader()
+	}
+	r.scheduleFlush()
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+const (
+	// maxReadFailureCount is the number of read errors that show a lasting one. The replica
+	// restarts after each, with a doubling delay, so that they span several seconds.
+	maxReadFailureCount = 4
+	// readFailureExpiry is the time without a read error after which the count restarts.
+	readFailureExpiry = 10 * time.Minute
+)
+
+// readFailures counts a replica's recent I/O errors.
+type readFailures struct {
+	count    int
+	lastTime time.Duration
+}
+
+// handleStoreFailure gives up on corrupt data, and on data that stays unreadable. After any
+// other failure, such as a full disk, the replica restarts from its checkpoint and log.
+func (r *replica) handleStoreFailure(err error) {
+	if r.isTerminated() {
+		return
+	}
+	r.hasFailed = true
+	delay := r.config.FailureTimeout
+	if errors.Is(err, storage.ErrUnreadable) || errors.Is(err, raftlog.ErrUnreadable) {
+		now := r.config.Runtime.Now()
+		if now-r.readFailures.lastTime > readFailureExpiry {
+			r.readFailures.count = 0
+		}
+		delay <<= r.readFailures.count
+		r.readFailures = readFailures{r.readFailures.count + 1, now}
+	}
+	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) || r.readFailures.count == maxReadFailureCount {
+		r.markLost(err)
+		return
+	}
+	pathStoreFailure.Record()
+	r.logger.Error("store operation failed; restarting the replica from its checkpoint", "error", err)
+	r.host.storeFailureEndTick.Store(r.host.tickCount.Load() + r.host.countTicks(3*r.config.FailureTimeout))
+	r.stopRaft(phaseLoading)
+	r.loop.After(delay, r.reopen)
+}
+
+// handleLogFailure is handleStoreFailure for a read that a damaged replica also makes.
+func (r *replica) handleLogFailure(err error) {
+	if r.phase == phaseLost && r.isLogReadable {
+		r.logger.Error("the damaged replica's log is unreadable too", "error", err)
+		r.isLogReadable, r.stop = false, nil
+	}
+	r.handleStoreFailure(err)
+}
+
+// markLost stops a replica whose data is unusable (S14). Nothing is deleted until a
+// committed membership excludes it, so a defect that fails every replica deletes none.
+func (r *replica) markLost(err error) {
+	if r.isTerminated() {
+		return
+	}
+	pathReplicaLost.Record()
+	r.logger.Error("the replica's data is unusable; waiting to be rebuilt from its peers", "error", err)
+	r.isLogReadable = !errors.Is(err, raftlog.ErrCorrupt) && !errors.Is(err, raftlog.ErrUnreadable) && r.log.isReadableWithoutStore()
+	r.stopRaft(phaseLost)
+	r.releaseResources()
+}
+
+// checkStateRecord refuses the store of another replica, or of another history than the log's. A store of format
+// version 1 has no other proof of its owner than its membership, so one that has removed this replica is refused too.
+func (r *replica) checkStateRecord(record stateRecord) error {
+	m := record.membership
+	member, _ := m.FindMember(r.id)
+	if record.applied.Index > 0 && (m.ID != r.shard || member.NodeID != r.config.NodeID) {
+		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
+	}
+	if record.getHistory().Compare(r.getHistory()) == recovery.RelationDiverged {
+		return fmt.Errorf("%w: the commits in %s contradict those of the Raft log", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id))
+	}
+	return nil
+}

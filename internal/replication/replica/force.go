@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// verificationLifetime lets the next attempt use a read of the store that has outlasted its stop.
+const verificationLifetime = time.Minute
+
+// pendingForce is a plan that the survivor is carrying out (S27 step 4).
+type pendingForce struct {
+	recovery.ForceRequest
+	// copied holds the damaged replica's entries after CommonIndex. They stay in memory
+	// until all have arrived, because a part of that log could be older than this one.
+	copied    []*raftpb.Entry
+	isWriting bool
+}
+
+func (f *pendingForce) getNextIndex() uint64 { return f.CommonIndex + uint64(len(f.copied)) + 1 }
+
+// beginForce reports whether the replica is still stopped as the plan requires.
+func (r *replica) beginForce(request recovery.ForceRequest) (isAccepted bool) {
+	if !r.isStoppedWith(request.Token) {
+		pathStalePlan.Record()
+		return false
+	}
+	if r.stop.force == nil {
+		if request.Source.ID == 0 {
+			request.CommonIndex = r.log.getLastIndex()
+		}
+		r.stop.force = &pendingForce{ForceRequest: request}
+		r.advanceForce()
+	}
+	return true
+}
+
+func (r *replica) advanceForce() {
+	stop, force := r.stop, r.stop.force
+	if force.getNextIndex() < force.Membership.Entry.Index-uint64(len(force.Splits)) {
+		r.host.send(force.Source, appendLogChunk(r.newMessage(kindLogRequest, force.Source.ID, 0), logChunk{token: force.SourceToken, firstIndex: force.getNextIndex()}))
+		return
+	}
+	if force.isWriting {
+		return
+	}
+	force.isWriting = true
+	r.operations.enqueue(func(finish func()) {
+		writeIfStopped := func() {
+			if r.stop == stop {
+				r.writeForcedEntry(force, finish)
+			} else {
+				finish()
+			}
+		}
+		if r.stop == stop && force.VerifiesStore && r.config.Runtime.Now() >= r.verificationExpiry {
+			r.verifySurvivor(writeIfStopped)
+		} else {
+			writeIfStopped()
+		}
+	})
+}
+
+// verifySurvivor runs within an operation, and reads the whole store. A failure ends the stop. Otherwise
+// a store with unnoticed damage would replace the others, whose repair would then have no effect.
+func (r *replica) verifySurvivor(done func()) {
+	// An open store does not notice a deleted file or a damaged manifest. The end of the stop opens the machine again.
+	r.closeMachine()
+	checkpointIndex := r.checkpoint.index
+	r.runInBackground(func() error { return r.verifyFiles(checkpointIndex) }, func(err error) {
+		if err != nil {
+			r.handleStoreFailure(fmt.Errorf("verify the survivor's store: %w", err))
+		} else {
+			r.verificationExpiry = r.config.Runtime.Now() + verificationLifetime
+		}
+		done()
+	})
+}
+
+// verifyFiles blocks on the disk. It opens the store anew, which must have the checkpoint at checkpointIndex or a later one.
+func (r *replica) verifyFiles(checkpointIndex uint64) error {
+	r.closeStore()
+	directory := r.host.getStoreDirectory(r.shard, r.id)
+	store, err := r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id))
+	if err != nil {
+		return err
+	}
+	r.store = store
+	loaded, err := loadStore(store)
+	if err != nil {
+		return err
+	}
+	loaded.view.Release()
+	if index := loaded.record.applied.Index; index < checkpointIndex {
+		return fmt.Errorf("%w: %s has the checkpoint at index %d, expected %d", storage.ErrCorrupt, directory, index, checkpointIndex)
+	}
+	return verifyStore(store)
+}
+
+// receiveLogRequest serves the log of a damaged replica that a recovery has stopped, or a fragment of that log.
+func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
+	stop := r.stop
+	if stop == nil || stop.token != request.token {
+		r.host.serveRetainedLog(sender, route{r.shard, sender.ID, r.id}, request)
+		return
+	}
+	r.runInBackground(func() (err error) {
+		request, err = r.log.readChunk(request)
+		return err
+	}, func(err error) {
+		switch {
+		case r.stop != stop:
+		case err != nil:
+			r.handleLogFailure(err)
+		case len(request.entries) > 0:
+			r.host.send(sender, appendLogChunk(r.newMessage(kindLogChunk, sender.ID, 0), request))
+		}
+	})
+}
+
+func (r *replica) receiveLogChunk(chunk logChunk) {
+	if r.phase != phaseStopped || r.stop.force == nil {
+		return
+	}
+	if force := r.stop.force; chunk.token == force.SourceToken && chunk.firstIndex == force.getNextIndex() {
+		pathLogCopied.Record()
+		force.copied, r.stop.deadline = append(force.copied, chunk.entries...), r.config.Runtime.Now()+r.config.ChangeTimeout
+		r.advanceForce()
+	}
+}
+
+// writeForcedEntry appends and commits the plan in one write, and restarts the replica. No
+// peer hears of the new membership before that write is durable.
+func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
+	next, former := force.Membership, r.membership
+	entries := force.copied
+	for _, split := range force.Splits {
+		entries = append(entries, newForcedEntry(split.Membership, split.Child))
+	}
+	write := raftlog.Write{
+		AcceptsLoss: r.log.IsIncomplete(),
+		Entries:     append(entries, newForcedEntry(next, keyspace.Descriptor{})),
+		HardState:   &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
+	}
+	if r.registration.isCorrupt {
+		pathRepairedSurvivor.Record()
+		r.registration.isCorrupt = false
+		write.Metadata = r.registration.encode()
+	}
+	pathMembershipForced.Record()
+	r.verificationExpiry = 0
+	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)
+	r.resume()
+	r.awaitLog(write, func(isDurable bool) {
+		defer finish()
+		if !isDurable {
+			return
+		}
+		r.rejoin.MissingCommit = entryID{}
+		r.observeMembership(next)
+		for _, member := range slices.Concat(next.Replicas, former.Replicas) {
+			if member.ID != r.id {
+				r.sendMembership(member)
+			}
+		}
+	})
+}
+
+func newForcedEntry(m membership, child keyspace.Descriptor) *raftpb.Entry {
+	// A message without required fields always marshals.
+	data, _ := proto.Marshal(newConfChange(command{kind: commandForceMembers, membership: m, child: child}, raftpb.ConfChangeUpdateNode, 0))
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &m.Entry.Term, Index: &m.Entry.Index, Data: data}
+}
+
+// restartRaft adopts an applied forced membership. That may change several voters at
+// once, which RawNode.ApplyConfChange cannot do.
+func (r *replica) restartRaft() {
+	if r.processReady(); r.node != nil {
+		r.log.Append(raftlog.Write{HardState: r.getHardState()}, nil)
+		r.stopRaft(phaseLoaded)
+		r.startRaft()
+		r.observeMembership(r.appliedMembership)
+	}
+}

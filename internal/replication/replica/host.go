@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/network/health"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+)
+
+// ErrClosed reports a call after Host.Close.
+var ErrClosed = errors.New("the replica host is closed")
+
+// Host runs the replicas of one node. Its methods are safe for concurrent use
+// and never block; each done callback runs on one of the Host's loops.
+type Host struct {
+	config      Config
+	incarnation incarnation
+	loop        loop.Loop
+	log         *raftlog.Log
+
+	// tickCount is the failure detector's clock. It does not advance while the
+	// process is paused, so a pause makes no peer look silent.
+	tickCount atomic.Int64
+	// bufferedBytes is the sum of the machines' write buffers.
+	bufferedBytes atomic.Int64
+	// storeFailureEndTick is the tick until which a failed store operation counts as a disk fault.
+	storeFailureEndTick atomic.Int64
+	// slowDiskTicks is the number of fast ticks for which a slow disk still counts as a fault.
+	slowDiskTicks   atomic.Int64
+	hasDiskFault    atomic.Bool
+	hasApplyBacklog atomic.Bool
+	isLogBacklogged atomic.Bool
+	// hasFailedSnapshot reports a replica that still needs a snapshot which the disk did not take.
+	hasFailedSnapshot atomic.Bool
+	// hasResumed reports that the process may come from a machine image. unstoppedCount
+	// counts the replicas that have yet to leave Raft for that reason (S29).
+	hasResumed     atomic.Bool
+	unstoppedCount atomic.Int64
+	// isLogStalled stops the messages whose responses would pile up behind a write.
+	isLogStalled    atomic.Bool
+	isDraining      atomic.Bool
+	snapshotLimiter snapshotLimiter
+	supervisor      supervisor
+	unsplit         unsplitRanges
+	healthView      atomic.Pointer[health.View]
+
+	// mutex guards the fields below. No message is sent while it is held.
+	mutex    sync.RWMutex
+	replicas map[keyspace.ShardID]*replica
+	// sortedReplicas is replaced, never modified.
+	sortedReplicas []*replica
+	tombstones     map[keyspace.ShardID]tombstone
+	peers          map[keyspace.Address]*peer
+	processRecords map[keyspace.Address]*processRecord
+	// retired holds the corrupt replicas that have been removed, and whose files remain.
+	retired      []raftlog.GroupID
+	retainedLogs []retainedLog
+	isClosed     bool
+	onClosed     func()
+}
+
+// Open blocks while it reads the Raft log, then starts every stored replica.
+// It takes ChannelRaft, ChannelReplicaControl and ChannelSnapshot.
+func Open(config Config) (*Host, error) {
+	config.setDefaults()
+	log, err := raftlog.Open(config.Log)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		config: config, incarnation: incarnation(config.Runtime.Uint64() | 1), log: log,
+		replicas:       map[keyspace.ShardID]*replica{},
+		tombstones:     map[keyspace.ShardID]tombstone{},
+		peers:          map[keyspace.Address]*peer{},
+		processRecords: map[keyspace.Address]*processRecord{},
+	}
+	h.healthView.Store(&health.View{})
+	if err := h.registerStores(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	stored, err := h.recoverRegistry()
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	h.loop = config.Runtime.NewLoop("replica-host")
+	h.startStoredReplicas(stored)
+	for _, channel := range []transport.Channel{transport.ChannelRaft, transport.ChannelReplicaControl, transport.ChannelSnapshot} {
+		config.Network.Handle(channel, h.receiveMessage)
+	}
+	config.Network.OnDisconnect(h.handleDisconnect)
+	h.scheduleTick()
+	return h, nil
+}
+
+// Bootstrap durably creates this node's replica of a new, empty shard. Call it
+// with the same descriptor on every member; the first of Replicas is the
+// preferred leader. It does nothing if the node has or had that shard, and
+// fails if no member has this NodeID.
+func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
+	member, isMember := descriptor.FindMemberOnNode(h.config.NodeID)
+	if !isMember || descriptor.ID == 0 || descriptor.Epoch == 0 || member.ID == 0 || member.ID >= descriptor.NextReplicaID {
+		h.runCallback(func() {
+			done(fmt.Errorf("%w: cannot bootstrap node %d with descriptor %+v", ErrInvalidChange, h.config.NodeID, descriptor))
+		})
+		return
+	}
+	// The log starts after index 1, so a member without a store needs a snapshot.
+	first := entryID{Index: 1, Term: 1}
+	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, Entry: first}}
+	h.initializeReplica(initialization{
+		registration: registration{membership: record.membership}, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
+		createStore: func(directory string) error {
+			return createEmptyStore(h.config.Engine, directory, h.getStoreOwner(descriptor.ID, member.ID), record)
+		},
+		done: done,
+	})
+}
+
+// ApplyChange runs change on the shard's leader, which must be on this node.
+// done receives the descriptor that this replica has applied, also with an error.
+func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error)) {
+	if !h.postToReplica(change.ShardID, func(r *replica) { r.beginChange(change, done) }) {
+		h.runCallback(func() { done(keyspace.Descriptor{}, ErrNotLeader) })
+	}
+}
+
+// ObserveDescriptor passes on a descriptor from the directory. A local replica that it has removed asks
+// its members, whose history decides (S28). It then deletes itself even if none of its former peers remain.
+func (h *Host) ObserveDescriptor(descriptor keyspace.Descriptor) {
+	h.confirmReplacement(descriptor)
+	h.postToReplica(descriptor.ID, func(r *replica) {
+		if descriptor.HasRemoved(r.id) {
+			r.requestMembership(descriptor.Replicas...)
+		}
+	})
+}
+
+// TransferAllLeadership hands over every leadership and refuses new ones until
+// the process exits. It calls done once none is left that a peer can take, and no
+// unfinished move needs this node's vote.
+func (h *Host) TransferAllLeadership(done func()) {
+	h.isDraining.Store(true)
+	startTime := h.config.Runtime.Now()
+	var poll func()
+	poll = func() {
+		if elapsed := h.config.Runtime.Now() - startTime; elapsed < h.config.ChangeTimeout && (h.canTransferLeadership() || h.isNeededByMove(elapsed)) {
+			h.loop.After(h.config.getRetryInterval(), poll)
+			return
+		}
+		done()
+	}
+	h.runCallback(func() {
+		h.sendHeartbeats()
+		h.notifyReplicas((*replica).checkLiveness)
+		poll()
+	})
+}
+
+// canTransferLeadership reports whether a local leader has a follower that could lead.
+func (h *Host) canTransferLeadership() bool {
+	for _, status := range h.GetReplicas() {
+		for _, follower := range status.Followers {
+			if !follower.IsLearner && !follower.IsLost && h.getPeerStatus(follower.Replica).canLead() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Close stops the replicas, closes their stores and the Raft log, and calls
+// done. It may be called once.
+func (h *Host) Close(done func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isClosed, h.onClosed = true, done
+	for _, r := range h.sortedReplicas {
+		r.loop.Post(r.shutDown)
+	}
+	h.finishCloseLocked()
+}
+
+func (h *Host) finishCloseLocked() {
+	if !h.isClosed || len(h.replicas) > 0 {
+		return
+	}
+	var err error
+	h.loop.Background(func() { err = h.log.Close() }, func() {
+		if err != nil {
+			h.config.Logger.Error("cannot close the Raft log", "error", err)
+		}
+		h.loop.Close()
+		h.onClosed()
+	})
+}
+
+// runCallback posts callback to the host loop, or runs it if that may have closed.
+func (h *Host) runCallback(callback func()) {
+	h.mutex.RLock()
+	isClosed := h.isClosed
+	if !isClosed {
+		h.loop.Post(callback)
+	}
+	h.mutex.RUnlock()
+	if isClosed {
+		callback()
+	}
+}
+
+// tick is the only periodic work of an idle node.
+func (h *Host) tick() {
+	h.tickCount.Add(1)
+	h.checkDisk()
+	h.superviseHealth()
+	h.checkApplyBacklog()
+	h.sendHeartbeats()
+	h.detectFailures()
+	h.superviseGroups()
+	h.superviseRetainedLogs()
+	h.scheduleCheckpoints()
+	h.scheduleTick()
+}
+
+// scheduleTick gives the nodes of a copyset the same phase on the wall clock, so
+// that an idle node wakes once per interval and not also for each peer's heartbeat
+// (journal/scale.md). A new phase changes one interval by at most a quarter.
+func (h *Host) scheduleTick() {
+	interval := h.config.HeartbeatInterval
+	var phase uint64
+	h.mutex.RLock()
+	if count := len(h.sortedReplicas); count > 0 {
+		for _, member := range h.sortedReplicas[count-1].getPublishedState().descriptor.Replicas {
+			phase += uint64(member.NodeID)
+		}
+	}
+	h.mutex.RUnlock()
+	sincePhase := time.Duration((uint64(h.config.Runtime.WallTime().UnixNano()+int64(interval/2)) + phase) % uint64(interval))
+	h.loop.After(interval-min(max(sincePhase-interval/2, -interval/4), interval/4), h.tick)
+}
+
+// countTicks converts duration to heartbeat intervals.
+func (h *Host) countTicks(duration time.Duration) int64 {
+	return max(1, int64(duration/h.config.HeartbeatInterval))
+}
+
+// hasTimedOut reports whether about FailureTimeout has passed since tick.
+func (h *Host) hasTimedOut(tick int64) bool {
+	return h.tickCount.Load()-tick > h.countTicks(h.config.FailureTimeout)
+}
+
+// drawDuration returns a random duration in [minimum, 2*minimum].
+func (h *Host) drawDuration(minimum time.Duration) time.Duration {
+	return minimum + time.Duration(h.config.Runtime.Uint64()%uint64(minimum+1))
+}

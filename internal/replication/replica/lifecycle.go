@@ -1,0 +1,310 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// operationQueue runs the operations on a replica's store one at a time, in
+// order. An operation may span several tasks, and calls finish once.
+type operationQueue struct {
+	waiting   []func(finish func())
+	isRunning bool
+	// interrupt ends the running operation's wait for the Raft log.
+	interrupt func()
+}
+
+func (q *operationQueue) enqueue(operation func(finish func())) {
+	q.waiting = append(q.waiting, operation)
+	if !q.isRunning {
+		q.runNext()
+	}
+}
+
+func (q *operationQueue) runNext() {
+	if q.isRunning = len(q.waiting) > 0; q.isRunning {
+		operation := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		operation(q.runNext)
+	}
+}
+
+// runInBackground runs work outside the loop and passes its error to done.
+func (r *replica) runInBackground(work func() error, done func(error)) {
+	var err error
+	r.loop.Background(func() { err = work() }, func() {
+		done(err)
+		r.scheduleFlush()
+	})
+}
+
+// awaitLog calls next once write is durable, or at shutdown, which must not
+// wait for a disk that is full.
+func (r *replica) awaitLog(write raftlog.Write, next func(isDurable bool)) {
+	isPending := true
+	resume := func(isDurable bool) {
+		if isPending {
+			isPending, r.operations.interrupt = false, nil
+			next(isDurable)
+		}
+	}
+	r.operations.interrupt = func() { resume(false) }
+	r.log.Append(write, func() { r.loop.Post(func() { resume(true) }) })
+}
+
+// register makes a new replica durable before its store exists.
+func (r *replica) register(rejoin recovery.Rejoin) {
+	if r.host.hasResumed.Load() {
+		// The machine may have had this replica after its image was saved (S29).
+		rejoin = recovery.Rejoin{}
+	}
+	r.isNew, r.rejoin.Rejoin = true, rejoin
+	r.operations.enqueue(func(finish func()) {
+		r.awaitLog(raftlog.Write{Metadata: r.registration.encode()}, func(bool) { finish() })
+	})
+}
+
+// initialize creates the replica's store, unless it has one.
+func (r *replica) initialize(request initialization) {
+	r.operations.enqueue(func(finish func()) {
+		complete := func(err error) {
+			request.done(err)
+			finish()
+		}
+		switch {
+		case r.phase == phaseClosed:
+			complete(ErrClosed)
+		case r.yieldToChild(request.membership):
+			r.host.loop.After(r.config.HeartbeatInterval, func() { r.host.initializeReplica(request) })
+			finish()
+		case r.id == request.id && r.phase == phaseLost && r.registration.parent != 0 && r.registration.membership.Entry == request.membership.Entry:
+			r.keepSplitRows(request, complete)
+		case r.id != request.id || r.isTerminated() || r.isInitialized():
+			pathInitializationSkipped.Record()
+			complete(nil)
+		case !r.isNew && r.phase == phaseLoading:
+			complete(fmt.Errorf("the store of shard %d is not open yet", r.shard))
+		default:
+			r.election.preferredLeader = request.preferredLeader
+			r.replaceStore(request.createStore, complete)
+		}
+	})
+}
+
+// reopen loads the replica from its last checkpoint.
+func (r *replica) reopen() {
+	r.operations.enqueue(func(finish func()) {
+		if r.phase != phaseLoading {
+			finish()
+			return
+		}
+		r.replaceStore(nil, func(error) { finish() })
+	})
+}
+
+// loadedStore is the content of a store, on its way from the background to the loop.
+type loadedStore struct {
+	record stateRecord
+	view   storage.View
+	size   int64
+}
+
+// replaceStore runs within an operation. It stops Raft, closes the store, calls
+// replace if that is not nil, and then restarts from whatever the directory
+// holds, as after a crash. done receives the error of replace or of the load.
+func (r *replica) replaceStore(replace func(directory string) error, done func(error)) {
+	r.stopRaft(phaseLoading)
+	r.closeMachine()
+	r.isNew = false
+	var loaded loadedStore
+	var replaceErr error
+	// A second read directly after the survivor's could outlast verificationLifetime, and no recovery would ever finish.
+	// An incomplete log says nothing of the store.
+	needsVerification := r.registration.isCorrupt && !r.log.IsIncomplete() && (replace != nil || r.config.Runtime.Now() >= r.verificationExpiry)
+	r.runInBackground(func() (err error) {
+		r.closeStore()
+		directory := r.host.getStoreDirectory(r.shard, r.id)
+		if replace != nil {
+			replaceErr = replace(directory)
+		}
+		if r.store, err = r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id)); err != nil {
+			r.store = nil
+			return err
+		}
+		if needsVerification {
+			if err := verifyStore(r.store); err != nil {
+				return err
+			}
+		}
+		loaded, err = loadStore(r.store)
+		return err
+	}, func(err error) {
+		if err == nil && needsVerification {
+			r.verificationExpiry = r.config.Runtime.Now() + verificationLifetime
+		}
+		if err == nil {
+			err = r.finishLoad(loaded)
+		}
+		if err != nil {
+			r.handleStoreFailure(err)
+		}
+		done(errors.Join(replaceErr, err))
+	})
+}
+
+// verifyStore reads every block of store.
+func verifyStore(store storage.Store) error {
+	stream, err := store.Export()
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, stream)
+	return errors.Join(err, stream.Close())
+}
+
+func loadStore(store storage.Store) (loadedStore, error) {
+	state, view, err := store.Load()
+	if err != nil {
+		return loadedStore{}, err
+	}
+	loaded := loadedStore{view: view, size: store.Size()}
+	if state == nil {
+		return loaded, nil
+	}
+	if loaded.record, err = decode(state, readStateRecord); err != nil {
+		view.Release()
+		return loadedStore{}, fmt.Errorf("%w: state record: %w", storage.ErrCorrupt, err)
+	}
+	if err := store.CheckRange(loaded.record.membership.Range); err != nil {
+		view.Release()
+		return loadedStore{}, err
+	}
+	return loaded, nil
+}
+
+func (r *replica) finishLoad(loaded loadedStore) error {
+	if r.isTerminated() {
+		loaded.view.Release()
+		return nil
+	}
+	err := r.checkStateRecord(loaded.record)
+	if err == nil {
+		err = r.alignLog(loaded.record.applied)
+	}
+	if err != nil {
+		loaded.view.Release()
+		return err
+	}
+	if r.phase = phaseLoaded; r.log.IsIncomplete() {
+		r.phase = phaseRepaired
+	} else if r.registration.isCorrupt {
+		pathStoreRepaired.Record()
+		r.logger.Warn("a store that was damaged is readable; it is rebuilt from its peers, unless the shard needs it to recover")
+		r.phase = phaseRepaired
+	}
+	if err := r.openMachine(loaded); err != nil {
+		return err
+	}
+	r.observeMembership(r.appliedMembership)
+	if r.rejoin.Stage != recovery.StageWaiting {
+		r.startRaft()
+	} else {
+		r.repeatRejoinRequests()
+	}
+	return nil
+}
+
+// openMachine continues from a checkpoint, and takes over its view.
+func (r *replica) openMachine(loaded loadedStore) error {
+	r.applied, r.appliedMembership, r.storeSize = loaded.record.applied, loaded.record.membership, loaded.size
+	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.record.getHistory()}
+	if !r.isInitialized() {
+		loaded.view.Release()
+		return nil
+	}
+	r.machineGroup = &machineGroup{replica: r}
+	machine, err := r.config.OpenMachine(r.machineGroup, loaded.record.machineState, loaded.view)
+	if err != nil {
+		return fmt.Errorf("%w: open the state machine: %w", storage.ErrCorrupt, err)
+	}
+	r.machine = machine
+	r.measureBuffer()
+	return nil
+}
+
+// closeMachine runs within an operation, so no checkpoint is in progress.
+func (r *replica) closeMachine() {
+	if r.machine != nil {
+		r.machine.Close()
+	}
+	r.machine, r.machineGroup, r.checkpoint.frozenBytes = nil, nil, 0
+	r.measureBuffer()
+}
+
+// closeStore blocks on the disk. Every checkpoint is already durable, so a failure loses nothing.
+func (r *replica) closeStore() {
+	if r.store == nil {
+		return
+	}
+	if err := r.store.Close(); err != nil {
+		r.logger.Warn("cannot close the store", "error", err)
+	}
+	r.store = nil
+}
+
+func (r *replica) releaseResources() {
+	r.operations.enqueue(func(finish func()) {
+		r.closeMachine()
+		r.loop.Background(r.closeStore, finish)
+	})
+}
+
+// remove deletes a replica that r.membership has removed. The tombstone is durable first.
+// A corrupt replica leaves a retired store and a retained log.
+func (r *replica) remove() {
+	pathReplicaRemoved.Record()
+	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
+	r.tombstone = registration{
+		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
+		history: r.getEvidence().history.TrimTerms(maxTombstoneTerms),
+	}
+	r.stopRaft(phaseRemoved)
+	r.releaseResources()
+	r.operations.enqueue(func(finish func()) {
+		write := raftlog.Write{Metadata: r.tombstone.encode()}
+		if !r.tombstone.isCorrupt {
+			write.Reset = &entryID{}
+		}
+		r.awaitTombstone(write, func(isDurable bool) {
+			r.loop.Background(func() {
+				if isDurable {
+					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.tombstone)
+				}
+			}, finish)
+		})
+	})
+	r.unregister()
+}
+
+func (r *replica) shutDown() {
+	if r.phase < phaseRemoved {
+		r.stopRaft(phaseClosed)
+		r.releaseResources()
+		r.unregister()
+	}
+	if r.operations.interrupt != nil {
+		r.operations.interrupt()
+	}
+}
+
+func (r *replica) unregister() {
+	r.operations.enqueue(func(finish func()) {
+		r.host.unregisterReplica(r)
+		finish()
+	})
+}

@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+type incarnation = recovery.ProcessID
+
+type messageKind uint8
+
+const (
+	kindHeartbeat         messageKind = iota // heartbeat; the only kind between nodes, not replicas
+	kindRaft                                 // raftpb.Message
+	kindRejoinRequest                        // rejoinRequest
+	kindRejoinResponseV1                     // recovery.RejoinResponse without Commit, to and from release 71cff9e
+	kindMembershipRequest                    // no body: the recipient of a message is absent or stopped
+	kindGone                                 // membership: the replica was removed or is lost
+	kindMembership                           // membership: creates or removes the recipient
+	kindChunk                                // snapshotChunk
+	kindChunkAck                             // snapshotAck
+	kindRejoinResponse                       // recovery.RejoinResponse
+	kindSplitChild                           // membership: the first of a child that the recipient has yet to create, from its parent or from itself
+	kindLogRequest                           // logChunk without entries
+	kindLogChunk                             // logChunk
+)
+
+func (k messageKind) getChannel() transport.Channel {
+	switch k {
+	case kindRaft:
+		return transport.ChannelRaft
+	case kindChunk, kindLogChunk:
+		return transport.ChannelSnapshot
+	default:
+		return transport.ChannelReplicaControl
+	}
+}
+
+// sessionHeader starts every message. It has a fixed size, so that it can be
+// written into an encoded message at the moment of sending.
+type sessionHeader struct {
+	fromNode                       keyspace.NodeID
+	fromIncarnation, toIncarnation incarnation
+}
+
+const (
+	sessionHeaderSize = 24
+	// maxEnvelopeSize covers the session header, the kind and the route.
+	maxEnvelopeSize = sessionHeaderSize + 1 + 3*binary.MaxVarintLen64
+)
+
+func (s sessionHeader) writeTo(message []byte) {
+	wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(message[:0], s.fromNode), s.fromIncarnation), s.toIncarnation)
+}
+
+// route names the two replicas of a message.
+type route struct {
+	shard    keyspace.ShardID
+	from, to keyspace.ReplicaID
+}
+
+func (r route) reverse() route { return route{r.shard, r.to, r.from} }
+
+func appendRoute(buffer []byte, r route) []byte {
+	return appendUvarints(buffer, uint64(r.shard), uint64(r.from), uint64(r.to))
+}
+
+func readRoute(reader *wire.Reader) route {
+	return route{keyspace.ShardID(reader.Uvarint()), keyspace.ReplicaID(reader.Uvarint()), keyspace.ReplicaID(reader.Uvarint())}
+}
+
+// newMessage returns a message with a blank session header and capacity for its body.
+func newMessage(kind messageKind, r route, bodySize int) []byte {
+	return appendRoute(append(make([]byte, sessionHeaderSize, maxEnvelopeSize+bodySize), byte(kind)), r)
+}
+
+// envelope is a received message whose body is not yet decoded.
+type envelope struct {
+	sessionHeader
+	kind messageKind
+	route
+	body    []byte
+	address keyspace.Address
+}
+
+func readEnvelope(reader *wire.Reader) envelope {
+	return envelope{
+		sessionHeader: sessionHeader{keyspace.NodeID(reader.Uint64()), incarnation(reader.Uint64()), incarnation(reader.Uint64())},
+		kind:          messageKind(reader.Byte()),
+		route:         readRoute(reader),
+		body:          reader.Rest(),
+	}
+}
+
+func (e envelope) getSender() keyspace.Replica {
+	return keyspace.Replica{ID: e.from, NodeID: e.fromNode, Address: e.address}
+}
+
+// heartbeat is the periodic message between two nodes that share a group.
+type heartbeat struct {
+	// token is the sender's current challenge, and echo the recipient's.
+	token, echo   uint64
+	requestsReply bool
+	condition     nodeCondition
+	claims        []leaderClaim
+	continuity    continuity
+}
+
+// leaderClaim stands in for the Raft heartbeat of one group.
+type leaderClaim struct {
+	route
+	term, commitIndex uint64
+	// retainedIndex is the index after which some member still needs the log.
+	retainedIndex uint64
+}
+
+func appendHeartbeat(buffer []byte, h heartbeat) []byte {
+	buffer = appendBool(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), h.requestsReply)
+	buffer = appendBool(appendBool(appendBool(buffer, h.condition.hasDiskFault), h.condition.isDraining), h.condition.hasApplyBacklog)
+	buffer = appendList(buffer, h.claims, func(buffer []byte, c leaderClaim) []byte {
+		return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
+	})
+	return appendContinuity(buffer, h.continuity)
+}
+
+func readHeartbeat(reader *wire.Reader) heartbeat {
+	return heartbeat{
+		token: reader.Uint64(), echo: reader.Uint64(), requestsReply: reader.Byte() != 0,
+		condition: nodeCondition{reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0},
+		claims: readList(reader, func(reader *wire.Reader) leaderClaim {
+			return leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
+		}),
+		continuity: readContinuity(reader),
+	}
+}
+
+// transferID orders the snapshots of a group: by the sender's term, then by attempt.
+type transferID struct {
+	term, attempt uint64
+}
+
+func (t transferID) isAfter(other transferID) bool {
+	return t.term > other.term || t.term == other.term && t.attempt > other.attempt
+}
+
+// snapshotChunk is one piece of an exported store.
+type snapshotChunk struct {
+	transfer transferID
+	// index is the applied index of the exported checkpoint.
+	index    uint64
+	sequence uint64
+	isLast   bool
+	data     []byte
+}
+
+func appendChunk(buffer []byte, c snapshotChunk) []byte {
+	return append(appendBool(appendUvarints(buffer, c.transfer.term, c.transfer.attempt, c.index, c.sequence), c.isLast), c.data...)
+}
+
+func readChunk(reader *wire.Reader) snapshotChunk {
+	return snapshotChunk{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Uvarint(), reader.Byte() != 0, reader.Rest()}
+}
+
+// snapshotAck reports the number of chunks written, or that the receiver gave up.
+type snapshotAck struct {
+	transfer   transferID
+	chunkCount uint64
+	isAborted  bool
+}
+
+func appendChunkAck(buffer []byte, a snapshotAck) []byte {
+	return appendBool(appendUvarints(buffer, a.transfer.term, a.transfer.attempt, a.chunkCount), a.isAborted)
+}
+
+func readChunkAck(reader *wire.Reader) snapshotAck {
+	return snapshotAck{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Byte() != 0}
+}

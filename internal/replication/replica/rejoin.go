@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// rejoinState carries out recovery.Rejoin (S15).
+type rejoinState struct {
+	recovery.Rejoin
+	// replayIndex was the commit index when the log reached the floor. The replica is ready once that has applied.
+	replayIndex uint64
+	// required holds the voters that receive requests, and awaited those that have
+	// not responded. Both are replaced, never modified.
+	required, awaited []keyspace.Replica
+}
+
+func (r *replica) needsRejoinResponses() bool {
+	return r.phase == phaseLoaded && r.rejoin.Stage != recovery.StageRejoined
+}
+
+// restartRejoin leaves Raft, and runs S15 as a new process would.
+func (r *replica) restartRejoin() {
+	if r.phase == phaseLoaded || r.phase == phaseStopped {
+		r.resume()
+	}
+	r.rejoin.Restart(recovery.Excuse{})
+}
+
+// repeatRejoinRequests also asks the voters that have responded: one may have lost
+// an unsynced entry since, or have demoted the voter that is awaited.
+func (r *replica) repeatRejoinRequests() {
+	if r.evaluateRejoin(); !r.needsRejoinResponses() {
+		return
+	}
+	members := r.rejoin.required
+	if r.getUnwitnessedTerm() != 0 {
+		// A learner may be the witness.
+		members = slices.Concat(members, slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return slices.Contains(members, member) }))
+	}
+	r.sendRejoinRequests(members)
+	for _, member := range r.rejoin.awaited {
+		// No survey looks for an absent learner, and the parent sends it no snapshot until this shard commits.
+		if member.IsLearner {
+			r.announceOwnSplit(member)
+		}
+	}
+}
+
+func (r *replica) sendRejoinRequests(members []keyspace.Replica) {
+	request := rejoinRequest{sequence: r.rejoin.NextSequence(), acceptsCommit: true}
+	for _, member := range members {
+		if member.ID != r.id {
+			// A new identity at the address replies too: it may know a newer membership.
+			r.host.send(keyspace.Replica{Address: member.Address}, appendRejoinRequest(r.newMessage(kindRejoinRequest, member.ID, 0), request))
+		}
+	}
+}
+
+// receiveRejoinRequest also responds while this replica waits for responses itself.
+func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRequest) {
+	if r.phase == phaseStopped || r.phase == phaseLoading && r.hasFailed {
+		// The sender may be the survivor, whose membership ends the stop. A store that does not open may
+		// never do so, and the sender's other shards wait until it has heard from this replica (S28).
+		r.host.send(sender, r.newMessage(kindMembershipRequest, sender.ID, 0))
+		return
+	}
+	state, isValid := r.readLoadedState()
+	if !isValid {
+		return
+	}
+	response := recovery.RejoinResponse{
+		Sequence: request.sequence, Term: state.Term, LastEntry: state.Log.GetLast(), Commit: state.Commit,
+		Membership: state.Membership, Pending: state.Pending,
+	}
+	if f := r.findFollower(sender.ID); f != nil {
+		// The heartbeat follows the response, and resumes replication.
+		r.node.sendHeartbeats()
+		r.refreshFollowers()
+		if response.MatchEntry = r.log.getEntryID(f.match); f.match >= r.leadership.firstIndex {
+			response.MatchEntry.Term = r.term
+		}
+	}
+	if request.acceptsCommit {
+		r.host.send(sender, r.host.appendEvidence(appendRejoinResponse(r.newMessage(kindRejoinResponse, sender.ID, 0), response), r.getEvidence()))
+	} else {
+		r.host.send(sender, appendRejoinResponseV1(r.newMessage(kindRejoinResponseV1, sender.ID, 0), response))
+	}
+}
+
+func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e evidence) {
+	isAccepted := r.receiveMembership(sender, response.Membership, e)
+	r.witness.isWarm = r.witness.isWarm || isAccepted && e.isWarm
+	if r.observeWitness(sender, response, isAccepted); r.withholdLaterTerms(sender, response) || !isAccepted {
+		return
+	}
+	state, isValid := r.readLoadedState()
+	if !isValid {
+		return
+	}
+	if e.isConfirmed && response.Term < state.Commit.Term {
+		// Either the peer's leader is about to fail, or this disk's commits are not the group's (S28).
+		r.sendMembership(sender)
+		return
+	}
+	formerTerm := r.rejoin.Term
+	if !r.rejoin.Receive(sender.ID, response, state) {
+		pathOutdatedResponse.Record()
+		r.sendMembership(sender)
+	} else if r.rejoin.Term > formerTerm && response.IsMatchMissing(state) {
+		pathMatchEntryMissing.Record()
+		r.logger.Warn("the disk lacks an entry that it acknowledged; catching up before voting", "index", response.MatchEntry.Index)
+	}
+	r.evaluateRejoin()
+}
+
+// evaluateRejoin starts Raft, or lowers the floor, if the responses allow it.
+func (r *replica) evaluateRejoin() {
+	if !r.needsRejoinResponses() {
+		return
+	}
+	state, isValid := r.readLoadedState()
+	if !isValid {
+		return
+	}
+	former := r.rejoin.Rejoin
+	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
+	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
+	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
+		return
+	}
+	if r.getUnwitnessedTerm() != 0 {
+		return
+	}
+	r.rejoin.Evaluate(r.id, state)
+	r.rejoin.replayIndex = state.Commit.Index
+	switch {
+	case former.Stage == recovery.StageWaiting && r.rejoin.Stage != recovery.StageWaiting:
+		r.enterRaft(max(state.Term, r.rejoin.Term))
+	case r.rejoin.Floor != former.Floor:
+		pathFloorLowered.Record()
+	}
+}
+
+// enterRaft adopts term, in which an earlier process may have voted, and starts Raft.
+func (r *replica) enterRaft(term uint64) {
+	state := r.log.HardState()
+	if term > state.GetTerm() || state.GetVote() == 0 {
+		// A vote for itself, in a term in which it never campaigns, is an abstention.
+		state = &raftpb.HardState{Term: &term, Vote: new(uint64(r.id)), Commit: state.Commit}
+	}
+	write := raftlog.Write{HardState: state}
+	if r.registration.mayBeRemoved {
+		// Every voter has responded, so none has forced, or still holds, the plan that removes this replica.
+		r.registration.mayBeRemoved = false
+		write.Metadata = r.registration.encode()
+	}
+	r.log.Append(write, nil)
+	// A group that has had no leader has no history that a copy could share. The old copy
+	// of a sole voter leads without asking anyone, and must not outrank the group's present leader.
+	r.needsUniqueTerm = r.log.getLastIndex() > 1 && len(r.membership.ListVoters()) > 1
+	if r.rejoin.Stage == recovery.StageBelowFloor {
+		pathRejoinBelowFloor.Record()
+	}
+	r.startRaft()
+}
+
+// observeOwnLog runs in every flush.
+func (r *replica) observeOwnLog() {
+	if r.node == nil || !r.rejoin.NeedsLog() {
+		return
+	}
+	if r.rejoin.Stage == recovery.StageBelowFloor {
+		r.rejoin.replayIndex = r.commitIndex
+	}
+	r.rejoin.ObserveLog(r.summarizeLog())
+}

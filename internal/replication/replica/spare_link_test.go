@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// The command reaches every running server, so its survey alone does not show the broken link.
+func TestForcedMembershipAvoidsASpareThatTheSurvivorCannotReach(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4})
+	survivor, erased, demoted, spare := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	c.changeMember(Demote, demoted)
+	c.writeMany(positionCount)
+	demoted.Kill()
+	erased.eraseDisk()
+	c.Partition([]*simenv.Host{survivor.Host}, []*simenv.Host{erased.Host})
+	erased.start()
+	c.RunFor(5 * time.Second)
+	c.declareLost(demoted)
+	c.writeMany(positionCount)
+	c.requireVoters(survivor, spare)
+}
+
+// killVotersBesideUnknownLink leaves node 0 as the first shard's survivor. Its link to node 3, with which it shares no group, is broken.
+func (c *cluster) killVotersBesideUnknownLink() {
+	c.changeMember(Demote, c.nodes[2])
+	c.writeMany(positionCount)
+	c.nodes[1].Kill()
+	c.nodes[2].Kill()
+	c.Partition([]*simenv.Host{c.nodes[0].Host}, []*simenv.Host{c.nodes[3].Host})
+	c.RunFor(5 * time.Second)
+}
+
+func TestForcedMembershipPrefersASpareThatTheSurvivorHears(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	c.splitShard(4, 3)
+	c.changeMemberAt(4, AddLearner, c.nodes[4])
+	c.changeMemberAt(4, Promote, c.nodes[4])
+	c.changeMemberAt(4, Remove, c.nodes[2])
+	c.killVotersBesideUnknownLink()
+	c.declareLost(c.nodes[1], c.nodes[2])
+	c.writeMany(positionCount)
+	c.requireVoters(c.nodes[0], c.nodes[4])
+}
+
+// This test passes while the limit exists. The survivor shares a group with no running server.
+func TestKnownBugIsolatedSurvivorGetsASpareBehindABrokenLink(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 5})
+	c.killVotersBesideUnknownLink()
+	_, err := c.tryDeclareLost(false, c.nodes[1], c.nodes[2])
+	require.ErrorIs(t, err, recovery.ErrIncomplete, "the limit is gone; update the README")
+	c.nodes[3].Kill()
+	c.declareLost(c.nodes[3])
+	c.writeMany(positionCount)
+	c.requireVoters(c.nodes[0], c.nodes[4])
+}

@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// Status describes one local replica. Its slices are immutable.
+type Status struct {
+	// Descriptor is the applied descriptor. Only its ID is set until a new
+	// replica has received its first snapshot.
+	Descriptor keyspace.Descriptor
+	// DescriptorTerm is the term of the entry that committed Descriptor, if that is set.
+	DescriptorTerm uint64
+	ReplicaID      keyspace.ReplicaID
+	// Leader is empty if unknown.
+	Leader   keyspace.Address
+	IsLeader bool
+	Term     uint64
+
+	CommitIndex, AppliedIndex uint64
+	// SizeBytes is the store's size on disk plus the write buffer.
+	SizeBytes int64
+	// ProposalCount and ProposalBytes count the proposals that this process has
+	// applied, on any leader. The difference of two samples gives the load.
+	ProposalCount, ProposalBytes uint64
+
+	// AwaitedVoters have yet to respond to this replica's rejoin request (S15), or
+	// are silent while the group has no leader.
+	AwaitedVoters []keyspace.Replica
+	// IsRejoining reports that the replica has yet to hear from every voter, or to reach its floor (S15).
+	IsRejoining bool
+	// IsOpening reports that the replica's store is being opened for the first time, so Descriptor has only its ID.
+	IsOpening bool
+	// IsCorrupt reports that the replica's data is unusable.
+	IsCorrupt bool
+	// Obstacle is why a group without a leader cannot recover by itself, or nil.
+	// recovery.GetRemedy says what helps.
+	Obstacle error
+	// Followers lists the other members, on a leader only.
+	Followers []FollowerStatus
+	// Child is the result of findAdjacentChild, on a leader only.
+	Child *recovery.Membership
+}
+
+// FollowerStatus is a leader's view of another member.
+type FollowerStatus struct {
+	keyspace.Replica
+	// LagEntries is the number of committed entries that it has not acknowledged.
+	LagEntries uint64
+	// IsLive reports that its node sends heartbeats and has a healthy disk.
+	IsLive bool
+	// IsCaughtUp reports that it can be promoted, or take over leadership.
+	IsCaughtUp bool
+	// IsLost reports that it will never return: its data is corrupt or absent, or
+	// its address has a new node identity. Placement must remove it.
+	IsLost bool
+}
+
+// publishedState is what other loops may read of a replica. It is copied after every flush.
+type publishedState struct {
+	phase phase
+	// isRunning is true while Raft runs, and hasRejoined after S15 and the replay of the log.
+	isRunning, hasRejoined, isApplyPaused bool
+	// membership is the newest known, and descriptor the applied one.
+	membership membership
+	descriptor keyspace.Descriptor
+	// descriptorTerm is the result of getHeldTerm.
+	descriptorTerm uint64
+	leader         keyspace.Replica
+	hasLeader      bool
+	// divergence is the result of checkDivergences.
+	divergence error
+	// dispute and isGivenUp are the results of checkOwnDispute and isGivenUp.
+	dispute   error
+	isGivenUp bool
+	// hasMissedColdStart reports a replica outside Raft for which getMissedColdStartTerm is not zero.
+	hasMissedColdStart bool
+	// isOpening holds until the first attempt to open the store has ended.
+	isOpening       bool
+	unverifiedPeers []keyspace.Address
+	// required and awaited are those of rejoinState, or nil after S15.
+	required, awaited []keyspace.Replica
+	heldRange         keyspace.Range
+	unconfirmedParent keyspace.ShardID
+	// parent and firstMembership are those of the registration.
+	parent          keyspace.ShardID
+	firstMembership membership
+	// checkpointHistory includes every split that has applied.
+	checkpointHistory recovery.History
+
+	term, commitIndex, appliedIndex, checkpointIndex uint64
+	proposalCount, proposalBytes                     uint64
+	bufferedBytes                                    int
+	storeSize                                        int64
+}
+
+type publishedFollower struct {
+	keyspace.Replica
+	match                       uint64
+	isCaughtUp, isGone, isMuted bool
+}
+
+// hasLeader is false on a voter until its leader has committed an entry.
+func (r *replica) hasLeader() bool {
+	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term)
+}
+
+// getHeldTerm returns the term of the membership that has getHeldRange.
+func (r *replica) getHeldTerm() uint64 {
+	if r.isInitialized() {
+		return r.appliedMembership.Entry.Term
+	}
+	return r.registration.membership.Entry.Term
+}
+
+func (r *replica) publishState() {
+	leader, _ := r.findContact(r.leaderID)
+	r.recordUnsplitRange()
+	if r.unconfirmedParent != 0 && r.hasReplicatedCommit() {
+		r.unconfirmedParent = 0
+	}
+	if r.rejoin.Stage == recovery.StageRejoined {
+		r.rejoin.required, r.rejoin.awaited = nil, nil
+	}
+	if r.leadership != nil {
+		r.refreshFollowers()
+		r.retainedIndex.Store(r.findRetainedIndex())
+	}
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	r.published = publishedState{
+		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
+		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
+		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(), hasMissedColdStart: r.node == nil && r.getMissedColdStartTerm() != 0,
+		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(),
+		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
+		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
+		descriptorTerm: r.getHeldTerm(), parent: r.registration.parent, firstMembership: r.registration.membership, checkpointHistory: r.checkpoint.history,
+		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
+		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
+		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
+		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
+	}
+	r.publishedFollowers = r.publishedFollowers[:0]
+	if r.leadership != nil {
+		for _, f := range r.leadership.followers {
+			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID], r.isMuted(f.ID)})
+		}
+	}
+}
+
+func (r *replica) getPublishedState() publishedState {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	return r.published
+}
+
+// collectClaims adds a key for each node that needs heartbeats, and a claim for each follower.
+func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	state := &r.published
+	for _, members := range [][]keyspace.Replica{state.membership.Replicas, state.required, {state.leader}} {
+		for _, member := range members {
+			if _, exists := claims[member.Address]; !exists && member.ID != 0 && member.ID != r.id {
+				claims[member.Address] = nil
+			}
+		}
+	}
+	if len(r.publishedFollowers) > 0 && !r.checkLoopProgress() {
+		return
+	}
+	for _, f := range r.publishedFollowers {
+		if f.isMuted {
+			continue
+		}
+		claims[f.Address] = append(claims[f.Address], leaderClaim{
+			route: route{r.shard, r.id, f.ID}, term: state.term,
+			commitIndex: min(f.match, state.commitIndex), retainedIndex: r.retainedIndex.Load(),
+		})
+	}
+}
+
+// GetReplicas returns the local replicas' status, sorted by shard ID.
+func (h *Host) GetReplicas() []Status {
+	var statuses []Status
+	for _, r := range h.listReplicas() {
+		r.statusMutex.Lock()
+		state, followers := r.published, slices.Clone(r.publishedFollowers)
+		r.statusMutex.Unlock()
+		if state.phase >= phaseRemoved {
+			continue
+		}
+		status := Status{
+			Descriptor: state.descriptor, DescriptorTerm: state.descriptorTerm, ReplicaID: r.id,
+			Leader: state.leader.Address, IsLeader: state.leader.ID == r.id, Term: state.term,
+			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
+			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
+			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
+			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
+		}
+		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
+		if status.IsLeader {
+			status.Child = h.findAdjacentChild(state)
+		}
+		for _, f := range followers {
+			peer := h.getPeerStatus(f.Replica)
+			status.Followers = append(status.Followers, FollowerStatus{
+				Replica: f.Replica, LagEntries: state.commitIndex - min(f.match, state.commitIndex),
+				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isReplaced,
+			})
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// ListSilentPeers returns the sorted addresses of the local groups' members from which no heartbeat arrives.
+func (h *Host) ListSilentPeers() []keyspace.Address {
+	return h.listPeers(func(member keyspace.Replica) bool {
+		return h.getPeerStatus(member).silentTicks > h.countTicks(h.config.FailureTimeout)
+	})
+}
+
+// listPeers returns the sorted addresses of the local groups' other members for which isSelected is true.
+func (h *Host) listPeers(isSelected func(keyspace.Replica) bool) (addresses []keyspace.Address) {
+	for _, r := range h.listReplicas() {
+		for _, member := range r.getPublishedState().membership.Replicas {
+			if member.ID != r.id && isSelected(member) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// recoveryStaggerTicks separates the first attempts of a group's servers, whose stops would void each other.
+const recoveryStaggerTicks = 3
+
+// supervisor runs S27 for the local groups that have no leader. The host loop owns it.
+type supervisor struct {
+	cluster recovery.Cluster
+	// recovery paces superviseGroups, and retention superviseRetainedLogs.
+	recovery, retention attemptSchedule
+}
+
+// attemptSchedule runs one attempt at a time, with a random delay between two.
+type attemptSchedule struct {
+	isRunning bool
+	nextTick  int64
+}
+
+// startAttempt reports whether an attempt may start. The caller then calls finishAttempt.
+func (h *Host) startAttempt(schedule *attemptSchedule) bool {
+	if h.supervisor.cluster == nil || schedule.isRunning || h.tickCount.Load() < schedule.nextTick {
+		return false
+	}
+	schedule.isRunning = true
+	return true
+}
+
+func (h *Host) finishAttempt(schedule *attemptSchedule) {
+	*schedule = attemptSchedule{nextTick: h.tickCount.Load() + h.countTicks(h.drawDuration(h.config.RecoveryDelay/2))}
+}
+
+func (h *Host) newRun(shards []keyspace.ShardID) *recovery.Run {
+	return &recovery.Run{
+		Loop: h.loop, Cluster: h.supervisor.cluster, ID: h.config.Runtime.Uint64(),
+		Seeds: []keyspace.Address{h.config.Network.LocalAddress()}, Shards: shards,
+	}
+}
+
+// StartRecovery lets the host recover groups by itself, through cluster.
+func (h *Host) StartRecovery(cluster recovery.Cluster) {
+	h.runCallback(func() { h.supervisor.cluster = cluster })
+}
+
+// superviseGroups runs on every tick. Once one group is due, the attempt covers all
+// that have no leader: an empty disk joins as soon as the metadata group has recovered,
+// and from then on the other groups need every server in the directory.
+func (h *Host) superviseGroups() {
+	var shards []keyspace.ShardID
+	isDue := false
+	for _, r := range h.listReplicas() {
+		state := r.getPublishedState()
+		if state.hasLeader {
+			r.leaderlessTicks.Store(0)
+			r.obstacle.Store(nil)
+			if r.hasSplitRows.Load() {
+				h.postToReplica(r.shard, (*replica).releaseSplitRows)
+			}
+			continue
+		}
+		shards = append(shards, r.shard)
+		isDue = r.leaderlessTicks.Add(1) > h.countTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
+	}
+	if isDue && h.startAttempt(&h.supervisor.recovery) {
+		h.newRun(shards).Execute(h.finishRecovery)
+	}
+}
+
+// countPrecedingNodes returns the number of live members whose attempt precedes this node's.
+func (h *Host) countPrecedingNodes(descriptor keyspace.Descriptor) (count int64) {
+	for _, member := range descriptor.Replicas {
+		if member.NodeID < h.config.NodeID && h.getPeerStatus(member).isLive {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Host) finishRecovery(results []recovery.Result) {
+	h.finishAttempt(&h.supervisor.recovery)
+	for _, r := range h.listReplicas() {
+		index := slices.IndexFunc(results, func(result recovery.Result) bool { return result.Shard == r.shard })
+		if index < 0 {
+			continue
+		}
+		err := results[index].Err
+		if silence, isSilence := errors.AsType[*recovery.SilenceError](err); isSilence && silence.Cause == nil {
+			h.postToReplica(r.shard, func(r *replica) { r.sendMembershipTo(silence.Addresses) })
+		}
+		if recovery.GetRemedy(err) == "" {
+			r.obstacle.Store(nil)
+		} else if former := r.obstacle.Swap(&err); former == nil || isNewObstacle(err, *former) {
+			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
+		}
+	}
+}
+
+// sendMembershipTo lets the servers at addresses create the members that a recovery waits for (S14).
+// They otherwise hear of them only from a replica that runs S15, which a damaged one does not.
+func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
+	for _, member := range r.membership.Replicas {
+		if member.ID != r.id && slices.Contains(addresses, member.Address) {
+			r.sendMembership(member)
+			r.announceOwnSplit(member)
+		}
+	}
+}
+
+// isNewObstacle reports whether err has another kind than former, or names another silent server.
+func isNewObstacle(err, former error) bool {
+	return !errors.Is(former, getSentinel(err)) || len(listSilentServers(err, listSilentServers(former, nil))) > 0
+}
+
+// getSentinel returns the kind of a recovery's error, without its details.
+func getSentinel(err error) error {
+	if wrapped := errors.Unwrap(err); wrapped != nil {
+		return wrapped
+	}
+	return err
+}
+
+// listSilentServers returns the addresses that err names, if it is a recovery.SilenceError, except those in excluded.
+func listSilentServers(err error, excluded []keyspace.Address) []keyspace.Address {
+	silence, isSilence := errors.AsType[*recovery.SilenceError](err)
+	if !isSilence {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(silence.Addresses), func(address keyspace.Address) bool { return slices.Contains(excluded, address) })
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+)
+
+// ErrUnregisteredStore is an error of Open. The store's registration was in a lost end of the log, and the store does not supply it.
+var ErrUnregisteredStore = errors.New("a store has no registration")
+
+// listUnregisteredStores returns the stores that have no group in log.
+func (c *Config) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlog.GroupID, err error) {
+	names, err := c.FS.List(c.FS.PathJoin(c.Directory, "stores"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	slices.Sort(names)
+	ids := log.ListGroups()
+	for _, name := range names {
+		var id raftlog.GroupID
+		if _, err := fmt.Sscanf(name+"\n", storeNameFormat+"\n", &id.Shard, &id.Replica); err == nil && !slices.Contains(ids, id) {
+			unregistered = append(unregistered, id)
+		}
+	}
+	return unregistered, nil
+}
+
+// registerStores blocks on the disk. It makes an incomplete replica of each store whose registration was in a lost
+// end of the log. The store of a split's child may have the last copy of its rows. The next start continues after a crash.
+func (h *Host) registerStores() error {
+	hasIncompleteReplica := slices.ContainsFunc(h.log.ListGroups(), func(id raftlog.GroupID) bool {
+		stored, err := decode(h.log.OpenGroup(id).Metadata(), readRegistration)
+		return err == nil && !stored.isRemoved && h.log.OpenGroup(id).IsIncomplete()
+	})
+	if !hasIncompleteReplica && h.log.CheckGroupList() == nil {
+		return nil
+	}
+	ids, err := h.config.listUnregisteredStores(h.log)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if err := h.registerStore(id); err != nil {
+			return fmt.Errorf("%w: %w: %s: %w", raftlog.ErrCorrupt, ErrUnregisteredStore, h.getStoreDirectory(id.Shard, id.Replica), err)
+		}
+	}
+	return nil
+}
+
+func (h *Host) registerStore(id raftlog.GroupID) error {
+	others := slices.DeleteFunc(h.log.ListGroups(), func(other raftlog.GroupID) bool { return other.Shard != id.Shard })
+	if slices.ContainsFunc(others, func(other raftlog.GroupID) bool { return other.Replica > id.Replica }) {
+		// The store's deletion has failed, and a successor has replaced its tombstone.
+		return nil
+	}
+	record, err := h.loadStateRecord(id)
+	if err != nil || record.applied.Index == 0 {
+		return err
+	}
+	m := record.membership
+	if member, _ := m.FindMember(id.Replica); m.ID != id.Shard || member.NodeID != h.config.NodeID {
+		return fmt.Errorf("it holds shard %d with members %v", m.ID, m.Replicas)
+	}
+	for _, predecessor := range others {
+		group := h.log.OpenGroup(predecessor)
+		if stored, err := decode(group.Metadata(), readRegistration); err == nil && !stored.isRemoved {
+			// A node has one replica of a shard at a time, so this one's tombstone is lost too.
+			group.Append(raftlog.Write{Metadata: registration{isRemoved: true, isCorrupt: true, membership: m}.encode()}, nil)
+		}
+	}
+	h.config.Logger.Warn("registering a store again, because the raft log has lost its registration", "shard", id.Shard, "replica", id.Replica)
+	h.log.OpenGroup(id).Append(raftlog.Write{Reset: &record.applied, IsIncomplete: true, Metadata: registration{membership: m}.encode()}, nil)
+	return nil
+}
+
+func (h *Host) loadStateRecord(id raftlog.GroupID) (stateRecord, error) {
+	store, err := h.config.Engine.Open(h.getStoreDirectory(id.Shard, id.Replica), h.getStoreOwner(id.Shard, id.Replica))
+	if err != nil {
+		return stateRecord{}, err
+	}
+	loaded, err := loadStore(store)
+	if err == nil {
+		loaded.view.Release()
+	}
+	return loaded.record, errors.Join(err, store.Close())
+}

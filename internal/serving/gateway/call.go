@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+)
+
+// authorizationKey is the gRPC metadata key of the token. HTTP calls arrive with
+// their Authorization header under the same key.
+const authorizationKey = "authorization"
+
+func (g *Gateway) authorize(headerValues []string, role security.Role) error {
+	err := g.config.Authenticator.Authorize(cmp.Or(headerValues...), role)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, security.ErrPermissionDenied):
+		return status.Error(codes.PermissionDenied, err.Error())
+	default:
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+}
+
+func (g *Gateway) authorizeContext(ctx context.Context, role security.Role) error {
+	if !g.config.Authenticator.IsEnabled() {
+		return nil
+	}
+	return g.authorize(metadata.ValueFromIncomingContext(ctx, authorizationKey), role)
+}
+
+// asyncMethod is a callback-style call of order.Service.
+type asyncMethod[Request, Response any] func(Request, func(*Response, error))
+
+// invokeRead serves a unary call that changes nothing.
+func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.authorizeContext(ctx, role); err != nil {
+		return nil, err
+	}
+	response, err := guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
+	if err := g.phase.checkRead(ctx, request, response, err); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// invokeWrite serves a unary call that may change data.
+func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.authorizeContext(ctx, role); err != nil {
+		return nil, err
+	}
+	return runWrite(ctx, g, method, request)
+}
+
+// invokeInAnyPhase serves a unary call that also works during a restore.
+func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.authorizeContext(ctx, role); err != nil {
+		return nil, err
+	}
+	return runMethod(ctx, g, method, request)
+}
+
+func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := g.phase.admitWrite(ctx); err != nil {
+		return nil, getCallMemory(ctx).recordRefusal(err)
+	}
+	response, err := runMethod(ctx, g, method, request)
+	return response, convertFreshReadError(err)
+}
+
+// runMethod admits an authorized call, and waits for its result.
+func runMethod[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	memory := getCallMemory(ctx)
+	if err := memory.beginWork(estimateReadCost(request)); err != nil {
+		return nil, err
+	}
+	defer memory.beginClientWait()
+	if limit := memory.class.scaleLimit(g.limits.callCount); !admitCall(&g.callCount, limit) {
+		return nil, memory.recordRefusal(status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", limit))
+	}
+	results := make(chan callResult[*Response], 1)
+	method(request, func(response *Response, err error) {
+		// The call counts until its work ends, even if the caller has gone.
+		g.callCount.Add(-1)
+		results <- callResult[*Response]{response, err}
+	})
+	select {
+	case result := <-results:
+		return result.value, result.err
+	case <-ctx.Done():
+		work := memory.detachWork()
+		go func() {
+			defer work.release()
+			select {
+			case <-results:
+			case <-g.draining.Done(): // A closed coordinator calls no callback.
+			}
+		}()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+type callResult[Value any] struct {
+	value Value
+	err   error
+}
+
+// awaitResult calls start, and blocks until its callback runs or ctx ends.
+func awaitResult[Value any](ctx context.Context, start func(done func(Value, error))) (value Value, err error) {
+	results := make(chan callResult[Value], 1)
+	start(func(value Value, err error) { results <- callResult[Value]{value, err} })
+	select {
+	case result := <-results:
+		return result.value, result.err
+	case <-ctx.Done():
+		return value, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// limitRows returns method, made to wait until budget has rowCount rows free.
+func limitRows[Request, Response any](ctx context.Context, budget *semaphore.Weighted, rowCount int, method asyncMethod[Request, Response]) asyncMethod[Request, Response] {
+	weight := int64(min(rowCount, jorvikv1.MaxBatchSize))
+	return func(request Request, done func(*Response, error)) {
+		if err := budget.Acquire(ctx, weight); err != nil {
+			done(nil, status.FromContextError(err).Err())
+			return
+		}
+		method(request, func(response *Response, err error) {
+			budget.Release(weight)
+			done(response, err)
+		})
+	}
+}
+
+// invokePagedRead is invokeRead for a call that fills a page.
+func invokePagedRead[Request interface{ GetPageSize() int32 }, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	const minimumRowCount = 1000 // A filter scans many rows for a small page.
+	return invokeRead(ctx, g, role, limitRows(ctx, g.pageRows, max(int(request.GetPageSize()), minimumRowCount), method), request)
+}

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/node"
+	"github.com/jorvik-market/jorvik/internal/serving/server"
+	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
+)
+
+var testLogger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
+
+// startCluster runs servers in the test's process, with two shards per table
+// and node, and returns their addresses.
+func startCluster(t *testing.T, nodeCount int) []keyspace.Address {
+	seeds, _ := startStoppableCluster(t, nodeCount)
+	return seeds
+}
+
+func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Address, stop func()) {
+	directory := t.TempDir()
+	listeners := make([]net.Listener, nodeCount)
+	for index := range listeners {
+		listeners[index] = freeporttest.Listen(t)
+		seeds = append(seeds, keyspace.Address(listeners[index].Addr().String()))
+	}
+	// The servers outlive t.Context, so that gateways can drain.
+	ctx, cancel := context.WithCancel(context.Background())
+	var servers errgroup.Group
+	for _, listener := range listeners {
+		dataDirectory, err := os.MkdirTemp(directory, "node")
+		require.NoError(t, err)
+		config := server.Config{
+			DataDirectory: dataDirectory, Listener: listener, HTTPListener: freeporttest.Listen(t),
+			Seeds: seeds, MemoryBudget: node.MinMemoryBudget, Logger: testLogger,
+		}
+		servers.Go(func() error { return server.Run(ctx, config) })
+	}
+	t.Cleanup(func() {
+		cancel()
+		require.NoError(t, servers.Wait())
+	})
+
+	network := transport.NewTCP(transport.Config{Logger: testLogger})
+	defer network.Close()
+	metadata := meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: network, Seeds: seeds})
+	defer metadata.Close()
+	var tables []meta.TableSpec
+	for _, table := range order.Tables {
+		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: 2})
+	}
+	waitUntil(t, func() bool {
+		errs := make(chan error, 1)
+		metadata.Initialize(tables, func(_ meta.InitResult, err error) { errs <- err })
+		return <-errs == nil
+	})
+	return seeds, cancel
+}

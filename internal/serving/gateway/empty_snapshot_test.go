@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+func TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond(t *testing.T) {
+	const maxCounter uint64 = 1<<keyspace.LogicalBits - 1
+	f := startFixture(t)
+	first, err := callOK(f, f.WatchOrders, new(jorvikv1.WatchOrdersRequest)).Recv()
+	require.NoError(t, err)
+	cursors := []uint64{first.ResolvedTs, f.getFreshTS(), callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: first.ResolvedTs}).SnapshotTs}
+	require.IsNonDecreasing(t, cursors)
+	f.createCatalog(1, 20)
+	commitTS := f.placeOrder(newOrder("first")).CommitTs
+	require.Less(t, f.readBackup(new(jorvikv1.BackupRequest)).SnapshotTs&maxCounter, maxCounter)
+	for _, cursor := range cursors {
+		require.Equal(t, maxCounter, cursor&maxCounter)
+		f.requireCursorCode(codes.OK, cursor)
+		require.Len(t, f.receiveUntil(callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}), commitTS), 1)
+	}
+}

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
+)
+
+const (
+	// Refused requests are outside the pool until their responses are finished, for refusalTimeout at most.
+	// Above 1/refusalShare of its capacity, a request is reset without a response.
+	refusalShare   = 4
+	refusalTimeout = 3 * time.Second
+)
+
+// httpRequest is the memory of a request, from the start of its handler until net/http has dropped it.
+type httpRequest struct {
+	callMemory
+	gateway     *Gateway
+	connection  *limitedConnection
+	refusalCost int64
+}
+
+// accountForRequests gives each request a callMemory. net/http holds a request beyond its handler, while it
+// writes the buffered end of the response and discards the unread body, and the client decides how long that takes.
+func (g *Gateway) accountForRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connection := getConnection(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
+		request := &httpRequest{gateway: g, connection: connection}
+		request.account = connection.account
+		if !connection.isHTTP2.Load() { // r.Proto is whatever the client has written.
+			connection.unfinishedRequest = request
+			request.serveWith(next, w, r)
+			return
+		}
+		defer request.releaseAll()
+		request.serveWith(next, w, r)
+		_ = http.NewResponseController(w).Flush() // A failed write means that the client has gone.
+	})
+}
+
+func finishHTTP1Request(socket net.Conn, state http.ConnState) {
+	if c := getConnection(socket.LocalAddr()); c.unfinishedRequest != nil && (state == http.StateIdle || state == http.StateClosed) {
+		c.unfinishedRequest.releaseAll()
+		c.unfinishedRequest = nil
+	}
+}
+
+func (h *httpRequest) releaseAll() {
+	h.release()
+	h.connection.httpRequestCount.Add(-1)
+	if h.refusalCost > 0 {
+		h.gateway.refusalBytes.Add(-h.refusalCost)
+	}
+}
+
+func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *http.Request) {
+	connection, fixedCost := h.connection, estimateHTTPCallCost(r)
+	isOnlyRequest := connection.beginHTTPRequest() == 1
+	h.payer = connection.admitCaller(h.gateway.config.Authenticator, r.Header["Authorization"])
+	if connection.isHealthOnly.Load() || h.anonymousEntry != nil && connection.anonymousInputSize.Load() > maxAnonymousHTTPInput {
+		w.Header().Set("Connection", "close")
+	}
+	// httpConnectionCost covers one such request, so no shortage can refuse a health check.
+	isPrepaid := isOnlyRequest && fixedCost <= callCost+usualHTTPHeaderCost
+	if isHealthPath(r.URL.Path) && isPrepaid && r.ContentLength == 0 {
+		next.ServeHTTP(w, r)
+		return
+	}
+	if h.isHealthCheck = isHealthPath(r.URL.Path) || r.URL.Path == "/metrics"; h.isHealthCheck {
+		h.class = classPublic
+	} else if h.class == classWriter && r.Method == http.MethodPost && r.URL.Path == "/v1/orders" {
+		h.traffic = h.gateway.traffic
+	}
+	if err := h.open(r.Context(), connection, fixedCost, getHTTPWindowSize(r)); err != nil {
+		if !isPrepaid {
+			h.limitRefusal(w, r)
+		}
+		writeCallError(w, err)
+		return
+	}
+	defer h.beginClientWait()
+	if size := measureHTTPHeader(r); size > process.MaxHeaderSize {
+		writeError(w, http.StatusRequestHeaderFieldsTooLarge, status.Newf(codes.InvalidArgument, "the header has %d bytes; the maximum is %d", size, process.MaxHeaderSize))
+		return
+	}
+	next.ServeHTTP(w, r.WithContext(&h.callMemory))
+}
+
+func (h *httpRequest) limitRefusal(w http.ResponseWriter, r *http.Request) {
+	// As in chargeHTTPHeader, which sees only the compressed size. Orders in progress keep their connection.
+	if measureHTTPHeader(r) > firstHTTPReadSize && callerClass(h.connection.class.Load()) != classWriter {
+		h.account.evict()
+		panic(http.ErrAbortHandler)
+	}
+	h.refusalCost = estimateHTTPHeaderCost(r)
+	if h.gateway.refusalBytes.Add(h.refusalCost) > h.gateway.memory.capacity/refusalShare {
+		panic(http.ErrAbortHandler)
+	}
+	controller, deadline := http.NewResponseController(w), time.Now().Add(refusalTimeout)
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // They fail only on a closed connection.
+}
+
+// measureHTTPHeader omits the query string of WatchItems, for which alone net/http accepts more than process.MaxHeaderSize.
+func measureHTTPHeader(r *http.Request) int {
+	size := len(r.RequestURI) + len(r.Host) + len(r.Method)
+	if r.URL.Path == watchItemsPath {
+		size -= len(r.URL.RawQuery)
+	}
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value)
+		}
+	}
+	return size
+}
+
+func isHealthPath(path string) bool { return path == "/healthz" || path == "/readyz" }
+
+func estimateHTTPHeaderCost(r *http.Request) int64 {
+	const headerValueCost = 128
+	cost := callCost + requestByteCost*len(r.RequestURI) + len(r.Host) + len(r.Method)
+	for name := range r.Trailer {
+		cost += headerValueCost + len(name)
+	}
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += headerValueCost + len(name) + len(value)
+		}
+	}
+	return int64(cost)
+}
+
+func estimateHTTPCallCost(r *http.Request) int64 {
+	cost := estimateHTTPHeaderCost(r)
+	if path := r.URL.Path; !strings.HasPrefix(path, "/v1/") && !isHealthPath(path) {
+		cost += reportCost
+	}
+	return cost
+}
+
+// getHTTPWindowSize returns how much of the body net/http buffers unasked.
+func getHTTPWindowSize(r *http.Request) int64 {
+	if r.ProtoMajor == 1 || r.ContentLength == 0 {
+		return 0
+	}
+	return process.HTTP2WindowSize
+}
+
+// readBody reserves memory before it reads r's body, and refuses a body with too many elements.
+func readBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
+	call := getCallMemory(r.Context())
+	size := int(r.ContentLength)
+	if size < 0 { // Most chunked bodies are small, and should not wait for the memory of the largest.
+		size = maxSmallBodySize
+	}
+	if err := call.reserveUnread(size, getHTTPWindowSize(r)); err != nil {
+		return nil, err
+	}
+	if r.ContentLength >= 0 {
+		body = make([]byte, size)
+		_, err = io.ReadFull(r.Body, body)
+	} else if body, err = io.ReadAll(io.LimitReader(r.Body, maxSmallBodySize)); len(body) == maxSmallBodySize {
+		if err := call.reserveUnread(jorvikv1.MaxMessageSize, 0); err != nil {
+			return nil, err
+		}
+		body, err = io.ReadAll(http.MaxBytesReader(w, io.NopCloser(io.MultiReader(bytes.NewReader(body), r.Body)), jorvikv1.MaxMessageSize))
+	}
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return body, call.acceptRequest(len(body), countJSONFields(body)+strings.Count(r.URL.RawQuery, "&"))
+}
+
+// bufferedBody hands strictJSON the result of readBody without a copy.
+type bufferedBody struct {
+	io.ReadCloser
+	data []byte
+}

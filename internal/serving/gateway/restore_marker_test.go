@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+type unavailableCoordinator struct{ order.Coordinator }
+
+func (unavailableCoordinator) Inspect(_ []byte, done func(txn.Result)) {
+	done(txn.Result{Err: txn.ErrUnavailable})
+}
+
+func TestOnlyOldTimestampsNeedTheRestoreMarker(t *testing.T) {
+	runtime := simenv.New(1, simenv.Config{}).AddHost("gateway").Start()
+	guard := phaseGuard{orders: order.NewService(order.Config{Runtime: runtime, Coordinator: unavailableCoordinator{}, Metadata: new(meta.Client)})}
+	guard.openState.Store(&order.ClusterState{Phase: order.PhaseOpen, IsIncomplete: true})
+	guard.openTS.Store(100)
+	for timestamp, needsMarker := range map[uint64]bool{0: false, 99: true, 100: false} {
+		require.Equal(t, needsMarker, guard.checkCursor(t.Context(), timestamp) != nil, timestamp)
+		err := guard.checkRead(t.Context(), &jorvikv1.ListOrdersRequest{PageToken: "token"}, &jorvikv1.ListOrdersResponse{SnapshotTs: timestamp}, nil)
+		require.Equal(t, needsMarker, err != nil, timestamp)
+	}
+}
+
+func TestGatewayReadsTheRestoreMarkerBeforeACallNeedsIt(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(1, 1)
+	guard := &f.gateway.phase
+	// This is what a gateway has after its first query of a cluster that release 71cff9e has opened.
+	guard.openState.Store(&order.ClusterState{Phase: order.PhaseOpen, IsIncomplete: true})
+	waitUntil(t, func() bool {
+		guard.openTS.Store(0)
+		return f.gateway.sendProbe() == nil && guard.openTS.Load() != 0 && !guard.openState.Load().IsIncomplete
+	})
+}

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+)
+
+// The Unsafe embeddings make a new RPC without a method here a compile error.
+type (
+	orderServer struct {
+		jorvikv1.UnsafeOrderServiceServer
+		*Gateway
+	}
+	catalogServer struct {
+		jorvikv1.UnsafeCatalogServiceServer
+		*Gateway
+	}
+	adminServer struct {
+		jorvikv1.UnsafeAdminServiceServer
+		*Gateway
+	}
+)
+
+// placeOrder is order.Service.PlaceOrder with the result recorded as traffic.
+func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
+	batch := &orderBatch{orders: []*jorvikv1.PlaceOrderRequest{request}, receivedAt: time.Now()}
+	g.orders.PlaceOrders(batch.orders, order.PlacementFunc(func(_ int, outcome order.Outcome, err error) {
+		g.traffic.recordResults([]placementResult{{batch: batch, outcome: outcome, err: err}})
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(outcome.BuildPlacementResponse(), nil)
+	}))
+}
+
+func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.placeOrder, request)
+}
+
+func (s orderServer) ResolveOrder(ctx context.Context, request *jorvikv1.ResolveOrderRequest) (*jorvikv1.ResolveOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.ResolveOrder, request)
+}
+
+func (s orderServer) CaptureOrder(ctx context.Context, request *jorvikv1.CaptureOrderRequest) (*jorvikv1.CaptureOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CaptureOrder, request)
+}
+
+func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOrderRequest) (*jorvikv1.CancelOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
+}
+
+// getBatches limits the replies of gRPC calls. HTTP clients accept any size.
+func (s orderServer) getBatches(ctx context.Context) order.Batches {
+	if _, isHTTP := runtime.HTTPPathPattern(ctx); isHTTP {
+		return order.Batches{Service: s.orders, MaxReplySize: math.MaxInt}
+	}
+	return order.Batches{Service: s.orders, MaxReplySize: order.MaxGRPCReplySize}
+}
+
+func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CaptureOrders, request)
+}
+
+func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.BatchCancelOrdersRequest) (*jorvikv1.BatchCancelOrdersResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CancelOrders, request)
+}
+
+func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.RefundOrder, request)
+}
+
+func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
+}
+
+func (s orderServer) GetOrder(ctx context.Context, request *jorvikv1.GetOrderRequest) (*jorvikv1.Order, error) {
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOrder, request)
+}
+
+func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.ReadSnapshot, request)
+}
+
+func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
+	response, err := invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
+	if err == nil {
+		err = s.phase.checkCursorOrigin(keyspace.Timestamp(request.ChangedAfterTs))
+	}
+	return response, err
+}
+
+func (s orderServer) ListHolds(ctx context.Context, request *jorvikv1.ListHoldsRequest) (*jorvikv1.ListHoldsResponse, error) {
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListHolds, request)
+}
+
+func (s catalogServer) CreateItems(ctx context.Context, request *jorvikv1.CreateItemsRequest) (*jorvikv1.CreateItemsResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Items), s.orders.CreateItems), request)
+}
+
+func (s catalogServer) CreateAccounts(ctx context.Context, request *jorvikv1.CreateAccountsRequest) (*jorvikv1.CreateAccountsResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Accounts), s.orders.CreateAccounts), request)
+}
+
+func (s catalogServer) CreateCoupons(ctx context.Context, request *jorvikv1.CreateCouponsRequest) (*jorvikv1.CreateCouponsResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.CouponCodes), s.orders.CreateCoupons), request)
+}
+
+func (s catalogServer) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (*jorvikv1.AdjustStockResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustStock, request)
+}
+
+func (s catalogServer) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (*jorvikv1.SetAvailabilityResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.ItemIds), s.orders.SetAvailability), request)
+}
+
+func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (*jorvikv1.AdjustBalanceResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
+}
+
+func (s catalogServer) ListItems(ctx context.Context, request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
+	return invokePagedRead(ctx, s.Gateway, security.RoleStock, s.orders.ListItems, request)
+}
+
+func (s catalogServer) ListAccounts(ctx context.Context, request *jorvikv1.ListAccountsRequest) (*jorvikv1.ListAccountsResponse, error) {
+	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListAccounts, request)
+}
+
+func (s catalogServer) ListCoupons(ctx context.Context, request *jorvikv1.ListCouponsRequest) (*jorvikv1.ListCouponsResponse, error) {
+	// Whoever knows an unredeemed code can spend it.
+	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.ListCoupons, request)
+}
+
+func (s adminServer) GetStatus(ctx context.Context, request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleRead, s.getStatus, request)
+}
+
+func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest) (*jorvikv1.BackupResponse, error) {
+	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.Backup, request)
+}
+
+func (s adminServer) Restore(ctx context.Context, request *jorvikv1.RestoreRequest) (*jorvikv1.RestoreResponse, error) {
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Rows), s.orders.Restore), request)
+}

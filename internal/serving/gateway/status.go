@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+)
+
+const (
+	metadataTimeout = 5 * time.Second
+	// statisticsTimeout keeps a shard without a leader from delaying the status.
+	statisticsTimeout = time.Second
+)
+
+var errNoMetadataLeader = status.Error(codes.Unavailable, "the metadata group has no reachable leader; each server's /readyz names the nodes that it waits for")
+
+func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvikv1.GetStatusResponse, error)) {
+	if request.ItemId != "" {
+		if err := order.ValidateIdentifier("item_id", request.ItemId); err != nil {
+			done(nil, err)
+			return
+		}
+	}
+	go func() { done(g.fetchStatus(request.ItemId)) }()
+}
+
+func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), metadataTimeout)
+	defer cancel()
+	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
+	if err != nil {
+		return nil, errNoMetadataLeader
+	}
+	if itemID != "" {
+		position := order.GetStockPosition(itemID)
+		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
+	}
+	isRestoring := make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
+		defer cancel()
+		phase, _ := g.phase.getPhase(ctx) // The shards that did not answer have their own warning.
+		isRestoring <- phase == order.PhaseRestoring
+	}()
+	response := buildStatus(cluster)
+	g.collectLockStatistics(cluster.Shards, response)
+	for index, shard := range cluster.Shards {
+		if message := response.Shards[index]; message.Error != "" && shard.Obstacle != "" {
+			message.Error = shard.Obstacle
+		}
+	}
+	response.Warnings = append(listRepairWarnings(cluster), listWarnings(response)...)
+	response.Warnings = slices.Concat(response.Warnings, listDegradationWarnings(cluster, g.monitor.ListSuspects()), listZoneWarnings(cluster))
+	if <-isRestoring {
+		response.Warnings = append(response.Warnings, restoreNotice)
+	}
+	return response, nil
+}
+
+func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {
+	response := &jorvikv1.GetStatusResponse{ClusterId: fmt.Sprint(cluster.ClusterID), MetaLeader: string(cluster.Meta.Leader)}
+	response.ClusterVersion = uint32(max(cluster.Upgrade.Versions.Cluster, keyspace.ClusterVersion1))
+	response.GatewayVersion = uint32(max(cluster.Upgrade.Versions.Gateway, keyspace.ClusterVersion1))
+	response.UpgradeBlockers = listUpgradeBlockers(cluster)
+	response.MetaVoters, _ = listMembers(cluster.Meta.Descriptor)
+	for _, node := range cluster.Nodes {
+		message := &jorvikv1.NodeStatus{
+			Id: uint64(node.ID), Address: string(node.Address), Zone: node.Zone, Live: node.IsLive, State: "active",
+			ReplicaCount: int32(node.ReplicaCount), LeaderCount: int32(node.LeaderCount), Version: uint32(node.Version),
+		}
+		if node.IsDecommissioning {
+			message.State = "decommissioning"
+		}
+		for _, address := range node.Awaited {
+			message.AwaitedAddresses = append(message.AwaitedAddresses, string(address))
+		}
+		response.Nodes = append(response.Nodes, message)
+	}
+	for _, shard := range cluster.Shards {
+		message := &jorvikv1.ShardStatus{Id: uint64(shard.ID), Leader: string(shard.Leader), Range: shard.Range.String(), SizeBytes: shard.SizeBytes}
+		message.Voters, message.Learners = listMembers(shard.Descriptor)
+		for _, table := range order.Tables {
+			if table.ID == shard.Range.Start.Table() {
+				message.Table = table.Name
+			}
+		}
+		response.Shards = append(response.Shards, message)
+	}
+	return response
+}
+
+func listMembers(descriptor keyspace.Descriptor) (voters, learners []string) {
+	for _, replica := range descriptor.Replicas {
+		if replica.IsLearner {
+			learners = append(learners, string(replica.Address))
+		} else {
+			voters = append(voters, string(replica.Address))
+		}
+	}
+	return voters, learners
+}
+
+// collectLockStatistics asks the shards' leaders in parallel. The shards are
+// those of response.Shards, in the same order.
+func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jorvikv1.GetStatusResponse) {
+	type reply struct {
+		shard      *jorvikv1.ShardStatus
+		statistics kv.ShardStatistics
+		err        error
+	}
+	replies := make(chan reply, len(shards))
+	for index, shard := range response.Shards {
+		shard.Error = fmt.Sprintf("no leader answered within %s", statisticsTimeout)
+		g.coordinator.GetShardStatistics(shards[index].Range.Start, func(statistics kv.ShardStatistics, err error) {
+			replies <- reply{shard, statistics, err}
+		})
+	}
+	timeout := time.After(statisticsTimeout)
+	for range shards {
+		select {
+		case <-timeout:
+			return
+		case r := <-replies:
+			if r.err != nil {
+				r.shard.Error = r.err.Error()
+				continue
+			}
+			r.shard.Error, r.shard.LockCount, r.shard.OldestLockAgeMs = "", int64(r.statistics.LockCount), r.statistics.OldestLockAge.Milliseconds()
+			response.LockCount += r.shard.LockCount
+			response.OldestLockAgeMs = max(response.OldestLockAgeMs, r.shard.OldestLockAgeMs)
+		}
+	}
+}
+
+// listRepairWarnings reports the ranges without a shard, the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
+func listRepairWarnings(cluster meta.Status) (warnings []string) {
+	if len(cluster.MissingRanges) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the ranges %v have no shard, so calls for their keys fail; repair any other fault first, "+
+			"and if this one remains, bring back a disk that has those shards, or restore a backup into a new cluster", cluster.MissingRanges))
+	}
+	demotedCounts := map[keyspace.Address]int{}
+	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
+		if shard.Obstacle != "" {
+			warnings = append(warnings, fmt.Sprintf("shard %d has no leader: %s", shard.ID, shard.Obstacle))
+		}
+		for _, member := range shard.Replicas {
+			if member.IsLearner && len(shard.ListVoters()) < placement.ReplicationFactor {
+				demotedCounts[member.Address]++
+			}
+		}
+	}
+	for _, node := range cluster.Nodes {
+		if node.HasDiskFault {
+			warnings = append(warnings, fmt.Sprintf("node %s has a disk that is full, failing or slow; read its log, and free space or replace the disk", node.Address))
+		}
+		if len(node.CorruptShards) > 0 {
+			warnings = append(warnings, fmt.Sprintf("node %s has damaged replicas of the shards %v; read its log and check its disk", node.Address, node.CorruptShards))
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(demotedCounts)) {
+		warnings = append(warnings, fmt.Sprintf("node %s does not vote in %d shards, which have fewer than three voters until it has caught up or is replaced; stop no other node",
+			address, demotedCounts[address]))
+	}
+	return warnings
+}
+
+func listWarnings(response *jorvikv1.GetStatusResponse) []string {
+	var warnings []string
+	for _, node := range response.Nodes {
+		if !node.Live && node.ReplicaCount > 0 {
+			warnings = append(warnings, fmt.Sprintf("node %s is down and holds %d replicas", node.Address, node.ReplicaCount))
+		}
+		for _, address := range node.AwaitedAddresses {
+			warnings = append(warnings, fmt.Sprintf("node %s waits for %s: start that node or, if it cannot return, run `jorvik node declare-lost`", node.Address, address))
+		}
+	}
+	failedCount := 0
+	for _, shard := range response.Shards {
+		if shard.Error != "" {
+			failedCount++
+		}
+	}
+	if failedCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of %d shards did not answer; lock_count omits them", failedCount, len(response.Shards)))
+	}
+	return warnings
+}

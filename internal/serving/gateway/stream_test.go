@@ -1,0 +1,238 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
+)
+
+// receiveResults reads to the end of the stream, whose results must have
+// consecutive sequences, and returns them in that order.
+func receiveResults(t *testing.T, stream jorvikv1.OrderService_PlaceOrdersClient) (results []*jorvikv1.PlaceOrderResult, code codes.Code) {
+	response, err := stream.Recv()
+	for ; err == nil; response, err = stream.Recv() {
+		results = append(results, response.Results...)
+	}
+	slices.SortFunc(results, func(a, b *jorvikv1.PlaceOrderResult) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	for index, result := range results {
+		require.EqualValues(t, index, result.Sequence)
+	}
+	if errors.Is(err, io.EOF) {
+		return results, codes.OK
+	}
+	return results, status.Code(err)
+}
+
+func TestMalformedOrderFailsAlone(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	orders := []*jorvikv1.PlaceOrderRequest{newOrder("first"), newOrder("\xff"), {}, newOrder(strings.Repeat("x", 5<<20)), newOrder("lines"), newOrder("last")}
+	orders[4].Lines = slices.Repeat(orders[4].Lines, 1000)
+	for index, result := range f.streamOrders(orders, grpc.ForceCodecV2(jorvikv1.Codec{})) {
+		require.Equal(t, []string{"first", "", "", "", "lines", "last"}[index], result.OrderId)
+		if index == 0 || index == len(orders)-1 {
+			require.Equal(t, committed, result.Outcome.GetStatus())
+		} else {
+			require.Equal(t, codes.InvalidArgument, codes.Code(result.ErrorCode))
+			require.Nil(t, result.Outcome)
+		}
+	}
+}
+
+func TestOversizedBatchEndsTheStreamAfterEarlierResults(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	for _, orders := range [][]*jorvikv1.PlaceOrderRequest{newOrders("a", 2), nil, newOrders("b", 1), newOrders("c", jorvikv1.MaxBatchSize+1)} {
+		require.NoError(t, stream.Send(&jorvikv1.PlaceOrdersRequest{Orders: orders}))
+	}
+	results, code := receiveResults(t, stream)
+	require.Equal(t, codes.InvalidArgument, code)
+	require.Len(t, results, 3)
+	require.Equal(t, "b0", results[2].OrderId)
+	f.requireCatalog(2, 70)
+	requireCode(f, codes.ResourceExhausted, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: strings.Repeat("x", jorvikv1.MaxMessageSize)})
+}
+
+func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
+	const stock = 100_000
+	f := startFixture(t)
+	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	f.createCatalog(stock, 10*stock)
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&jorvikv1.PlaceOrdersRequest{Orders: newOrders("o", 2000)}))
+	waitUntil(t, func() bool {
+		item, err := other.GetItem(f.ctx, &jorvikv1.GetItemRequest{ItemId: "lamp"})
+		return err == nil && item.Stock < stock
+	})
+	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
+	defer cancel()
+	watch, err := healthpb.NewHealthClient(f.connection).Watch(ctx, &healthpb.HealthCheckRequest{})
+	require.NoError(t, err)
+	// The health status follows readiness after a tick.
+	for health := new(healthpb.HealthCheckResponse); health.Status != healthpb.HealthCheckResponse_SERVING; {
+		health, err = watch.Recv()
+		require.NoError(t, err)
+	}
+
+	closed := make(chan error)
+	go func() { closed <- f.closeGateway() }()
+	results, code := receiveResults(t, stream)
+	require.Equal(t, codes.Unavailable, code)
+	require.Len(t, results, 2000)
+	var committedCount int64
+	for _, result := range results {
+		require.NotEqual(t, codes.Unavailable, codes.Code(result.ErrorCode))
+		if result.Outcome.GetStatus() == committed {
+			committedCount++
+		}
+	}
+	health, err := watch.Recv()
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_NOT_SERVING, health.Status)
+	require.NoError(t, <-closed)
+	other.requireCatalog(stock-committedCount, 10*(stock-committedCount))
+}
+
+func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
+	const stock, callerCount = 1_000_000, 50
+	f := startFixture(t)
+	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	f.createCatalog(stock, 10*stock)
+	f.gateway.gracePeriod = waitTimeout
+	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}
+	store, err := client.New(client.Config{Addresses: addresses, DisableRetries: true, FailoverTimeout: waitTimeout})
+	require.NoError(t, err)
+	defer store.Close()
+
+	var orderCount, unknownCount atomic.Int64
+	var isStopped atomic.Bool
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			for !isStopped.Load() {
+				if store.PlaceOrder(f.ctx, newOrder(fmt.Sprint(orderCount.Add(1)))).Status == client.StatusUnknown {
+					unknownCount.Add(1)
+				}
+			}
+		})
+	}
+	waitUntil(t, func() bool { return f.gateway.streamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
+	require.NoError(t, f.closeGateway())
+	isStopped.Store(true)
+	callers.Wait()
+	require.Zero(t, unknownCount.Load())
+}
+
+// blockedStream is a client that sends without end, and reads only once unblocked.
+type blockedStream struct {
+	message       []byte
+	receivedCount atomic.Int64
+	unblocked     chan error
+}
+
+func (s *blockedStream) readMessageSize() (int, error) { return len(s.message), nil }
+
+func (s *blockedStream) readMessage(int) (mem.Buffer, error) {
+	s.receivedCount.Add(1)
+	return mem.SliceBuffer(s.message), nil
+}
+
+func (s *blockedStream) Context() context.Context { return context.Background() }
+
+func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
+
+type idleCoordinator struct{ order.Coordinator }
+
+func (idleCoordinator) IsOverloaded() bool { return false }
+
+func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
+	for _, capacity := range []int64{1 << 30, 32 << 20, 1 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			// Orders without lines are answered at once, with no cluster.
+			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
+			gateway := &Gateway{orders: &order.Service{Config: order.Config{Coordinator: idleCoordinator{}}}, traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
+			gateway.config.Authenticator = new(security.Authenticator)
+			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
+			pool := newMemoryPool(capacity)
+			stream := newOrderStream(gateway, client, pool.openAccount(nil))
+			ended := make(chan error)
+			go func() { ended <- stream.serve() }()
+			synctest.Wait()
+			blockedCount := client.receivedCount.Load()
+			if batchCost := measureBatch(client.message, maxBatchCost).cost; capacity/2 > maxStreamBacklogBytes {
+				require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
+			} else {
+				require.LessOrEqual(t, pool.usedBytes.Load(), max(capacity/2, batchCost))
+			}
+
+			for client.receivedCount.Load() == blockedCount {
+				client.unblocked <- nil
+				synctest.Wait()
+			}
+			client.unblocked <- io.ErrClosedPipe
+			require.ErrorIs(t, <-ended, io.ErrClosedPipe)
+			time.Sleep(2 * maxRetryDelay) // The receiver may be waiting for memory.
+			require.Equal(t, stream.acceptedCount, stream.sentCount)
+			require.Zero(t, pool.usedBytes.Load())
+			require.Nil(t, pool.overdraft.Load())
+		})
+	}
+}
+
+func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
+	f := startFixture(t)
+	f.gateway.callCount.Add(f.gateway.limits.callCount)
+	defer f.gateway.callCount.Add(-f.gateway.limits.callCount)
+	f.gateway.streamCount.Add(f.gateway.limits.streamCount)
+	defer f.gateway.streamCount.Add(-f.gateway.limits.streamCount)
+
+	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
+	response := f.sendHTTP("POST", "/v1/orders", orderJSON)
+	require.Equal(t, http.StatusTooManyRequests, response.statusCode)
+	require.Equal(t, "1", response.header.Get("Retry-After"))
+	stream, err := f.PlaceOrders(f.ctx)
+	require.NoError(t, err)
+	_, code := receiveResults(t, stream)
+	require.Equal(t, codes.ResourceExhausted, code)
+	callOK(f, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{})
+}
+
+func TestLimitsFollowTheMemoryBudget(t *testing.T) {
+	require.EqualValues(t, 65_536, computeLimits(64*process.GiB).callCount)
+	require.EqualValues(t, 16_384, computeLimits(process.GiB).callCount)
+	smallest := computeLimits(0)
+	require.EqualValues(t, 4_096, smallest.callCount)
+	require.GreaterOrEqual(t, min(smallest.pageRowCount, smallest.writtenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
+	for _, budget := range []process.ByteSize{0, process.GiB, 4 * process.GiB, 7 * process.GiB, 64 * process.GiB} {
+		l := computeLimits(budget)
+		idleCost := l.connectionCount*(grpcConnectionCost+httpConnectionCost) + l.streamCount*(callCost+l.windowSize)
+		require.LessOrEqual(t, idleCost, l.poolCapacity*4/5, "idle clients would starve the others at a budget of %v", budget)
+	}
+}

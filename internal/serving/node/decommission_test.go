@@ -1,0 +1,79 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+)
+
+func TestWaitFailsOnceTheDecommissionIsUndone(t *testing.T) {
+	t.Parallel()
+	for name, undoDecommission := range map[string]func(*cluster, *server){
+		"empty disk": func(c *cluster, target *server) { c.restartEmpty(target, c.seeds...) },
+		"cancel":     func(c *cluster, target *server) { c.metadata.CancelDecommission(target.Address(), func(error) {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.bootstrap(5)
+				target, silent := c.servers[3], c.servers[4]
+				silent.Kill()
+				c.decommission(target)
+				var waitErr error
+				c.metadata.WaitForDecommission(target.Address(), func(meta.DecommissionProgress) {}, func(_ meta.DecommissionProgress, err error) { waitErr = err })
+				c.RunFor(3 * c.config.DeadNodeDelay)
+				undoDecommission(c, target)
+				c.RunFor(time.Second)
+				c.start(silent)
+				c.RunFor(10 * time.Second)
+				require.ErrorIs(t, waitErr, meta.ErrRefused)
+				require.ErrorContains(t, waitErr, "server-3 takes replicas again")
+			})
+		})
+	}
+}
+
+func TestConcurrentDecommissionsLeaveThreeNodes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(5)
+		var refusals []error
+		for _, s := range c.servers {
+			c.metadata.Decommission(s.Address(), func(err error) {
+				if err != nil {
+					refusals = append(refusals, err)
+				}
+			})
+		}
+		c.RunFor(10 * time.Second)
+		require.Len(t, refusals, 3)
+		for _, err := range refusals {
+			require.ErrorContains(t, err, "2 nodes would remain")
+		}
+	})
+}
+
+func TestDecommissionedSeedsLeadToTheClusterAfterTheirRestart(t *testing.T) {
+	t.Parallel()
+	for name, restartSeed := range map[string]func(*cluster, *server){
+		"same disk":  (*cluster).start,
+		"empty disk": func(c *cluster, seed *server) { c.restartEmpty(seed, c.seeds...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.bootstrap(6)
+				for _, seed := range c.servers[:3] {
+					c.decommissionAndStop(seed)
+				}
+				for _, seed := range c.servers[:3] {
+					restartSeed(c, seed)
+				}
+				status, err := c.getStatusThrough(c.seeds...)
+				require.NoError(t, err)
+				require.Equal(t, c.getStatus().ClusterID, status.ClusterID)
+				c.waitUntilHealthy()
+			})
+		})
+	}
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// Each test passes only while its bug exists. README.md lists them under "Known issues".
+
+func TestKnownBugInitializeThroughEmptySeedsOfAStoppedClusterCreatesAnother(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		original := c.getStatus().ClusterID
+		c.servers[1].Kill()
+		c.servers[2].Kill()
+		c.restartEmpty(c.servers[0], c.seeds...)
+		result, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		require.NotEqual(t, original, result.ClusterID)
+	})
+}
+
+func TestKnownBugOneRunningSeedBesideSilentAliasesIsNotEnough(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		c.servers[0].Kill()
+		// No lookup shows that the first entry was a forwarded port of the dead server.
+		_, err := c.getStatusThrough("forwarded-0", "server-1")
+		require.ErrorContains(t, err, "no answer from [forwarded-0]")
+	})
+}
+
+// The disks are those of a cluster whose server-0 runs on a copy, and whose server-1 is late, so no survey can tell the two apart.
+func TestKnownBugStaleServerMakesADeclarationAwaitADecommissionedOne(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		stale, decommissioned := c.servers[2], c.servers[1]
+		stale.Kill()
+		c.addServers(1)
+		c.waitUntilHealthy()
+		c.addServers(1)
+		c.waitUntilHealthy()
+		c.decommissionAndStop(stale)
+		c.decommissionAndStop(decommissioned)
+		voters := []*server{c.servers[0], c.servers[3], c.servers[4]}
+		for _, s := range voters {
+			s.Kill()
+		}
+		for _, s := range voters {
+			c.start(s)
+		}
+		c.waitUntilHealthy()
+		voters[2].Kill()
+		c.RunFor(10 * time.Second)
+		voters[0].Kill()
+		voters[1].Kill()
+		c.start(voters[0])
+		c.start(stale)
+		c.addServers(1)
+		c.RunFor(10 * time.Second)
+		require.ErrorContains(t, voters[0].node.CheckReady(), string(decommissioned.Address()))
+
+		progress, err := awaitResult(c, func(done func(recovery.Progress, error)) {
+			c.metadata.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{"server-3", "server-4"}, Timeout: time.Minute}, done)
+		})
+		require.ErrorIs(t, err, recovery.ErrIncomplete)
+		require.ErrorContains(t, progress.Results[0].Err, string(decommissioned.Address()))
+		c.requireDeclaration("server-3", "server-4", decommissioned.Address())
+	})
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// addUnjoinedSpare returns a stopped server that a recovery has made a voter before it could join.
+func (c *cluster) addUnjoinedSpare() *server {
+	c.bootstrap(3)
+	c.servers[0].Kill()
+	c.servers[1].Kill()
+	c.addServers(1)
+	spare := c.servers[3]
+	c.Intercept(func(m simenv.Message) bool {
+		return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
+	})
+	c.RunFor(3 * time.Second)
+	command, _ := c.newClient(c.seeds...)
+	_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
+		command.DeclareLost(meta.Declaration{Addresses: c.seeds[:2], AcceptsLoss: true, Timeout: time.Minute}, done)
+	})
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, spare.node.Host().GetReplicas())
+	require.ErrorContains(c.t, spare.node.CheckReady(), "has not joined")
+	spare.Kill()
+	c.Intercept(nil)
+	return spare
+}
+
+func TestUnjoinedServerWithReplicasJoinsNoOtherCluster(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		spare, seeds := c.addUnjoinedSpare(), c.seeds
+		c.seeds = []keyspace.Address{c.addOtherCluster()}
+		c.start(spare)
+		c.RunFor(10 * time.Second)
+		require.ErrorContains(t, spare.node.CheckReady(), "holds replicas of cluster")
+
+		spare.Kill()
+		c.seeds = seeds
+		c.start(spare)
+		c.addServers(1)
+		c.waitUntilHealthy()
+		c.requireRows()
+	})
+}
+
+func TestUnjoinedServerWithReplicasKeepsItsIdentityAtAWrongAddress(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		spare, process := c.addUnjoinedSpare(), c.AddHost("mistyped").Start()
+		_, err := loadIdentity(&Config{Runtime: process, Network: process, FS: spare.Disk().FS(), Directory: testDirectory})
+		require.ErrorIs(t, err, errWrongAddress)
+	})
+}
+
+func TestCheckStopCountsAVoterThatHasNotJoined(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		spare := c.addUnjoinedSpare()
+		c.Intercept(func(m simenv.Message) bool {
+			return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
+		})
+		c.start(spare)
+		c.RunFor(10 * time.Second)
+		require.ErrorContains(t, spare.node.CheckReady(), "has not joined")
+		report, err := awaitResult(c, func(done func(meta.StopReport, error)) {
+			c.metadata.CheckStop(meta.StopTarget{Address: spare.Address()}, done)
+		})
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Obstacles)
+		require.Contains(t, report.Obstacles[0].Reason, "1 of 2 voters would remain")
+	})
+}

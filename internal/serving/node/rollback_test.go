@@ -1,0 +1,111 @@
+package node
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// observedGateway is the metadata client of a gateway, with its log and the reason for its exit.
+type observedGateway struct {
+	*meta.Client
+	log         strings.Builder
+	rollbackErr error
+}
+
+func (c *cluster) addObservedGateway() *observedGateway {
+	g, process := &observedGateway{}, c.AddHost("observed-gateway").Start()
+	g.Client = meta.NewClient(meta.ClientConfig{
+		Runtime: process, Network: process, Seeds: c.seeds, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
+		OnRollback: func(err error) { g.rollbackErr = err },
+	})
+	c.waitUntil(g.CheckReady)
+	return g
+}
+
+func TestGatewayReportsARollbackOfAllDisks(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		gateway := c.addObservedGateway()
+		var images []*simenv.Disk
+		for _, s := range c.servers {
+			images = append(images, s.Disk().Clone())
+		}
+		for range 5 {
+			leader := c.getMetaLeader()
+			leader.Kill()
+			c.RunFor(2 * time.Second)
+			c.start(leader)
+			c.waitUntilHealthy()
+		}
+		require.NoError(t, gateway.rollbackErr)
+		for i, s := range c.servers {
+			s.Kill()
+			s.ReplaceDisk(images[i])
+			c.start(s)
+		}
+		c.RunFor(10 * time.Second)
+		require.ErrorContains(t, gateway.rollbackErr, "leads the metadata group in term")
+	})
+}
+
+func TestGatewayFollowsTheDirectoryAfterAnAcceptedLoss(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		gateway, lost, survivor := c.addObservedGateway(), c.servers[:2], c.servers[2]
+		survivor.Kill()
+		c.RunFor(6 * time.Second)
+		for i := range 10 {
+			lost[i%2].Kill()
+			c.start(lost[i%2])
+			c.RunFor(5 * time.Second)
+		}
+		for _, s := range lost {
+			s.Kill()
+		}
+		c.start(survivor)
+		c.addServers(2)
+		c.RunFor(3 * time.Second)
+		command, _ := c.newClient(survivor.Address())
+		_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
+			command.DeclareLost(meta.Declaration{Addresses: c.seeds[:2], AcceptsLoss: true, Timeout: time.Minute}, done)
+		})
+		require.NoError(t, err)
+		c.waitUntilHealthy()
+		c.RunFor(time.Minute)
+
+		var expected []keyspace.Route
+		for _, shard := range c.getStatus().Shards {
+			expected = append(expected, shard.Route)
+		}
+		actual, _ := gateway.GetRoutes()
+		require.Equal(t, expected, actual)
+		require.ElementsMatch(t, []keyspace.Address{"server-2", "server-3", "server-4"}, gateway.ListMetaMembers())
+		require.Contains(t, gateway.log.String(), "has lost changes of the shard directory")
+		require.NoError(t, gateway.rollbackErr)
+	})
+}
+
+func TestGatewayNamesTheClusterThatHasReplacedItsOwn(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(3)
+		gateway, original := c.addObservedGateway(), c.getStatus().ClusterID
+		for _, s := range c.servers {
+			c.restartEmpty(s, c.seeds...)
+		}
+		replacement, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		c.RunFor(30 * time.Second)
+		expected := "belongs to cluster " + replacement.ClusterID.String() + ", not " + original.String()
+		require.ErrorContains(t, gateway.GetObstacle(), expected)
+		require.Equal(t, 1, strings.Count(gateway.log.String(), expected))
+	})
+}

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
+)
+
+const (
+	maxRowsPerCall     = 10_000
+	callsPerGateway    = 8
+	maxConcurrentCalls = 32
+	loadProgressPeriod = 5 * time.Second
+)
+
+// Load creates this worker's accounts and coupons, for later runs that skip loading.
+func Load(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	gateways, err := gatewaypool.Dial(config.Connection, 4)
+	if err != nil {
+		return err
+	}
+	defer gateways.Close()
+	_, err = (&loader{newGenerator(config), gateways}).loadShared(ctx)
+	return err
+}
+
+type loader struct {
+	*generator
+	gateways *gatewaypool.Pool
+}
+
+// loadShared creates the rows that runs may share, and reports whether it created every account.
+func (l *loader) loadShared(ctx context.Context) (accountsAreNew bool, err error) {
+	if !l.SkipAccounts {
+		existingCount, err := l.loadTable(ctx, "accounts", l.accountCount, l.createAccounts)
+		if err != nil {
+			return false, err
+		}
+		accountsAreNew = existingCount == 0
+	}
+	if !l.SkipCoupons {
+		_, err = l.loadTable(ctx, "coupons", l.couponCount, l.createCoupons)
+	}
+	return accountsAreNew, err
+}
+
+// createFunc creates the rows in [start, end) and returns how many existed.
+type createFunc func(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error)
+
+func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, create createFunc) (int64, error) {
+	started := time.Now()
+	var existingCount, loadedCount, reportCount atomic.Int64
+	err := l.forEachChunk(ctx, rowCount, maxRowsPerCall, func(ctx context.Context, start, end int64) error {
+		err := l.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+			count, err := create(ctx, gateway, start, end)
+			existingCount.Add(int64(count))
+			return err
+		})
+		loaded := loadedCount.Add(end - start)
+		if period := int64(time.Since(started) / loadProgressPeriod); reportCount.Swap(period) < period && err == nil {
+			l.Logf("loading %s: %d of %d", table, loaded, rowCount)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("loading %s: %w", table, err)
+	}
+	seconds := time.Since(started).Seconds()
+	l.Logf("loaded %d %s in %.1f s (%.0f rows/s)", rowCount, table, seconds, float64(rowCount)/seconds)
+	return existingCount.Load(), nil
+}
+
+// forEachChunk calls visit concurrently for consecutive ranges that cover [0, total).
+func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, visit func(ctx context.Context, start, end int64) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(callsPerGateway*len(g.Connection.Addresses), maxConcurrentCalls))
+	for start := int64(0); start < total && groupContext.Err() == nil; start += chunkSize {
+		group.Go(func() error { return visit(groupContext, start, min(start+chunkSize, total)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (l *loader) createItems(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
+	request := &jorvikv1.CreateItemsRequest{}
+	for _, itemID := range l.itemIDs[start:end] {
+		request.Items = append(request.Items, &jorvikv1.Item{ItemId: itemID, Stock: l.initialStock})
+	}
+	response, err := gateway.CreateItems(ctx, request)
+	return len(response.GetExistingItemIds()), err
+}
+
+func (l *loader) createAccounts(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
+	request := &jorvikv1.CreateAccountsRequest{Accounts: make([]*jorvikv1.Account, 0, end-start)}
+	for shopper := start; shopper < end; shopper++ {
+		request.Accounts = append(request.Accounts, &jorvikv1.Account{ShopperId: l.getShopperID(shopper), Balance: l.getInitialBalance(shopper)})
+	}
+	response, err := gateway.CreateAccounts(ctx, request)
+	return len(response.GetExistingShopperIds()), err
+}
+
+func (l *loader) createCoupons(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
+	request := &jorvikv1.CreateCouponsRequest{CouponCodes: make([]string, 0, end-start)}
+	for coupon := start; coupon < end; coupon++ {
+		request.CouponCodes = append(request.CouponCodes, l.getCouponCode(coupon))
+	}
+	response, err := gateway.CreateCoupons(ctx, request)
+	return len(response.GetExistingCouponCodes()), err
+}

@@ -1,0 +1,267 @@
+package bench
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+)
+
+// couponGroupSize is how many consecutive orders of a worker may share a coupon.
+const couponGroupSize = 16
+
+var longIDPrefix = strings.Repeat("checkout/", 9)
+
+// random is a SplitMix64 generator. Seeding it is free, so each order has its own.
+type random uint64
+
+func (r *random) nextUint64() uint64 {
+	*r += 0x9e3779b97f4a7c15
+	return mixBits(uint64(*r))
+}
+
+// nextBelow returns an integer in [0, limit).
+func (r *random) nextBelow(limit int64) int64 {
+	high, _ := bits.Mul64(r.nextUint64(), uint64(limit))
+	return int64(high)
+}
+
+func (r *random) nextFraction() float64 { return float64(r.nextUint64()>>11) / (1 << 53) }
+
+// mixBits is a bijection on uint64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+type orderLine struct {
+	item     int
+	quantity int64
+}
+
+// order is an order in numeric form. Indexes of orders, shoppers and coupons are local to a worker.
+type order struct {
+	index         int64
+	original      int64 // See getOriginal.
+	due           time.Duration
+	shopper       int64
+	coupon        int64 // The index of the order for which the coupon was created.
+	amount        int64
+	holdTimeoutMs uint32
+	lines         []orderLine
+	duplicated    bool
+}
+
+// generator maps indexes to orders and identifiers. It is immutable.
+type generator struct {
+	Config
+	schedule     schedule
+	key          uint64 // Determines identifiers; Seed determines only the contents of orders.
+	orderCount   int64  // Of this worker.
+	accountCount int64  // Of this worker.
+	couponCount  int64  // Of this worker.
+	initialStock int64
+	saleID       string
+	itemIDs      []string
+	cumulative   []float64 // cumulative[i] is the probability of an item at or below i.
+	// guide[k] is the first item whose cumulative probability reaches k/len(guide). A scan from there
+	// takes one step on average; a binary search took a tenth of the generator's CPU time.
+	guide []int32
+}
+
+func newGenerator(config Config) *generator {
+	g := &generator{Config: config, schedule: newSchedule(config.Spec.Phases), key: xxhash.Sum64String(config.Prefix)}
+	g.orderCount = countShare(g.schedule.orderCount, g.WorkerIndex, g.WorkerCount)
+	g.accountCount = countShare(g.Spec.Accounts, g.WorkerIndex, g.WorkerCount)
+	g.initialStock = unlimitedStock
+	if ratio := g.Spec.StockPerOrder; ratio != nil {
+		g.initialStock = int64(*ratio * float64(g.schedule.orderCount) / float64(g.Spec.Items))
+	}
+	if g.Spec.Stock != nil {
+		g.initialStock = *g.Spec.Stock
+	}
+	g.couponCount = g.orderCount
+	if g.Spec.Coupons > 0 {
+		g.couponCount = min(g.couponCount, g.Spec.Coupons)
+	}
+	// Runs that share accounts and coupons still have items of their own.
+	g.saleID = g.Prefix
+	if g.FirstOrder > 0 {
+		g.saleID += "-" + strconv.FormatInt(g.FirstOrder, 36)
+	}
+	var total float64
+	for item := range g.Spec.Items {
+		g.itemIDs = append(g.itemIDs, g.saleID+"-item-"+strconv.Itoa(item))
+		total += math.Pow(float64(item+1), -g.Spec.ZipfExponent)
+		g.cumulative = append(g.cumulative, total)
+	}
+	for item := range g.cumulative {
+		g.cumulative[item] /= total
+	}
+	g.guide = make([]int32, g.Spec.Items)
+	for slot := range g.guide {
+		item, _ := slices.BinarySearch(g.cumulative, float64(slot)/float64(len(g.guide)))
+		g.guide[slot] = int32(item)
+	}
+	return g
+}
+
+func (g *generator) toGlobal(index int64) int64 { return index*g.WorkerCount + g.WorkerIndex }
+
+func (g *generator) getDue(index int64) time.Duration {
+	due, _ := g.schedule.locate(g.toGlobal(index))
+	return due
+}
+
+// getInitialBalance returns the balance with which an account is created.
+func (g *generator) getInitialBalance(shopper int64) int64 {
+	switch {
+	case float64(shopper) < g.Spec.UnfundedFraction*float64(g.accountCount):
+		return 0
+	case g.Spec.Balance != nil:
+		return *g.Spec.Balance
+	default:
+		return unlimitedFunds
+	}
+}
+
+// generate overwrites o with the order at index, reusing o.lines.
+func (g *generator) generate(index int64, o *order) {
+	original := g.getOriginal(index)
+	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(original))+1))
+	due, phase := g.schedule.locate(g.toGlobal(original))
+	*o = order{index: index, original: original, due: due, coupon: original, holdTimeoutMs: g.Spec.getHoldTimeoutMs(due), lines: o.lines[:0]}
+	if original != index {
+		o.due = g.getDue(index)
+	}
+	o.shopper = source.nextBelow(g.accountCount)
+	o.amount = 100 + source.nextBelow(9900)
+	o.duplicated = source.nextFraction() < g.Spec.DuplicateFraction
+	if source.nextFraction() < g.Spec.SharedCouponFraction {
+		o.coupon -= original % couponGroupSize
+	}
+	if o.coupon >= g.couponCount && g.couponCount > 0 {
+		o.coupon %= g.couponCount
+	}
+	minLines := int64(max(g.Spec.MinLines, 1))
+	lineCount := minLines + source.nextBelow(max(int64(g.Spec.MaxLines)-minLines, 0)+1)
+	var usedItems itemFilter
+	for range lineCount {
+		item := g.pickItem(&source, due, phase)
+		for usedItems.mayContain(item) && (g.Spec.Items <= itemFilterSize || o.hasItem(item)) {
+			item = (item + 1) % g.Spec.Items
+		}
+		usedItems.add(item)
+		o.lines = append(o.lines, orderLine{item: item, quantity: 1 + source.nextBelow(g.Spec.MaxQuantity)})
+	}
+}
+
+const itemFilterSize = 1024
+
+// itemFilter spares a large cart most searches of its lines. It is exact for up to itemFilterSize items.
+type itemFilter [itemFilterSize / 64]uint64
+
+func (f *itemFilter) add(item int)             { f[item%itemFilterSize/64] |= 1 << (item % 64) }
+func (f *itemFilter) mayContain(item int) bool { return f[item%itemFilterSize/64]&(1<<(item%64)) != 0 }
+
+func (o *order) hasItem(item int) bool {
+	return slices.ContainsFunc(o.lines, func(line orderLine) bool { return line.item == item })
+}
+
+func (g *generator) pickItem(source *random, due time.Duration, phase *scheduledPhase) int {
+	if source.nextFraction() >= phase.HotFraction {
+		fraction := source.nextFraction()
+		item := int(g.guide[int(fraction*float64(len(g.guide)))])
+		for g.cumulative[item] < fraction {
+			item++
+		}
+		return item
+	}
+	if g.Spec.HotItemSeconds == 0 {
+		return 0
+	}
+	return int(mixBits(uint64(due.Seconds()/g.Spec.HotItemSeconds)) % uint64(g.Spec.Items))
+}
+
+func (g *generator) appendOrderID(buffer []byte, index int64) []byte {
+	number := g.FirstOrder + g.toGlobal(g.getOriginal(index))
+	if g.Spec.OrderIDs == IDUUID {
+		return appendUUID(buffer, random(g.key^mixBits(uint64(number))))
+	}
+	if g.Spec.OrderIDs == IDLongPrefix {
+		buffer = append(buffer, longIDPrefix...)
+	}
+	// The offset gives every ID the same length, so that they also ascend as strings.
+	return strconv.AppendInt(append(append(buffer, g.Prefix...), '-'), 1_000_000_000_000+number, 10)
+}
+
+// appendUUID appends a version 4 UUID.
+func appendUUID(buffer []byte, source random) []byte {
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:8], source.nextUint64())
+	binary.BigEndian.PutUint64(raw[8:], source.nextUint64())
+	raw[6] = raw[6]&0x0f | 0x40
+	raw[8] = raw[8]&0x3f | 0x80
+	for _, group := range [...][]byte{raw[:4], raw[4:6], raw[6:8], raw[8:10]} {
+		buffer = append(hex.AppendEncode(buffer, group), '-')
+	}
+	return hex.AppendEncode(buffer, raw[10:])
+}
+
+func (g *generator) appendShopperID(buffer []byte, shopper int64) []byte {
+	return strconv.AppendInt(append(append(buffer, g.Prefix...), "-u"...), g.toGlobal(shopper), 10)
+}
+
+func (g *generator) appendCouponCode(buffer []byte, coupon int64) []byte {
+	code := mixBits(g.key + uint64(g.FirstOrder+g.toGlobal(coupon)))
+	return strconv.AppendUint(append(append(buffer, g.Prefix...), '-'), code, 32)
+}
+
+func (g *generator) getOrderID(index int64) string { return string(g.appendOrderID(nil, index)) }
+
+func (g *generator) getShopperID(shopper int64) string {
+	return string(g.appendShopperID(make([]byte, 0, 64), shopper))
+}
+
+func (g *generator) getCouponCode(coupon int64) string {
+	return string(g.appendCouponCode(make([]byte, 0, 64), coupon))
+}
+
+// fillRequest overwrites request with o, reusing its lines. It allocates one string.
+func (g *generator) fillRequest(o *order, request *jorvikv1.PlaceOrderRequest) {
+	buffer := g.appendOrderID(make([]byte, 0, 256), o.index)
+	shopperStart := len(buffer)
+	buffer = g.appendShopperID(buffer, o.shopper)
+	couponStart := len(buffer)
+	text := string(g.appendCouponCode(buffer, o.coupon))
+	request.OrderId, request.ShopperId, request.CouponCode = text[:shopperStart], text[shopperStart:couponStart], text[couponStart:]
+	request.Amount, request.HoldTimeoutMs = o.amount, o.holdTimeoutMs
+	if g.Spec.PerShopperLimit > 0 {
+		request.SaleId = g.saleID
+	}
+	request.Lines = resizePointers(request.Lines, len(o.lines))
+	for index, line := range o.lines {
+		target := request.Lines[index]
+		target.ItemId, target.Quantity, target.PerShopperLimit = g.itemIDs[line.item], line.quantity, g.Spec.PerShopperLimit
+	}
+}
+
+// resizePointers returns length non-nil pointers, reusing those within the capacity of pointers.
+func resizePointers[T any](pointers []*T, length int) []*T {
+	pointers = slices.Grow(pointers[:0], length)[:length]
+	for index := range pointers {
+		if pointers[index] == nil {
+			pointers[index] = new(T)
+		}
+	}
+	return pointers
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/tools/audit"
+)
+
+func newAuditCommand() *cobra.Command {
+	return newScanCommand(&cobra.Command{
+		Use:   "audit",
+		Short: "Check that every order in one snapshot is applied completely",
+		Long: `Scan one snapshot, in bounded memory, and check that:
+  - stock plus held and captured units, less returns, equals total_supplied;
+  - balance plus held and captured amounts, less refunds, equals total_funded;
+  - nothing is negative;
+  - each order has its hold and its coupon, and the reverse;
+  - each item and account has its counter, and adjustments and refunds have their records;
+  - purchase counters agree with the orders, and no shopper exceeds a limit.
+It needs about 100 bytes in TMPDIR for each refund and each order line with a limit.
+It is safe during a sale, and needs the admin role. The exit status is 1 if there is a violation.`,
+		Args:    cobra.NoArgs,
+		Example: "  jorvik audit\n  jorvik audit --concurrency 2 --json",
+	}, func(cmd *cobra.Command, _ *client.Client, flags *clientFlags) (err error) {
+		config := audit.Config{Concurrency: flags.concurrency}
+		if config.Connection, err = flags.getConfig(); err != nil {
+			return err
+		}
+		return runAudit(cmd, config, flags.outputJSON)
+	})
+}
+
+func runAudit(cmd *cobra.Command, config audit.Config, outputJSON bool) error {
+	bar := newProgressBar(cmd, "scanning rows", -1)
+	config.OnProgress = func(rowCount int64) { _ = bar.Add64(rowCount) }
+	report, err := audit.Run(cmd.Context(), config)
+	_ = bar.Finish()
+	if err != nil {
+		return err
+	}
+	if outputJSON {
+		err = writeJSON(cmd.OutOrStdout(), report)
+	} else {
+		writeAuditReport(cmd.OutOrStdout(), report)
+	}
+	switch {
+	case report.IsTruncated:
+		return fmt.Errorf("the audit found more violations than the %d that it lists", len(report.Violations))
+	case len(report.Violations) > 0:
+		return fmt.Errorf("the audit found %d violations", len(report.Violations))
+	}
+	return err
+}
+
+func writeAuditReport(writer io.Writer, report *audit.Report) {
+	for _, violation := range report.Violations {
+		fmt.Fprintln(writer, "violation:", violation)
+	}
+	verdict := "consistent"
+	if len(report.Violations) > 0 {
+		verdict = "INCONSISTENT"
+	}
+	fmt.Fprintf(writer, "snapshot %d is %s: %v\n", report.SnapshotTS, verdict, report.Rows)
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+func newDeclareLostCommand() *cobra.Command {
+	var declaration meta.Declaration
+	command := newMetaCommand(&cobra.Command{
+		Use:   "declare-lost NODE_ADDRESS...",
+		Short: "Recover the shards that wait for nodes that will not return",
+		Long: `Recover the shards that wait for nodes that will not return.
+
+Each shard without a leader continues from the newest log on the other nodes. The command prints what it
+finds and does, asks nothing, and exits with 0 only if every shard then commits. It needs neither gateways
+nor a metadata quorum, and has no effect on later faults.
+
+It trusts the remaining disks: if one is an old copy, an order that only the declared nodes had is lost.
+A shard that lacks a known commit, or a majority of its voters, stays unavailable until you pass
+--accept-loss, which needs no address. Start a declared node again only on an empty data directory, and
+keep its present one until you have checked the latest confirmed orders.`,
+		Example: `  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402
+  jorvik node declare-lost db2:7402 db3:7402 --accept-loss --join db1:7402`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 && !declaration.AcceptsLoss {
+				return newUsageError("give a NODE_ADDRESS, or --accept-loss")
+			}
+			if declaration.Timeout <= 0 {
+				return newUsageError("--timeout must be positive, not %v", declaration.Timeout)
+			}
+			return validateNodeAddresses(cmd, args)
+		},
+	}, func(cmd *cobra.Command, metadata *meta.Client, args []string) error {
+		for _, address := range args {
+			declaration.Addresses = append(declaration.Addresses, keyspace.Address(address))
+		}
+		printer := &declarationPrinter{writer: cmd.OutOrStdout()}
+		declaration.OnRound = printer.writeRound
+		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { metadata.DeclareLost(declaration, done) })
+		if errors.Is(err, context.Canceled) {
+			return fmt.Errorf("some shards may not have been recovered; repeat the command: %w", err)
+		}
+		if err != nil {
+			printer.writeFailures(progress)
+			return err
+		}
+		printer.writeSuccess(progress, declaration.Addresses)
+		return nil
+	})
+	command.Flags().BoolVar(&declaration.AcceptsLoss, "accept-loss", false, "continue without commits that are known to be missing, or without a majority of the voters")
+	command.Flags().DurationVar(&declaration.Timeout, "timeout", time.Minute, "how long to wait for every shard to commit")
+	return command
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+)
+
+// initReportDelay omits the reasons for the waits that ordinarily follow the start of a server.
+const initReportDelay = 5 * time.Second
+
+func newInitCommand() *cobra.Command {
+	var nodeCount int
+	var timeout time.Duration
+	var isForRestore bool
+	command := newMetaCommand(&cobra.Command{
+		Use:   "init --join ADDRESS[,...]",
+		Short: "Create a cluster from started servers",
+		Long: `Create a cluster from the servers in --join and every server that has contacted them.
+
+It returns once each shard has a leader. Repeating it is safe: it completes an interrupted
+run, and changes nothing in an existing cluster.
+
+With --for-restore, the cluster refuses every call but status until 'jorvik restore' has succeeded.
+Without it, the first write, such as a retried checkout, rules out a restore.`,
+		Example: `  jorvik init --join db1:7402,db2:7402,db3:7402 --nodes 90 --cert-dir /etc/jorvik/certs
+  jorvik init --join db1:7402,db2:7402,db3:7402 --for-restore`,
+		Args: cobra.NoArgs,
+	}, func(cmd *cobra.Command, metadata *meta.Client, _ []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		if err := waitForServers(ctx, metadata, nodeCount); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		result, err := initializeCluster(ctx, metadata, isForRestore, cmd.ErrOrStderr())
+		if err != nil {
+			return fmt.Errorf("the initialization did not finish, and repeating it is safe: %w", err)
+		}
+		if isForRestore && !result.IsForRestore {
+			return fmt.Errorf("cluster %s accepts writes: it was created without --for-restore, or by servers that do not support it", result.ClusterID)
+		}
+		verb := "initialized"
+		if result.AlreadyInitialized {
+			verb = "already initialized"
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s: cluster %s, %d nodes, %d shards\n", verb, result.ClusterID, result.NodeCount, result.ShardCount)
+		if result.NodeCount < placement.ReplicationFactor {
+			fmt.Fprintf(cmd.ErrOrStderr(), "warning: the cluster survives no failure until it has %d nodes\n", placement.ReplicationFactor)
+		}
+		return nil
+	})
+	command.Flags().IntVar(&nodeCount, "nodes", 0, "wait until at least this `count` of servers is running")
+	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "timeout of the whole command")
+	command.Flags().BoolVar(&isForRestore, "for-restore", false, "refuse all reads and writes until a backup has been restored")
+	return command
+}
+
+func waitForServers(ctx context.Context, metadata *meta.Client, expectedCount int) error {
+	if expectedCount <= 0 {
+		return nil
+	}
+	return pollUntil(ctx, func() (bool, error) {
+		count, err := awaitResult(ctx, func(done func(int, error)) { metadata.CountServers(func(count int) { done(count, nil) }) })
+		if err == nil && count < expectedCount {
+			err = fmt.Errorf("%d servers are running, but --nodes is %d", count, expectedCount)
+		}
+		return err == nil, err
+	})
+}
+
+// initializeCluster writes each new reason for a wait to progress.
+func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore bool, progress io.Writer) (result meta.InitResult, err error) {
+	initialize := metadata.Initialize
+	if isForRestore {
+		initialize = metadata.InitializeForRestore
+	}
+	lastReason, startedAt := "", time.Now()
+	err = pollUntil(ctx, func() (bool, error) {
+		result, err = awaitResult(ctx, func(done func(meta.InitResult, error)) { initialize(getTableSpecs(), done) })
+		isWaiting := errors.Is(err, meta.ErrUnavailable)
+		if isWaiting && time.Since(startedAt) > initReportDelay && err.Error() != lastReason {
+			lastReason = err.Error()
+			fmt.Fprintf(progress, "waiting: %s\n", lastReason)
+		}
+		return ctx.Err() == nil && !isWaiting, err
+	})
+	if err != nil || result.AlreadyInitialized {
+		return result, err
+	}
+	return result, pollUntil(ctx, func() (bool, error) {
+		status, err := awaitResult(ctx, metadata.GetStatus)
+		if index := slices.IndexFunc(status.Shards, func(shard meta.ShardStatus) bool { return shard.Leader == "" }); index >= 0 {
+			err = fmt.Errorf("shard %d has no leader", status.Shards[index].ID)
+		}
+		return err == nil, err
+	})
+}
+
+// getTableSpecs gives every table that an order touches one shard per node.
+func getTableSpecs() []meta.TableSpec {
+	var specs []meta.TableSpec
+	for _, table := range order.Tables {
+		spec := meta.TableSpec{Table: table.ID, ShardsPerNode: 1}
+		if table.ID == order.TableAdjustment {
+			spec.ShardsPerNode = 0.05
+		}
+		specs = append(specs, spec)
+	}
+	return specs
+}
