@@ -39,7 +39,7 @@ func TestUnansweredCheckOfHoldTimeoutSupportIsRepeated(t *testing.T) {
 	require.Equal(t, client.StatusCommitted, store.PlaceOrder(t.Context(), request).Status)
 }
 
-// Regression test of journal/bug-hold-timeout-check-reaches-another-gateway.md.
+// Regression test of journal/bugs/bug-hold-timeout-check-reaches-another-gateway.md.
 func TestHoldTimeoutIsNotSentOnTheStreamOfAPreviousConnection(t *testing.T) {
 	t.Parallel()
 	for _, hasPendingOrder := range []bool{false, true} {

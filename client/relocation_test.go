@@ -179,7 +179,7 @@ func (n *gatewayName) waitForLookups(t *testing.T) {
 	waitUntil(t, func() bool { return n.queryCount.Load() >= expectedCount })
 }
 
-// Regression test of journal/bug-go-client-stays-on-unusable-address-of-name.md.
+// Regression test of journal/bugs/bug-go-client-stays-on-unusable-address-of-name.md.
 func TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists(t *testing.T) {
 	t.Parallel()
 	for caseName, injectFault := range map[string]func(*namedGateway){
@@ -311,7 +311,7 @@ func TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists(t *testing.T) {
 	require.Error(t, pool.Retry(ctx, getOutcome))
 }
 
-// Regression test of journal/bug-health-check-moves-healthy-order-stream.md.
+// Regression test of journal/bugs/bug-health-check-moves-healthy-order-stream.md.
 func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
 	t.Parallel()
 	name := startGatewayName(t, ownClusterID)
@@ -331,7 +331,7 @@ func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
 	require.EqualValues(t, 1, balancer.orderCount.Load())
 }
 
-// Regression test of journal/bug-moved-client-keeps-preferred-address.md.
+// Regression test of journal/bugs/bug-moved-client-keeps-preferred-address.md.
 func TestMovedClientReconnectsInTheOrderOfTheLookup(t *testing.T) {
 	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID, ownClusterID)

@@ -44,7 +44,7 @@ The design's own checker had a private copy of the rules, one group and one vers
   recovered the group from that voter, and the first then forced its plan. Its survey had shown two faulty disks, so they now count from the survey.
   The same 132 steps also violated R1 before the rules last changed.
 - R5's condition took a parent that had yet to split for a complete member of the child, although that server's replica of the child was lost. Such a
-  replica may have acknowledged entries, so the split gives it no store. If the child's other voter is gone too, the child has no store left. That was a [fault of the code](bug-lost-child-ignores-its-parents-rows.md), and R5 is strict again.
+  replica may have acknowledged entries, so the split gives it no store. If the child's other voter is gone too, the child has no store left. That was a [fault of the code](bugs/bug-lost-child-ignores-its-parents-rows.md), and R5 is strict again.
 
 ## Not checked
 

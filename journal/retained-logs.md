@@ -24,7 +24,7 @@ The rule applies to every removal of a corrupt replica, so the replica need not 
 
 A log that no recovery reads is only a file. If the survivor's disk fails before the second copy, the other members have heard of an
 entry that nobody has, and wait for `--accept-loss`. That command now copies from a retained log, so it loses nothing that the log holds
-(`TestAcceptedLossCopiesARetainedLog`). A server does so by itself [with a proof](bug-unreplicated-forced-entry-needs-accept-loss.md) that the forced group
+(`TestAcceptedLossCopiesARetainedLog`). A server does so by itself [with a proof](bugs/bug-unreplicated-forced-entry-needs-accept-loss.md) that the forced group
 never committed. The model has no retained logs.
 
 ## A store that has been repaired

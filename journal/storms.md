@@ -53,7 +53,7 @@ waiter stayed feasible, and the key's window refused the rest.
 | Increments wait while any decrement does | Failed `TestContendedKeySlowsOnlyItsOwnOrders`: behind a lock that cannot settle, the restocks were refused, and only they could have served the waiters. |
 | The same, unless the oldest lock is stale (chosen) | The locks drain, all waiters are rejected at once, and all deferred increments are granted together. |
 
-The exception for stale locks was later [replaced by a time limit](bug-orphaned-locks-refuse-sold-out-item.md).
+The exception for stale locks was later [replaced by a time limit](bugs/bug-orphaned-locks-refuse-sold-out-item.md).
 
 It only adds a wait, under the usual rule that a younger attempt releases its other locks, so neither safety nor
 freedom from deadlock changes. A second change lets a check answer "blocked". The order then queues for the item at

@@ -34,7 +34,7 @@ Changes that only add assertions or follow a signature are not listed.
 | Tests delete `claim.json` to end a claim | As strict for the new rule. One first requires that the claim outlasts a restart. |
 | A crash beside a blocked socket no longer has to exit (58458f2) | Looser. The fix was undone, and the case is a known issue with its test. |
 | Two sales of returned units allow 2% of refusals (8951bbe) | Was looser. Both require none again. |
-| A sale of one item with delays of up to 16 ms and 30 seeds became one with 20 ms and seed 1 (8951bbe) | Was looser: seed 1 of the former case refused 1,278 of 40,000 orders. It is [restored, and passes](bug-orphaned-locks-refuse-sold-out-item.md). |
+| A sale of one item with delays of up to 16 ms and 30 seeds became one with 20 ms and seed 1 (8951bbe) | Was looser: seed 1 of the former case refused 1,278 of 40,000 orders. It is [restored, and passes](bugs/bug-orphaned-locks-refuse-sold-out-item.md). |
 | `TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly` has a slower network, and no limit on the expiry delay | Was looser. Both traces are now regression tests with that limit. |
 | `TestLockTimeoutFollowsHealthyLifetimes` adds a sample before the timeout falls | As strict for the changed rule. Another test bounds the time without samples on both sides. |
 | The mutation of a key's horizon runs the trace on a slow network (c6b92a2) | As strict. The mutation fails that trace, with 6,354 refusals. |
@@ -70,7 +70,7 @@ Changes that only add assertions or follow a signature are not listed.
 | The known-bug test of `Restore` drops the end marker (109489d) | As strict. It still requires one missing row. |
 | Fault tests without retries give each gateway its own client (7bc3b2c) | Stricter in that no order can move to the other gateway. Looser, and kept: a gateway that is silent for `FailoverTimeout` during a server's restart no longer fails them. The client cannot tell that from a starved CPU. Every order must still commit. |
 | Two tests run on `synctest`'s clock over in-memory connections, and one waits for its server (e352c1b, 142fa42) | As strict, with the same assertions. The transport's test fails without the rotation of addresses. |
-| The model's operator names a lagging voter (ff23721), also where the recovery was automatic (c3683e2) | Looser, and kept: it is a [known wait](bug-lagging-voters-dispute-a-late-membership.md), and every commit is still required. No state of the default searches with cold starts uses the exception, and a witness rule without its exemption for forced entries fails the same nine searches as before. The trace with an empty disk did not require the wait, and now does. |
+| The model's operator names a lagging voter (ff23721), also where the recovery was automatic (c3683e2) | Looser, and kept: it is a [known wait](bugs/bug-lagging-voters-dispute-a-late-membership.md), and every commit is still required. No state of the default searches with cold starts uses the exception, and a witness rule without its exemption for forced entries fails the same nine searches as before. The trace with an empty disk did not require the wait, and now does. |
 | The model's authority and the replica tests' declarations know of an upgrade (d9fa1e5) | As strict, and undone with that rule. |
 | The known-bug tests of a missing range and of a given-up child during a split became regression tests (8f66de6, adfa2c3) | Stricter. |
 | The model's "one owner" covered every recovery of a parent (934bea5) | Undone with its fix (c3683e2). It is as strict as after 83f4d37. |

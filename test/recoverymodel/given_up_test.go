@@ -31,7 +31,7 @@ func (m *model) recoversGivenUpChild(running serverSet, minTermSkip uint64) bool
 }
 
 // It passes only while the bug exists. B has been declared lost, and its membership has only A beside it, so a
-// declaration of A and C continues from B without seeing a loss. See journal/bug-second-accepted-loss-recovers-given-up-child.md.
+// declaration of A and C continues from B without seeing a loss. See journal/bugs/bug-second-accepted-loss-recovers-given-up-child.md.
 func TestKnownBugDeclaredDiskContinuesAParentBesideItsChild(t *testing.T) {
 	c := weakenedCase{"known_child_beside_obsolete_parent", noWeakening, givenUpChildWalks, propertyOneOwner}
 	trace := c.loadTrace(t)

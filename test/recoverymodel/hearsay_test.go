@@ -149,7 +149,7 @@ func TestWaitOfLaggingVotersBesideAnEmptyDiskEndsWithACommand(t *testing.T) {
 }
 
 // It passes only while the bug exists. B, D and E have committed the removal of E after a cold start that A and C lack, and B is dead.
-// See journal/bug-lagging-voters-dispute-a-late-membership.md.
+// See journal/bugs/bug-lagging-voters-dispute-a-late-membership.md.
 func TestKnownBugLaggingVotersDisputeAColdStartThatCommittedTheirMembership(t *testing.T) {
 	c := weakenedCase{"known_membership_committed_in_cold_start", noWeakening, fiveVoterWalks.addColdStarts(), safety | reachability}
 	trace := c.loadTrace(t)

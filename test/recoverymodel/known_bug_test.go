@@ -7,7 +7,7 @@ import (
 )
 
 // The steps are expected to fail: the model has no gateway, and no server has any trace of the lost commit.
-// See journal/bug-declaration-beside-old-copy-loses-orders.md.
+// See journal/bugs/bug-declaration-beside-old-copy-loses-orders.md.
 func TestKnownBugDeclarationBesideOldCopyLosesACommit(t *testing.T) {
 	c := weakenedCase{"known_old_and_declared", noWeakening, oldAndDeclared.limitTerm(3), propertyR1}
 	c.requireKnownViolation(t)
@@ -21,7 +21,7 @@ func (c weakenedCase) requireKnownViolation(t *testing.T) {
 	require.Equal(t, c.checked, violated)
 }
 
-// The steps are expected to fail: each command sees one dead voter of two. See journal/bug-overlapping-declarations-lose-orders.md.
+// The steps are expected to fail: each command sees one dead voter of two. See journal/bugs/bug-overlapping-declarations-lose-orders.md.
 func TestKnownBugMutualDeclarationsSplitAGroup(t *testing.T) {
 	bounds := newScenario("mutual_declarations", 2, 0, 4, 3, counts{entries: 3, runs: 2}, withTwoFaults|withOperator|withAtomicRuns)
 	weakenedCase{"known_mutual_declarations", noWeakening, bounds, propertyR1}.requireKnownViolation(t)

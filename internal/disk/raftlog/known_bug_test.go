@@ -7,7 +7,7 @@ import (
 )
 
 // The detection is expected to fail, because the copy equals the disk after an earlier crash.
-// See journal/bug-two-lost-log-ends-lose-orders.md.
+// See journal/bugs/bug-two-lost-log-ends-lose-orders.md.
 func TestKnownBugOldCopyOfLogIsUndetected(t *testing.T) {
 	n, id := newNodeWithEntries(t, 3), newGroupID(1)
 	oldCopy := n.host.Disk().Clone()

@@ -13,7 +13,7 @@ import (
 )
 
 // R5 requires the command to succeed if node 1 is dead. It gets the same answers if node 1 commits beyond
-// a partition, so no rule can refuse it there. See journal/bug-overlapping-declarations-lose-orders.md.
+// a partition, so no rule can refuse it there. See journal/bugs/bug-overlapping-declarations-lose-orders.md.
 func TestDeclarationCannotTellADeadVoterFromOneThatHasDeclaredItLost(t *testing.T) {
 	var surveys []*recovery.Survey
 	for _, isDead := range []bool{true, false} {

@@ -86,7 +86,7 @@ At three times its cores and 3 ms, three pairs refused 72% to 91% before and non
 | A deferral of 2.5 lock timeouts, timed by each row | Carts were refused, and their holds expired over 2 s late. |
 
 **What remains.** A rejection is true only if the stock was 0 at some timestamp, so no increment may commit until the returned units are sold, and ignoring later
-increments is [wrong](storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: 32 to 45 round trips.
+increments is [wrong](../storms.md). One cycle is the increments' attempt, a lock timeout for the orphan, and another attempt for its unit: 32 to 45 round trips.
 No rule can keep both that and an expiry within 2 s at every round trip. Orders are refused if the cycles fail for 3 s (`TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork`).
 With steady restocks that begins at a round trip of 30 ms, where a cycle just exceeds one period. At 45 ms two periods serve most seeds. Joining periods earlier would make the holds of carts late.
 

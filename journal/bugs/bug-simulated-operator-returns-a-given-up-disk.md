@@ -7,7 +7,7 @@ Open, in the simulation. The servers behave as the manual says.
 **Symptom.** A shard waited for good, and both replicas reported another history.
 
 **Cause.** A survivor committed a forced entry, and its disk was then replaced by an old copy. The operator ran `declare-lost --accept-loss`, and 47 ms later also returned the
-replaced disk, which had that entry. The [manual](../docs/operations.md) then asks for a new directory for that server. The simulated operator did not take that step.
+replaced disk, which had that entry. The [manual](../../docs/operations.md) then asks for a new directory for that server. The simulated operator did not take that step.
 
 **Evidence.** With that one return left out in a scratch copy, the seed passes, and the checker finds every confirmed order.
 
