@@ -41,7 +41,7 @@ func (c *testCluster) storeEveryRowKind(version uint32) {
 	placeOrder(timed, client.StatusCommitted)
 	_, err = c.store.RefundOrder(ctx, &jorvikv1.RefundOrderRequest{RequestId: "refund", OrderId: captured.OrderId, Amount: 4})
 	require.NoError(c.t, err)
-	_, err = c.store.SetAvailability(ctx, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"sale-item"}, Paused: true})
+	_, err = c.store.SetAvailability(ctx, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"sale-item"}, Paused: new(true)})
 	require.NoError(c.t, err)
 	placeOrder(newOrder("sale", 2), client.StatusRejected)
 }

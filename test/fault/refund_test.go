@@ -19,7 +19,7 @@ func TestCapturesRefundsAndPauseSurviveKillingEveryServer(t *testing.T) {
 	c.createCatalog("sale", orderCount)
 	outcomes := c.placeConcurrently(orderCount, func(index int) *jorvikv1.PlaceOrderRequest { return newOrder("sale", index) })
 	require.Equal(t, map[string]int{"committed": orderCount}, countOutcomes(outcomes))
-	_, err := c.store.SetAvailability(t.Context(), &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"sale-item"}, Paused: true})
+	_, err := c.store.SetAvailability(t.Context(), &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"sale-item"}, Paused: new(true)})
 	require.NoError(t, err)
 
 	var callers errgroup.Group

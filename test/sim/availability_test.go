@@ -16,7 +16,7 @@ func (w *workload) setAvailability() {
 	if len(w.timestamps) == 0 || w.cluster.gateways[0].metaClient.GetGatewayVersion() < keyspace.ClusterVersion2 {
 		return
 	}
-	request := &jorvikv1.SetAvailabilityRequest{ItemIds: drawDistinct(1+w.Random().IntN(3), w.drawItemID), Paused: w.DrawBool(0.3)}
+	request := &jorvikv1.SetAvailabilityRequest{ItemIds: drawDistinct(1+w.Random().IntN(3), w.drawItemID), Paused: new(w.DrawBool(0.3))}
 	limit := keyspace.Timestamp(w.timestamps[len(w.timestamps)-1]).Time()
 	for _, field := range []**timestamppb.Timestamp{&request.OpensAt, &request.ClosesAt} {
 		if limit = limit.Add(w.DrawDuration(time.Nanosecond, 400*time.Millisecond)); w.DrawBool(0.5) {

@@ -178,7 +178,7 @@ func TestPauseDoesNotQueueBehindTheOrdersOfItsItem(t *testing.T) {
 		o.startStream(lastUnit, 10_000, 2*time.Second)
 		o.RunFor(3 * time.Second / 2)
 		o.After(time.Second/4, func() { o.Intercept(nil) })
-		callService(o, (*order.Service).SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"last unit"}, Paused: true})
+		callService(o, (*order.Service).SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"last unit"}, Paused: new(true)})
 	})
 }
 

@@ -68,20 +68,21 @@ func (x *GetStatusRequest) GetItemId() string {
 }
 
 type GetStatusResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Nodes           []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards          []*ShardStatus         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`                           // Data shards, in key order.
-	MetaLeader      string                 `protobuf:"bytes,3,opt,name=meta_leader,json=metaLeader,proto3" json:"meta_leader,omitempty"` // The address of the node that issues timestamps.
-	LockCount       int64                  `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`   // Over the listed shards that answered.
-	OldestLockAgeMs int64                  `protobuf:"varint,5,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
-	MetaVoters      []string               `protobuf:"bytes,6,rep,name=meta_voters,json=metaVoters,proto3" json:"meta_voters,omitempty"`
-	ClusterId       string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Warnings        []string               `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`                                       // Conditions that need an operator.
-	ClusterVersion  uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`    // Every server supports it, and older servers are refused.
-	GatewayVersion  uint32                 `protobuf:"varint,10,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`   // Every server refuses older gateways.
-	UpgradeBlockers []string               `protobuf:"bytes,11,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"` // What keeps those two below the version of the newest binary.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Nodes             []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards            []*ShardStatus         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`                           // Data shards, in key order.
+	MetaLeader        string                 `protobuf:"bytes,3,opt,name=meta_leader,json=metaLeader,proto3" json:"meta_leader,omitempty"` // The address of the node that issues timestamps.
+	LockCount         int64                  `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`   // Over the listed shards that answered.
+	OldestLockAgeMs   int64                  `protobuf:"varint,5,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
+	MetaVoters        []string               `protobuf:"bytes,6,rep,name=meta_voters,json=metaVoters,proto3" json:"meta_voters,omitempty"`
+	ClusterId         string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Warnings          []string               `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                // Conditions that need an operator.
+	ClusterVersion    uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`             // Every server supports it, and older servers are refused.
+	GatewayVersion    uint32                 `protobuf:"varint,10,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`            // Every server refuses older gateways.
+	UpgradeBlockers   []string               `protobuf:"bytes,11,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`          // What keeps those two below the version of the newest binary.
+	IsExpirySuspended bool                   `protobuf:"varint,12,opt,name=is_expiry_suspended,json=isExpirySuspended,proto3" json:"is_expiry_suspended,omitempty"` // Restored holds do not expire until ResumeExpiry.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -189,6 +190,13 @@ func (x *GetStatusResponse) GetUpgradeBlockers() []string {
 		return x.UpgradeBlockers
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetIsExpirySuspended() bool {
+	if x != nil {
+		return x.IsExpirySuspended
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -556,8 +564,13 @@ type RestoreRequest struct {
 	SnapshotTs uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // Of the backup.
 	Rows       [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`                                // Up to 10,000, in any order.
 	// Opens the cluster. Set it once the calls with all other rows have succeeded. It gives FAILED_PRECONDITION,
-	// and the cluster stays closed, if no row has arrived, or if one is missing from a backup of gateway version 3.
-	Finish        bool `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`
+	// and the cluster stays closed, if a row is missing.
+	Finish bool `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`
+	// Rows from Backup carry their indexes. Those of a backup file, or from a release before 09c3f79, do not,
+	// and need this: the index of rows[0] in the backup, from 0. The other rows follow it without a gap.
+	FirstRowIndex *uint64 `protobuf:"varint,4,opt,name=first_row_index,json=firstRowIndex,proto3,oneof" json:"first_row_index,omitempty"`
+	// The number of rows in a backup whose rows need first_row_index. Its call with finish needs it.
+	RowCount      *uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3,oneof" json:"row_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +626,20 @@ func (x *RestoreRequest) GetFinish() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetFirstRowIndex() uint64 {
+	if x != nil && x.FirstRowIndex != nil {
+		return *x.FirstRowIndex
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetRowCount() uint64 {
+	if x != nil && x.RowCount != nil {
+		return *x.RowCount
+	}
+	return 0
+}
+
 type RestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -655,7 +682,7 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\"+\n" +
 	"\x10GetStatusRequest\x12\x17\n" +
-	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xb6\x03\n" +
+	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xe6\x03\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.jorvik.v1.NodeStatusR\x05nodes\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.jorvik.v1.ShardStatusR\x06shards\x12\x1f\n" +
@@ -672,7 +699,8 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fgateway_version\x18\n" +
 	" \x01(\rR\x0egatewayVersion\x12)\n" +
-	"\x10upgrade_blockers\x18\v \x03(\tR\x0fupgradeBlockers\"\x83\x02\n" +
+	"\x10upgrade_blockers\x18\v \x03(\tR\x0fupgradeBlockers\x12.\n" +
+	"\x13is_expiry_suspended\x18\f \x01(\bR\x11isExpirySuspended\"\x83\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -710,12 +738,17 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"]\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xce\x01\n" +
 	"\x0eRestoreRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
-	"\x06finish\x18\x03 \x01(\bR\x06finish\"\x11\n" +
+	"\x06finish\x18\x03 \x01(\bR\x06finish\x12+\n" +
+	"\x0ffirst_row_index\x18\x04 \x01(\x04H\x00R\rfirstRowIndex\x88\x01\x01\x12 \n" +
+	"\trow_count\x18\x05 \x01(\x04H\x01R\browCount\x88\x01\x01B\x12\n" +
+	"\x10_first_row_indexB\f\n" +
+	"\n" +
+	"_row_count\"\x11\n" +
 	"\x0fRestoreResponse2\xd7\x01\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +
@@ -766,6 +799,7 @@ func file_jorvik_v1_admin_proto_init() {
 	if File_jorvik_v1_admin_proto != nil {
 		return
 	}
+	file_jorvik_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

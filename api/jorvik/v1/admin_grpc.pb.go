@@ -41,9 +41,8 @@ type AdminServiceClient interface {
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
 	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
 	// with `finish`, the cluster refuses all calls but Restore and GetStatus. A call with neither rows
-	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. So does a row that needs a
-	// later gateway version. Send the header jorvik-cluster-id, so that all calls reach one cluster.
-	// It needs the admin role.
+	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
+	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 }
 
@@ -100,9 +99,8 @@ type AdminServiceServer interface {
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
 	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
 	// with `finish`, the cluster refuses all calls but Restore and GetStatus. A call with neither rows
-	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. So does a row that needs a
-	// later gateway version. Send the header jorvik-cluster-id, so that all calls reach one cluster.
-	// It needs the admin role.
+	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
+	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

@@ -88,6 +88,16 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExpirySuspended {
+		i--
+		if m.IsExpirySuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.UpgradeBlockers) > 0 {
 		for iNdEx := len(m.UpgradeBlockers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UpgradeBlockers[iNdEx])
@@ -512,6 +522,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RowCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RowCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FirstRowIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstRowIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Finish {
 		i--
 		if m.Finish {
@@ -641,6 +661,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsExpirySuspended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -805,6 +828,12 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.Finish {
 		n += 2
+	}
+	if m.FirstRowIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FirstRowIndex))
+	}
+	if m.RowCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RowCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1236,6 +1265,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UpgradeBlockers = append(m.UpgradeBlockers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpirySuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpirySuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2245,6 +2294,46 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Finish = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRowIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstRowIndex = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RowCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

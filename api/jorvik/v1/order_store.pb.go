@@ -91,6 +91,9 @@ const (
 	RejectReason_REJECT_REASON_COUPON_NOT_FOUND   RejectReason = 6
 	RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND  RejectReason = 7
 	RejectReason_REJECT_REASON_NOT_ON_SALE        RejectReason = 8 // The item is paused, or outside its window.
+	// Fewer than the requested units were free, and others were locked by unsettled transactions. Those may
+	// return, so an order with a new order_id may succeed.
+	RejectReason_REJECT_REASON_STOCK_RESERVED RejectReason = 9
 )
 
 // Enum value maps for RejectReason.
@@ -105,6 +108,7 @@ var (
 		6: "REJECT_REASON_COUPON_NOT_FOUND",
 		7: "REJECT_REASON_ACCOUNT_NOT_FOUND",
 		8: "REJECT_REASON_NOT_ON_SALE",
+		9: "REJECT_REASON_STOCK_RESERVED",
 	}
 	RejectReason_value = map[string]int32{
 		"REJECT_REASON_UNSPECIFIED":        0,
@@ -116,6 +120,7 @@ var (
 		"REJECT_REASON_COUPON_NOT_FOUND":   6,
 		"REJECT_REASON_ACCOUNT_NOT_FOUND":  7,
 		"REJECT_REASON_NOT_ON_SALE":        8,
+		"REJECT_REASON_STOCK_RESERVED":     9,
 	}
 )
 
@@ -269,11 +274,15 @@ type PlaceOrderRequest struct {
 	ShopperId  string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
 	Lines      []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`                             // 1 to 100 lines with distinct items.
 	CouponCode string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"` // Optional.
-	Amount     int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`                          // Moved from the shopper's balance into a hold. At least 0. Required in JSON.
-	SaleId     string                 `protobuf:"bytes,6,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`             // Optional. The scope of per_shopper_limit.
+	// Moved from the shopper's balance into a hold. Required in JSON. Over gRPC, 0 needs is_free.
+	Amount int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	SaleId string `protobuf:"bytes,6,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"` // Optional. The scope of per_shopper_limit.
 	// Optional. If the order is still held this long after placed_at, the cluster expires it, which
 	// returns what a cancellation does. 0 means never. It is part of the order's contents.
 	HoldTimeoutMs uint32 `protobuf:"varint,7,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
+	// Confirms an amount of 0, which gRPC cannot distinguish from an omitted one. With another amount it
+	// gives INVALID_ARGUMENT. It is not part of the order's contents.
+	IsFree        bool `protobuf:"varint,8,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +364,13 @@ func (x *PlaceOrderRequest) GetHoldTimeoutMs() uint32 {
 		return x.HoldTimeoutMs
 	}
 	return 0
+}
+
+func (x *PlaceOrderRequest) GetIsFree() bool {
+	if x != nil {
+		return x.IsFree
+	}
+	return false
 }
 
 type PlaceOrderResponse struct {
@@ -2349,6 +2365,7 @@ type ListOrdersRequest struct {
 	// Optional. Lists only the orders whose placement or latest change is after this cursor, at a cost
 	// that follows their number. After the last page, snapshot_ts is the next cursor.
 	ChangedAfterTs uint64 `protobuf:"varint,10,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
+	ClusterId      string `protobuf:"bytes,11,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // As in WatchOrdersRequest, for changed_after_ts.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2453,6 +2470,13 @@ func (x *ListOrdersRequest) GetChangedAfterTs() uint64 {
 	return 0
 }
 
+func (x *ListOrdersRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type ListOrdersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
@@ -2523,7 +2547,10 @@ type WatchOrdersRequest struct {
 	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Optional. That of the response whose resolved_ts is after_ts. The stream then omits orders that were
 	// sent up to that response. One of another cluster, cursor or partition gives OUT_OF_RANGE.
-	ResumeToken   string `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	ResumeToken string `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// The cluster that issued after_ts. The default is the header jorvik-cluster-id. A cursor other than 0 that
+	// lacks the cluster's tag, such as a commit_ts, gives OUT_OF_RANGE unless this is the cluster's ID.
+	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2582,6 +2609,13 @@ func (x *WatchOrdersRequest) GetPartitionCount() uint32 {
 func (x *WatchOrdersRequest) GetResumeToken() string {
 	if x != nil {
 		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *WatchOrdersRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
 	}
 	return ""
 }
@@ -3558,13 +3592,16 @@ func (x *AdjustStockResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+// A request that sets none of the last five fields gives INVALID_ARGUMENT.
 type SetAvailabilityRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Shares its namespace with the Adjust calls.
-	ItemIds       []string               `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`       // 1 to 10,000.
-	OpensAt       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`       // Absent: on sale at once.
-	ClosesAt      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`    // Absent: on sale without an end.
-	Paused        bool                   `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                // Shares its namespace with the Adjust calls.
+	ItemIds       []string               `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`                      // 1 to 10,000.
+	OpensAt       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`                      // Absent: unchanged.
+	ClosesAt      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`                   // Absent: unchanged.
+	Paused        *bool                  `protobuf:"varint,5,opt,name=paused,proto3,oneof" json:"paused,omitempty"`                                // Absent: unchanged.
+	ClearOpensAt  bool                   `protobuf:"varint,6,opt,name=clear_opens_at,json=clearOpensAt,proto3" json:"clear_opens_at,omitempty"`    // Removes opens_at, so that the item is on sale at once.
+	ClearClosesAt bool                   `protobuf:"varint,7,opt,name=clear_closes_at,json=clearClosesAt,proto3" json:"clear_closes_at,omitempty"` // Removes closes_at, so that the sale has no end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3628,8 +3665,22 @@ func (x *SetAvailabilityRequest) GetClosesAt() *timestamppb.Timestamp {
 }
 
 func (x *SetAvailabilityRequest) GetPaused() bool {
+	if x != nil && x.Paused != nil {
+		return *x.Paused
+	}
+	return false
+}
+
+func (x *SetAvailabilityRequest) GetClearOpensAt() bool {
 	if x != nil {
-		return x.Paused
+		return x.ClearOpensAt
+	}
+	return false
+}
+
+func (x *SetAvailabilityRequest) GetClearClosesAt() bool {
+	if x != nil {
+		return x.ClearClosesAt
 	}
 	return false
 }
@@ -3790,7 +3841,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\tOrderLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12*\n" +
-	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\"\xf3\x01\n" +
+	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\"\x8c\x02\n" +
 	"\x11PlaceOrderRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3800,7 +3851,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"couponCode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x17\n" +
 	"\asale_id\x18\x06 \x01(\tR\x06saleId\x12&\n" +
-	"\x0fhold_timeout_ms\x18\a \x01(\rR\rholdTimeoutMs\"o\n" +
+	"\x0fhold_timeout_ms\x18\a \x01(\rR\rholdTimeoutMs\x12\x17\n" +
+	"\ais_free\x18\b \x01(\bR\x06isFree\"o\n" +
 	"\x12PlaceOrderResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xaf\x01\n" +
@@ -3947,7 +3999,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x12WatchItemsResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.jorvik.v1.ItemR\x05items\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
-	"snapshotTs\"\xea\x02\n" +
+	"snapshotTs\"\x89\x03\n" +
 	"\x11ListOrdersRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1d\n" +
@@ -3962,17 +4014,21 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0fpartition_index\x18\b \x01(\rR\x0epartitionIndex\x12'\n" +
 	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\x12(\n" +
 	"\x10changed_after_ts\x18\n" +
-	" \x01(\x04R\x0echangedAfterTs\"\x87\x01\n" +
+	" \x01(\x04R\x0echangedAfterTs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\v \x01(\tR\tclusterId\"\x87\x01\n" +
 	"\x12ListOrdersResponse\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12(\n" +
 	"\x06orders\x18\x02 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa4\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc3\x01\n" +
 	"\x12WatchOrdersRequest\x12\x19\n" +
 	"\bafter_ts\x18\x01 \x01(\x04R\aafterTs\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12!\n" +
-	"\fresume_token\x18\x04 \x01(\tR\vresumeToken\"\x83\x01\n" +
+	"\fresume_token\x18\x04 \x01(\tR\vresumeToken\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\x83\x01\n" +
 	"\x13WatchOrdersResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.jorvik.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
@@ -4048,14 +4104,17 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\aitem_id\x18\x02 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05delta\x18\x03 \x01(\x03R\x05delta\"2\n" +
 	"\x13AdjustStockResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xda\x01\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xb8\x02\n" +
 	"\x16SetAvailabilityRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\bitem_ids\x18\x02 \x03(\tR\aitemIds\x125\n" +
 	"\bopens_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aopensAt\x127\n" +
-	"\tcloses_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x16\n" +
-	"\x06paused\x18\x05 \x01(\bR\x06paused\"6\n" +
+	"\tcloses_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x1b\n" +
+	"\x06paused\x18\x05 \x01(\bH\x00R\x06paused\x88\x01\x01\x12$\n" +
+	"\x0eclear_opens_at\x18\x06 \x01(\bR\fclearOpensAt\x12&\n" +
+	"\x0fclear_closes_at\x18\a \x01(\bR\rclearClosesAtB\t\n" +
+	"\a_paused\"6\n" +
 	"\x17SetAvailabilityResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"j\n" +
 	"\x14AdjustBalanceRequest\x12\x1d\n" +
@@ -4070,7 +4129,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_REJECTED\x10\x02\x12\x1a\n" +
-	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\xbe\x02\n" +
+	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\xe0\x02\n" +
 	"\fRejectReason\x12\x1d\n" +
 	"\x19REJECT_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REJECT_REASON_SOLD_OUT\x10\x01\x12!\n" +
@@ -4080,7 +4139,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1cREJECT_REASON_ITEM_NOT_FOUND\x10\x05\x12\"\n" +
 	"\x1eREJECT_REASON_COUPON_NOT_FOUND\x10\x06\x12#\n" +
 	"\x1fREJECT_REASON_ACCOUNT_NOT_FOUND\x10\a\x12\x1d\n" +
-	"\x19REJECT_REASON_NOT_ON_SALE\x10\b*\x8d\x01\n" +
+	"\x19REJECT_REASON_NOT_ON_SALE\x10\b\x12 \n" +
+	"\x1cREJECT_REASON_STOCK_RESERVED\x10\t*\x8d\x01\n" +
 	"\n" +
 	"OrderState\x12\x1b\n" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -4311,6 +4371,7 @@ func file_jorvik_v1_order_store_proto_init() {
 	if File_jorvik_v1_order_store_proto != nil {
 		return
 	}
+	file_jorvik_v1_order_store_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -51,7 +51,6 @@ type OrderServiceClient interface {
 	//
 	//	INVALID_ARGUMENT               the request is malformed; it changed nothing
 	//	ALREADY_EXISTS                 order_id belongs to an order with different contents
-	//	FAILED_PRECONDITION            hold_timeout_ms is set during an upgrade; it changed nothing
 	//	RESOURCE_EXHAUSTED             refused under overload; this call changed nothing
 	//	UNAVAILABLE, DEADLINE_EXCEEDED unknown; repeat the call or call ResolveOrder
 	PlaceOrder(ctx context.Context, in *PlaceOrderRequest, opts ...grpc.CallOption) (*PlaceOrderResponse, error)
@@ -264,7 +263,6 @@ type OrderServiceServer interface {
 	//
 	//	INVALID_ARGUMENT               the request is malformed; it changed nothing
 	//	ALREADY_EXISTS                 order_id belongs to an order with different contents
-	//	FAILED_PRECONDITION            hold_timeout_ms is set during an upgrade; it changed nothing
 	//	RESOURCE_EXHAUSTED             refused under overload; this call changed nothing
 	//	UNAVAILABLE, DEADLINE_EXCEEDED unknown; repeat the call or call ResolveOrder
 	PlaceOrder(context.Context, *PlaceOrderRequest) (*PlaceOrderResponse, error)
@@ -713,8 +711,9 @@ type CatalogServiceClient interface {
 	// FAILED_PRECONDITION.
 	AdjustStock(ctx context.Context, in *AdjustStockRequest, opts ...grpc.CallOption) (*AdjustStockResponse, error)
 	AdjustBalance(ctx context.Context, in *AdjustBalanceRequest, opts ...grpc.CallOption) (*AdjustBalanceResponse, error)
-	// SetAvailability replaces opens_at, closes_at and paused of every listed item, in one
-	// transaction and once per request_id. An absent item gives NOT_FOUND, and changes nothing.
+	// SetAvailability changes the given fields of every listed item, and keeps the others, in one
+	// transaction and once per request_id. An absent item gives NOT_FOUND, and an item whose closes_at
+	// would not be after its opens_at FAILED_PRECONDITION. Both are final, and change no item.
 	SetAvailability(ctx context.Context, in *SetAvailabilityRequest, opts ...grpc.CallOption) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(ctx context.Context, in *GetItemRequest, opts ...grpc.CallOption) (*Item, error)
@@ -869,8 +868,9 @@ type CatalogServiceServer interface {
 	// FAILED_PRECONDITION.
 	AdjustStock(context.Context, *AdjustStockRequest) (*AdjustStockResponse, error)
 	AdjustBalance(context.Context, *AdjustBalanceRequest) (*AdjustBalanceResponse, error)
-	// SetAvailability replaces opens_at, closes_at and paused of every listed item, in one
-	// transaction and once per request_id. An absent item gives NOT_FOUND, and changes nothing.
+	// SetAvailability changes the given fields of every listed item, and keeps the others, in one
+	// transaction and once per request_id. An absent item gives NOT_FOUND, and an item whose closes_at
+	// would not be after its opens_at FAILED_PRECONDITION. Both are final, and change no item.
 	SetAvailability(context.Context, *SetAvailabilityRequest) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(context.Context, *GetItemRequest) (*Item, error)

@@ -54,7 +54,7 @@ func (s *Service) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done
 func parseAvailability(request *jorvikv1.SetAvailabilityRequest) (kv.Gate, error) {
 	opensAt, opensErr := parseTime("opens_at", request.OpensAt)
 	closesAt, closesErr := parseTime("closes_at", request.ClosesAt)
-	gate := kv.Gate{OpensAt: opensAt, ClosesAt: closesAt, IsPaused: request.Paused}
+	gate := kv.Gate{OpensAt: opensAt, ClosesAt: closesAt, IsPaused: request.GetPaused()}
 	switch err := cmp.Or(ValidateIdentifier("request_id", request.RequestId), validateBatchSize("item_ids", len(request.ItemIds)),
 		validateIdentifiers("item_ids", request.ItemIds), opensErr, closesErr); {
 	case err != nil:

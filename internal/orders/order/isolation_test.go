@@ -209,7 +209,7 @@ func TestLaterHoldsThatFillTheQueueDelayNoEarlierOne(t *testing.T) {
 func TestAdjustmentsAndAvailabilityLockTheirPrimaryFirst(t *testing.T) {
 	service, recorder := newRecordedService()
 	service.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "a", ItemId: "lamp", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
-	service.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "b", ItemIds: []string{"lamp"}, Paused: true}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+	service.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "b", ItemIds: []string{"lamp"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
 	require.Len(t, recorder.transactions, 2)
 	for _, transaction := range recorder.transactions {
 		require.True(t, transaction.LocksPrimaryFirst)

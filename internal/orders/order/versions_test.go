@@ -76,7 +76,7 @@ func TestUpgradeGivesNoFinalFailure(t *testing.T) {
 	_, service := newClusterFixture(1, keyspace.ClusterVersion1, listStoredRows(newTimedRequest("committed"))...)
 	_, err := callMethod(service.RefundOrder, &jorvikv1.RefundOrderRequest{RequestId: "r", OrderId: "o", Amount: 1})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
-	_, err = callMethod(service.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"i"}, Paused: true})
+	_, err = callMethod(service.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"i"}, Paused: new(true)})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 
 	_, err = callMethod(service.PlaceOrder, newTimedRequest("new"))

@@ -74,7 +74,7 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 	callOK(f, f.RefundOrder, &jorvikv1.RefundOrderRequest{RequestId: "r2", OrderId: "limited", ReturnedLines: []*jorvikv1.ReturnedLine{{ItemId: "lamp", Quantity: 1}}})
 	callOK(f, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "a1", ItemId: "lamp", Delta: 5})
 	callOK(f, f.AdjustBalance, &jorvikv1.AdjustBalanceRequest{RequestId: "a2", ShopperId: "alice", Delta: -5})
-	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "a3", ItemIds: []string{"rug"}, Paused: true})
+	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "a3", ItemIds: []string{"rug"}, Paused: new(true)})
 
 	var omittedRow atomic.Value
 	config := audit.Config{Connection: client.Config{Addresses: []string{f.startRowOmittingProxy(&omittedRow)}}, Concurrency: 1}

@@ -18,7 +18,7 @@ var notOnSale = &jorvikv1.Outcome{
 }
 
 func newPause(requestID string, itemIDs ...string) *jorvikv1.SetAvailabilityRequest {
-	return &jorvikv1.SetAvailabilityRequest{RequestId: requestID, ItemIds: itemIDs, Paused: true}
+	return &jorvikv1.SetAvailabilityRequest{RequestId: requestID, ItemIds: itemIDs, Paused: new(true)}
 }
 
 func TestAvailabilityLimitsOnlyPlacements(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAvailabilityLimitsOnlyPlacements(t *testing.T) {
 	expectedItems := []*jorvikv1.Item{{ClosesAt: past}, {OpensAt: future}, {OpensAt: past, ClosesAt: future, Paused: true}}
 	for index, expected := range expectedItems {
 		response := callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{
-			RequestId: fmt.Sprint("change", index), ItemIds: []string{"lamp"}, OpensAt: expected.OpensAt, ClosesAt: expected.ClosesAt, Paused: expected.Paused,
+			RequestId: fmt.Sprint("change", index), ItemIds: []string{"lamp"}, OpensAt: expected.OpensAt, ClosesAt: expected.ClosesAt, Paused: &expected.Paused,
 		})
 		commitTimestamps = append(commitTimestamps, response.CommitTs)
 		requireEqualMessages(t, notOnSale, f.placeOrder(newOrder(fmt.Sprint("rejected", index))))

@@ -42,7 +42,7 @@ func newSetAvailabilityCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&request.ItemIds, "item-id", nil, "`ID` of an item; repeatable")
 	addTimeFlag(&request.OpensAt, "opens-at", "reject orders before `TIME`, in RFC 3339 form")
 	addTimeFlag(&request.ClosesAt, "closes-at", "reject orders from `TIME` on, in RFC 3339 form")
-	cmd.Flags().BoolVar(&request.Paused, "paused", false, "reject all orders")
+	request.Paused = cmd.Flags().Bool("paused", false, "reject all orders")
 	requireFlags(cmd, "request-id", "item-id")
 	return cmd
 }

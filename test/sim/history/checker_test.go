@@ -116,7 +116,7 @@ var invalidHistories = []struct {
 	{"oversold item", NoOverselling, func(f *fixture) { f.commitOrder(newOrder("b", 20)); f.commitOrder(newOrder("c", 30)) }},
 	{"oversold before a restock", NoOverselling, func(f *fixture) { f.adjustStock("remove", -2, 20); f.adjustStock("add", 5, 30) }},
 	{"commit during a pause", OnSale, func(f *fixture) {
-		f.addCall(&jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"item"}, Paused: true}, &jorvikv1.SetAvailabilityResponse{CommitTs: 15})
+		f.addCall(&jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"item"}, Paused: new(true)}, &jorvikv1.SetAvailabilityResponse{CommitTs: 15})
 		f.commitOrder(newOrder("b", 20))
 	}},
 	{"item on sale rejected", TrueRejection, func(f *fixture) { f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE) }},
