@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -199,6 +200,10 @@ func checkView(t *testing.T, random *rand.Rand, view View, expected []Cell) {
 	for index, key := range keys {
 		cells := selectCells(expected, func(cell Cell) bool { return bytes.Equal(cell.Key, key) })
 		requireCells(t, cells[:min(limit, len(cells))], found[index])
+		view.PrefetchKey(keyspace.GetPosition(key), xxhash.Sum64(key))
+		if len(cells) > 0 {
+			require.True(t, view.MayContain(keyspace.GetPosition(key), xxhash.Sum64(key)), "key %x", key)
+		}
 	}
 
 	start, end := generateKey(random), generateKey(random)

@@ -53,8 +53,9 @@ type filterKey struct {
 	masks      [filterLineSize / 8]uint64
 }
 
-func (k *filterKey) setKey(key []byte) {
-	hash := xxhash.Sum64(key)
+func (k *filterKey) setKey(key []byte) { k.setHash(xxhash.Sum64(key)) }
+
+func (k *filterKey) setHash(hash uint64) {
 	// The high half of the hash selects the line, and a remix of it the bits.
 	k.lineOffset = int(hash>>32*filterLineCount>>32) * filterLineSize
 	hash *= 0x9e3779b97f4a7c15

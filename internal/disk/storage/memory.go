@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -186,6 +187,20 @@ func (v memoryView) seekKey(key []byte) memoryView {
 	index, _ := slices.BinarySearchFunc(v, key, func(cell Cell, key []byte) int { return bytes.Compare(cell.Key, key) })
 	return v[index:]
 }
+
+func (v memoryView) MayContain(position keyspace.Position, hash uint64) bool {
+	for _, cell := range v.seekKey(position.Key()) {
+		if keyspace.GetPosition(cell.Key) != position {
+			break
+		}
+		if xxhash.Sum64(cell.Key) == hash {
+			return true
+		}
+	}
+	return false
+}
+
+func (v memoryView) PrefetchKey(keyspace.Position, uint64) {}
 
 func (v memoryView) Lookup(keys [][]byte, visit func(int, Cell) bool) error {
 	for keyIndex, key := range keys {

@@ -72,6 +72,12 @@ type Store interface {
 // for concurrent use. Damage is ErrCorrupt or ErrUnreadable, never a missing or
 // wrong cell.
 type View interface {
+	// MayContain reports whether the view may have a cell of the key at position whose
+	// xxhash.Sum64 is hash. False proves that it has none. It never blocks and never
+	// reads a file, and returns true if it cannot tell without.
+	MayContain(position keyspace.Position, hash uint64) bool
+	// PrefetchKey starts loading the memory that MayContain reads for the same arguments.
+	PrefetchKey(position keyspace.Position, hash uint64)
 	// Lookup visits the cells of each key, newest first, until visit returns
 	// false for that key. It may visit the keys in any order. The cell's slices
 	// are valid during the call of visit.

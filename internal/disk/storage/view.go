@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // runView is a list of runs, oldest first. It keeps their segments open.
@@ -43,6 +45,32 @@ func (v *runView) Release() {
 		}
 	}
 }
+
+func (v *runView) MayContain(position keyspace.Position, hash uint64) bool {
+	var key filterKey
+	key.setHash(hash)
+	for _, run := range v.runs {
+		if !run.keys.Contains(position) {
+			continue
+		}
+		index := searchNear(len(run.slots), run.density.predictIndex(position), func(index int) bool {
+			return run.slots[index].lastPosition >= position
+		})
+		// The keys of one position may fill several partitions.
+		for ; index < len(run.slots) && run.partitions[index].firstPosition <= position; index++ {
+			page := run.slots[index].page.Load()
+			if page == nil {
+				return true
+			}
+			if maybeSmall, maybeLarge := page.getLine(&key).testKey(&key); maybeSmall || maybeLarge {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (v *runView) PrefetchKey(keyspace.Position, uint64) {}
 
 func (v *runView) Scan(start, end []byte, visit func(Cell) bool) error {
 	return scanRuns(v.runs, start, timeFilter{}, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
