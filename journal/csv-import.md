@@ -85,3 +85,19 @@ and faster trimming and newline conversion, paid for the new checks. They were n
 The load average reached 110 in series 3, so only large differences show. Its median CPU time, of the command and the
 cluster together, was 17.0 s before and 15.9 s after for new rows, and 19.0 s and 18.4 s for repeated ones. A file of two
 rows took 0.05 to 0.08 s with both versions.
+
+## One rule for a coupon file's columns
+
+The importer of 09c3f79 classified each further column by its name and cells, with about 600 lines of patterns. It
+still made a draft under `post_status` and a card with a `Disabled At` date spendable, and took `redemption_quantity`,
+a limit, for a count of uses. No list of words can close that: every shop system has its own names.
+
+Now the file is refused until `--ignore-column` or `--redeemed-column` names each such column. An unnamed column
+refuses only with a value, because spreadsheets write empty ones. Rejected: applying the rule to items too. Their
+further columns are ignored by documented behavior, so the checks of `paused`, `active` and `status` stay.
+
+Tests: `redemption_test.go`, `TestStageFindsRedeemedCoupons`, `TestStageFindsRedemptionsUnderSimilarNames`,
+`TestStageRefusesUnknownWordsForARedemption` and the coupon cases of `TestStageRefusesShiftedCells` and
+`TestStageReadsLocalizedBooleans` tested the deleted patterns; `coupon_columns_test.go` replaces them.
+`TestKnownBugFlagUnderAnUnknownWordIsIgnored` became `TestStageListsEveryUndefinedCouponColumn`. The cases of `active`
+and `status` now use item files.

@@ -95,7 +95,7 @@ func (t catalogTable) newAdjustCommand(counterName string, schema csvimport.Sche
 			"  jorvik %[1]s adjust --request-id %[1]s-adjustment-2 --%[2]s %[3]s --delta -3", t.name, t.idFlag, t.exampleID),
 		Args: cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
-		commitTS, err := sendAdjustment(cmd.Context(), store, schema, adjustment)
+		commitTS, err := csvimport.SendAdjustment(cmd.Context(), store, schema, adjustment)
 		if err != nil {
 			return fmt.Errorf("request %q: %w", adjustment.ID, err)
 		}

@@ -22,7 +22,7 @@ type importCounts struct {
 
 func TestImportWritesNothingFromInvalidFile(t *testing.T) {
 	s := newShell(t)
-	file := "coupon_code,note\n"
+	file := "coupon_code,redeemed_by_order_id\n"
 	for index := range 5001 { // More than one batch.
 		file += fmt.Sprintf("@%d,\n", index)
 	}
@@ -60,6 +60,18 @@ func TestImportNeverCreatesRedeemedCoupon(t *testing.T) {
 	s.run(1, "coupon get --coupon-code @FRESH")
 
 	assert.Equal(t, importCounts{CreatedCount: 1, SkippedCount: 2}, decodeJSON[importCounts](t, s.runWithInput(0, file, "import coupons - --json --skip-redeemed")))
+	s.run(0, "coupon get --coupon-code @FRESH")
+	s.run(1, "coupon get --coupon-code @SPENT")
+}
+
+func TestImportNeedsAFlagForEachUndefinedCouponColumn(t *testing.T) {
+	s := newShell(t)
+	const file = "coupon_code,\"Name, first\",Done\n@FRESH,Ann,No\n@SPENT,Bob,YES\n"
+	assert.Contains(t, s.runWithInput(1, file, "import coupons - --skip-redeemed").stderr, `["Name, first" "Done"]`)
+	s.run(1, "coupon get --coupon-code @FRESH")
+
+	result := s.runWithInput(0, file, "import coupons - --json --redeemed-column done --ignore-column", "Name, first")
+	assert.Equal(t, importCounts{CreatedCount: 1, SkippedCount: 1}, decodeJSON[importCounts](t, result))
 	s.run(0, "coupon get --coupon-code @FRESH")
 	s.run(1, "coupon get --coupon-code @SPENT")
 }

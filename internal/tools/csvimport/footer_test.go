@@ -25,7 +25,7 @@ func TestStageRefusesFooter(t *testing.T) {
 		coupons + "Generated on 2026-11-27\n",
 		coupons + "-----\n",
 	} {
-		_, err := Stage(t.Context(), strings.NewReader(text), Items, Coupons)
+		_, err := Stage(t.Context(), strings.NewReader(text), ignoredTestColumns, Items, Coupons)
 		assert.Regexp(t, `^line 5: \w+ ".*" looks like a total.*$`, err, text)
 	}
 }
@@ -39,7 +39,7 @@ func TestStageAcceptsRowsThatOnlyResembleFooter(t *testing.T) {
 		"item_id,stock,total_supplied\nW-1,1,1\nW-2,2,2\nW-3,3,3\nbig vase,6,6\n",
 		"coupon_code\nTOTALLY\nSAVE10\nSUMMER SALE\n",
 	} {
-		staged, err := Stage(t.Context(), strings.NewReader(text), Items, Coupons)
+		staged, err := Stage(t.Context(), strings.NewReader(text), ignoredTestColumns, Items, Coupons)
 		require.NoError(t, err, text)
 		assert.EqualValues(t, strings.Count(text, "\n")-1, staged.RowCount, text)
 		staged.Close()

@@ -9,26 +9,26 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 const maxTitleLineCount = 50
 
 // Header describes the header line of a file.
 type Header struct {
-	Schema         Schema
-	Line           int64 // The lines above it are skipped.
+	Schema Schema
+	Line   int64 // The lines above it are skipped.
+	// IgnoredColumns is empty for coupons, whose ignored columns the caller has named.
 	IgnoredColumns []string
-	// RedemptionColumns are those that can mark a coupon as redeemed.
-	RedemptionColumns []string
 
 	delimiter                        rune
 	columnCount                      int
 	idIndex, targetIndex, valueIndex int // -1 if the schema has no such column.
-	redemptionColumns                []redemptionColumn
-	restrictionColumns               []restrictionColumn
-	// cellCount also counts the unnamed cells after the last column.
-	cellCount int
+	// These are the columns of a coupon file that are named redeemed_by_order_id, unnamed and in CouponColumns.Redeemed.
+	orderIDIndexes, unnamedIndexes []int
+	flagColumns                    []flagColumn
+	restrictionColumns             []restrictionColumn
+	// cells also has the unnamed cells after the last column.
+	cells []string
 	// isPadded reports a space after a delimiter.
 	isPadded bool
 }
@@ -97,13 +97,7 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 		return Header{}, false, nil
 	}
 	usedIndexes := []int{header.idIndex, header.targetIndex, header.valueIndex}
-	if header.Schema == Coupons {
-		if index := slices.IndexFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }); index >= 0 {
-			return Header{}, false, fmt.Errorf(`column %q is not UTF-8, and may mark redeemed coupons; save the file as "CSV UTF-8"`, cells[index])
-		}
-		header.redemptionColumns = findRedemptionColumns(cells)
-	}
-	header.cellCount, header.restrictionColumns = len(cells), findRestrictionColumns(header.Schema, cells)
+	header.cells, header.restrictionColumns = cells, findRestrictionColumns(header.Schema, cells)
 	for index, name := range names {
 		if name == "" {
 			continue
@@ -115,9 +109,7 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 		if slices.Contains(usedIndexes, slices.Index(names, name)) {
 			return Header{}, false, fmt.Errorf("column %q appears twice", cells[index])
 		}
-		if slices.ContainsFunc(header.redemptionColumns, func(column redemptionColumn) bool { return column.index == index }) {
-			header.RedemptionColumns = append(header.RedemptionColumns, strings.TrimSpace(cells[index]))
-		} else {
+		if header.Schema != Coupons {
 			header.IgnoredColumns = append(header.IgnoredColumns, strings.TrimSpace(cells[index]))
 		}
 	}

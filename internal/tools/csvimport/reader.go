@@ -52,7 +52,7 @@ type rowReader struct {
 	multilineRows MultilineRows
 }
 
-func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
+func newRowReader(source io.Reader, columns CouponColumns, schemas []Schema) (*rowReader, error) {
 	encoded := bufio.NewReader(source)
 	byteOrderMark, err := encoded.Peek(2)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -71,6 +71,11 @@ func newRowReader(source io.Reader, schemas []Schema) (*rowReader, error) {
 	}
 	if before, _, isInvalid := bytes.Cut(prefix[:dataOffset], []byte(replacementCharacter)); isUTF16 && isInvalid {
 		return nil, &LineError{Line: 1 + int64(bytes.Count(before, []byte("\n"))), Cause: errInvalidUTF16}
+	}
+	if header.Schema == Coupons {
+		if err := header.assignCouponColumns(columns); err != nil {
+			return nil, &LineError{Line: header.Line, Cause: err}
+		}
 	}
 	limiter := &recordLimiter{source: buffered}
 	reader := &rowReader{
@@ -104,10 +109,11 @@ func (r *rowReader) readRow() (Row, error) {
 		if err == nil {
 			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine))
 		}
-		if err == nil && row.IsRedeemed {
-			err = checkMarkIsUndisputed(r.header.redemptionColumns, cells)
-		} else if err == nil {
-			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), r.header.checkRedemptionsAreClear(cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
+		if err == nil {
+			row.Redemption, err = r.header.parseRedemption(cells)
+		}
+		if err == nil {
+			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
 		}
 		if err == nil {
 			err = r.footer.addRow(row, cells[r.header.idIndex])
@@ -159,7 +165,6 @@ func (r *rowReader) parseRow(cells []string) (row Row, err error) {
 	if header.valueIndex >= 0 {
 		row.Value, err = schema.parseValue(cells[header.valueIndex])
 	}
-	row.IsRedeemed = isMarkedRedeemed(header.redemptionColumns, cells)
 	// Without a value, adding duplicate rows and keeping one of them have the same result.
 	if row.Value != 0 {
 		row.ignoredCellsHash = r.hashIgnoredCells(cells)

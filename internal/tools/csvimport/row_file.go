@@ -33,11 +33,7 @@ func (f *rowFile) appendRow(row Row) error {
 	buffer := binary.AppendUvarint(f.writer.AvailableBuffer(), uint64(row.Line))
 	buffer = binary.AppendUvarint(buffer, uint64(row.Value))
 	buffer = binary.AppendUvarint(buffer, row.ignoredCellsHash)
-	isRedeemed := byte(0)
-	if row.IsRedeemed {
-		isRedeemed = 1
-	}
-	buffer = append(buffer, isRedeemed)
+	buffer = append(buffer, byte(row.Redemption))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, row.ID), row.Target)
 	f.rowCount++
 	_, err := f.writer.Write(buffer)
@@ -73,7 +69,7 @@ func decodeRow(source *bufio.Reader) (Row, error) {
 	reader := wire.NewReader(buffer)
 	row := Row{
 		Line: int64(reader.Uvarint()), Value: int64(reader.Uvarint()), ignoredCellsHash: reader.Uvarint(),
-		IsRedeemed: reader.Byte() != 0, ID: string(reader.Bytes()), Target: string(reader.Bytes()),
+		Redemption: Redemption(reader.Byte()), ID: string(reader.Bytes()), Target: string(reader.Bytes()),
 	}
 	if err := reader.Err(); err != nil {
 		return Row{}, err

@@ -26,7 +26,7 @@ type Schema struct {
 var (
 	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock", ExportColumn: "total_supplied"}
 	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance", ExportColumn: "total_funded", IsMoney: true}
-	Coupons            = Schema{IDColumn: "coupon_code"}
+	Coupons            = Schema{IDColumn: "coupon_code", ExportColumn: "redeemed_by_order_id"}
 	StockAdjustments   = Schema{IDColumn: "request_id", TargetColumn: "item_id", ValueColumn: "delta", AllowsNegatives: true}
 	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true, IsMoney: true}
 )
@@ -40,12 +40,11 @@ func (s Schema) String() string { return strings.Join(s.getColumns(), ",") }
 
 // Row is one valid row. Its fields correspond to the columns of a Schema.
 type Row struct {
-	Line   int64 // Of the source file, starting at 1.
-	ID     string
-	Target string
-	Value  int64
-	// IsRedeemed means that the file marks the coupon as redeemed.
-	IsRedeemed bool
+	Line       int64 // Of the source file, starting at 1.
+	ID         string
+	Target     string
+	Value      int64
+	Redemption Redemption
 
 	ignoredCellsHash uint64
 }

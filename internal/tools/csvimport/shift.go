@@ -19,7 +19,7 @@ type shiftDetector struct {
 func (d *shiftDetector) addRow(header *Header, cells []string, line int64) error {
 	d.rowCount++
 	surplusCount := len(cells) - header.columnCount
-	if surplusCount <= 0 || len(cells) == header.cellCount {
+	if surplusCount <= 0 || len(cells) == len(header.cells) {
 		return nil
 	}
 	d.paddedCount++
@@ -50,7 +50,7 @@ func (h *Header) hasShiftedMark(cells []string, surplusCount int) bool {
 	}
 	for shift := 1; shift <= surplusCount; shift++ {
 		shifted := slices.Concat(cells[:textIndex+1], cells[textIndex+1+shift:])
-		if checkRestrictions(h.restrictionColumns, shifted) != nil || isMarkedRedeemed(h.redemptionColumns, shifted) && !isMarkedRedeemed(h.redemptionColumns, cells) {
+		if checkRestrictions(h.restrictionColumns, shifted) != nil || h.isMarkedRedeemed(shifted) && !h.isMarkedRedeemed(cells) {
 			return true
 		}
 	}

@@ -57,10 +57,10 @@ func (e *ValidationError) Error() string {
 // StagedFile holds the rows of a valid file.
 type StagedFile struct {
 	Header
-	RowCount        int64 // Of distinct rows.
-	DuplicateCount  int64 // Of rows that are equal to an earlier row, and are skipped.
-	HasRedeemedRows bool
-	MultilineRows   MultilineRows
+	RowCount               int64 // Of distinct rows.
+	DuplicateCount         int64 // Of rows that are equal to an earlier row, and are skipped.
+	HasRowsRedeemedByOrder bool
+	MultilineRows          MultilineRows
 
 	directory      string
 	rows           *rowFile
@@ -69,8 +69,11 @@ type StagedFile struct {
 
 // Stage reads and validates all of source, whose header must match one of schemas. Invalid rows give a
 // *ValidationError. The caller closes the result.
-func Stage(ctx context.Context, source io.Reader, schemas ...Schema) (*StagedFile, error) {
-	reader, err := newRowReader(source, schemas)
+func Stage(ctx context.Context, source io.Reader, columns CouponColumns, schemas ...Schema) (*StagedFile, error) {
+	if err := columns.checkNames(); err != nil {
+		return nil, err
+	}
+	reader, err := newRowReader(source, columns, schemas)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +135,7 @@ func (s *StagedFile) copyRows(ctx context.Context, reader *rowReader, partitions
 		if err != nil {
 			return err
 		}
-		s.HasRedeemedRows = s.HasRedeemedRows || row.IsRedeemed
+		s.HasRowsRedeemedByOrder = s.HasRowsRedeemedByOrder || row.Redemption == RedeemedByOrder
 		index := maphash.String(seed, row.ID) % partitionCount
 		if partitions[index] == nil {
 			if partitions[index], err = createRowFile(s.directory); err != nil {
@@ -175,7 +178,7 @@ func (s *StagedFile) findDuplicates(partition *rowFile, firstRows map[string]Row
 		switch {
 		case !isDuplicate:
 			firstRows[row.ID] = row
-		case first.Target != row.Target || first.Value != row.Value || first.IsRedeemed != row.IsRedeemed:
+		case first.Target != row.Target || first.Value != row.Value || (first.Redemption == NotRedeemed) != (row.Redemption == NotRedeemed):
 			problems.Add(&LineError{Line: row.Line, Cause: fmt.Errorf("duplicate %s %q has %s here, but %s on line %d",
 				s.Schema.IDColumn, row.ID, s.describeValues(row), s.describeValues(first), first.Line)})
 		case first.ignoredCellsHash != row.ignoredCellsHash:
@@ -191,7 +194,7 @@ func (s *StagedFile) findDuplicates(partition *rowFile, firstRows map[string]Row
 
 func (s *StagedFile) describeValues(row Row) string {
 	switch {
-	case row.IsRedeemed:
+	case row.Redemption != NotRedeemed:
 		return "a redemption"
 	case s.Schema == Coupons:
 		return "no redemption"

@@ -19,6 +19,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
+var ignoredTestColumns = CouponColumns{Ignored: []string{"note", "owner", "description", "used"}}
+
 func readAllRows(t require.TestingT, staged *StagedFile) (rows []Row) {
 	for batch, err := range staged.ReadBatches(7) {
 		require.NoError(t, err)
@@ -48,7 +50,7 @@ func TestStageReadsSpreadsheetVariants(t *testing.T) {
 		"equal duplicates":   "item_id,stock\nlamp,5\nlamp,5\ncafé 007,0\nlamp,05\n",
 	} {
 		t.Run(name, func(t *testing.T) {
-			staged, err := Stage(t.Context(), iotest.OneByteReader(strings.NewReader(text)), Items)
+			staged, err := Stage(t.Context(), iotest.OneByteReader(strings.NewReader(text)), ignoredTestColumns, Items)
 			require.NoError(t, err)
 			defer staged.Close()
 			var actual []string
@@ -94,7 +96,7 @@ func TestStageNamesLineAndCause(t *testing.T) {
 	} {
 		temporaryDirectory := t.TempDir()
 		t.Setenv("TMPDIR", temporaryDirectory)
-		_, err := Stage(t.Context(), strings.NewReader(test.text), Items)
+		_, err := Stage(t.Context(), strings.NewReader(test.text), ignoredTestColumns, Items)
 		assert.ErrorContains(t, err, test.expectedError)
 		entries, err := os.ReadDir(temporaryDirectory)
 		require.NoError(t, err)
@@ -123,61 +125,43 @@ func TestStageRefusesMalformedUTF16(t *testing.T) {
 	const text = "coupon_code,note\nSALE-12,gift 🎁\n'=SALE-13,"
 	for _, byteOrder := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
 		encoded := encodeUTF16(byteOrder, text)
-		staged, err := Stage(t.Context(), bytes.NewReader(encoded), Coupons)
+		staged, err := Stage(t.Context(), bytes.NewReader(encoded), ignoredTestColumns, Coupons)
 		require.NoError(t, err)
 		assert.Equal(t, []Row{{Line: 2, ID: "SALE-12"}, {Line: 3, ID: "=SALE-13"}}, readAllRows(t, staged))
 		staged.Close()
 
 		for length := len(encodeUTF16(byteOrder, "coupon_code,")) + 1; length < len(encoded); length += 2 {
-			_, err := Stage(t.Context(), bytes.NewReader(encoded[:length]), Coupons)
+			_, err := Stage(t.Context(), bytes.NewReader(encoded[:length]), ignoredTestColumns, Coupons)
 			require.ErrorContains(t, err, "not valid UTF-16", "length %d", length)
 		}
 		for _, suffix := range [][]uint16{{0xd83d}, {0xd83d, '\n'}, {0xdc00, '\n'}, {0xdc00, 0xd83d, '\n'}} {
-			_, err := Stage(t.Context(), bytes.NewReader(encodeUTF16(byteOrder, text, suffix...)), Coupons)
+			_, err := Stage(t.Context(), bytes.NewReader(encodeUTF16(byteOrder, text, suffix...)), ignoredTestColumns, Coupons)
 			require.ErrorContains(t, err, "line 3: the text is not valid UTF-16", "suffix %x", suffix)
 		}
 	}
 }
 
-func TestStageFindsRedeemedCoupons(t *testing.T) {
-	for _, text := range []string{
-		"coupon_code,redeemed_by_order_id\nA,0\nB,\n",
-		"order_id,coupon_code\no-1,A\n,B\n",
-		"Coupon Code,Redeemed?\nA,TRUE\nB,FALSE\n",
-		"coupon_code,Times Used\nA,2\nB,0\n",
-		"coupon_code,redeem_by,redeemed_at\nA,2030-01-01,2026-11-27\nB,2030-01-01\n",
-		"coupon_code,status\nA,Used\nB,unused\n",
-	} {
-		staged, err := Stage(t.Context(), strings.NewReader(text), Coupons)
-		require.NoError(t, err, text)
-		assert.Equal(t, []Row{{Line: 2, ID: "A", IsRedeemed: true}, {Line: 3, ID: "B"}}, readAllRows(t, staged), text)
-		staged.Close()
-	}
-	_, err := Stage(t.Context(), strings.NewReader("coupon_code,used\nA,no\nA,yes\n"), Coupons)
-	assert.ErrorContains(t, err, `line 3: duplicate coupon_code "A" has a redemption here, but no redemption on line 2`)
-}
-
 func TestStageRefusesMoneyWithDecimals(t *testing.T) {
-	_, err := Stage(t.Context(), strings.NewReader("shopper_id,balance\nalice,20.0\n"), Accounts)
+	_, err := Stage(t.Context(), strings.NewReader("shopper_id,balance\nalice,20.0\n"), ignoredTestColumns, Accounts)
 	assert.ErrorContains(t, err, "minor units")
 }
 
 func TestStageFailsOnReadError(t *testing.T) {
 	source := io.MultiReader(strings.NewReader("item_id,stock\n"+strings.Repeat("lamp,5\n", 1<<16)), iotest.ErrReader(io.ErrClosedPipe))
-	_, err := Stage(t.Context(), source, Items)
+	_, err := Stage(t.Context(), source, ignoredTestColumns, Items)
 	assert.ErrorIs(t, err, io.ErrClosedPipe)
 }
 
 func TestStageSelectsAdjustmentSchema(t *testing.T) {
-	staged, err := Stage(t.Context(), strings.NewReader("delta,shopper_id,request_id\n\u22125,alice,r1\n"), StockAdjustments, BalanceAdjustments)
+	staged, err := Stage(t.Context(), strings.NewReader("delta,shopper_id,request_id\n\u22125,alice,r1\n"), ignoredTestColumns, StockAdjustments, BalanceAdjustments)
 	require.NoError(t, err)
 	defer staged.Close()
 	assert.Equal(t, BalanceAdjustments, staged.Schema)
 	assert.Equal(t, []Row{{Line: 2, ID: "r1", Target: "alice", Value: -5}}, readAllRows(t, staged))
 
-	_, err = Stage(t.Context(), strings.NewReader("request_id,item_id,shopper_id,delta\n"), StockAdjustments, BalanceAdjustments)
+	_, err = Stage(t.Context(), strings.NewReader("request_id,item_id,shopper_id,delta\n"), ignoredTestColumns, StockAdjustments, BalanceAdjustments)
 	assert.ErrorContains(t, err, "matches both")
-	_, err = Stage(t.Context(), strings.NewReader("request_id,item_id,delta\nr1,lamp,1\nr1,rug,1\n"), StockAdjustments)
+	_, err = Stage(t.Context(), strings.NewReader("request_id,item_id,delta\nr1,lamp,1\nr1,rug,1\n"), ignoredTestColumns, StockAdjustments)
 	assert.ErrorContains(t, err, "line 3: duplicate request_id")
 }
 
@@ -187,7 +171,7 @@ func TestStageKeepsFirstOccurrencesInFileOrder(t *testing.T) {
 	for index := range 2 * distinctCount {
 		text = fmt.Appendf(text, "code-%d\n", index%distinctCount)
 	}
-	staged, err := Stage(t.Context(), bytes.NewReader(text), Coupons)
+	staged, err := Stage(t.Context(), bytes.NewReader(text), ignoredTestColumns, Coupons)
 	require.NoError(t, err)
 	defer staged.Close()
 	assert.EqualValues(t, distinctCount, staged.DuplicateCount)
@@ -200,7 +184,7 @@ func TestStageKeepsFirstOccurrencesInFileOrder(t *testing.T) {
 func requireRoundTrip(t require.TestingT, identifier string) {
 	var file bytes.Buffer
 	require.NoError(t, csv.NewWriter(&file).WriteAll([][]string{{"coupon_code"}, {EscapeText(identifier)}}))
-	reader, err := newRowReader(&file, []Schema{Coupons})
+	reader, err := newRowReader(&file, CouponColumns{}, []Schema{Coupons})
 	require.NoError(t, err)
 	row, err := reader.readRow()
 	require.NoError(t, err)
@@ -238,7 +222,7 @@ func FuzzStage(f *testing.F) {
 	f.Add([]byte("coupon_code|redeemed_by_order_id\rA|o-1\rB\r"))
 	f.Add(encodeUTF16(binary.BigEndian, "coupon_code\nGIFT-", 0xd83d))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		staged, err := Stage(t.Context(), bytes.NewReader(data), StockAdjustments, Items, Coupons)
+		staged, err := Stage(t.Context(), bytes.NewReader(data), ignoredTestColumns, StockAdjustments, Items, Coupons)
 		if err != nil {
 			return
 		}

@@ -1,4 +1,4 @@
-package cli
+package csvimport
 
 import (
 	"context"
@@ -11,14 +11,14 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/tools/csvimport"
 )
 
 const adjustmentConcurrency = 512
 
 // importAdjustments applies the rows of each item or account in file order, and those of different
 // ones concurrently. A row that the store rejects does not stop the others.
-func importAdjustments(ctx context.Context, store *client.Client, staged *csvimport.StagedFile, report *importReport) error {
+func (i *importer) importAdjustments(ctx context.Context) error {
+	store, staged := i.store, i.staged
 	if err := checkTargetsExist(ctx, store, staged); err != nil {
 		return err
 	}
@@ -26,22 +26,22 @@ func importAdjustments(ctx context.Context, store *client.Client, staged *csvimp
 	if err != nil {
 		return err
 	}
-	rejections := &csvimport.ValidationError{}
-	applyRow := func(ctx context.Context, row csvimport.Row) error {
-		commitTS, err := sendAdjustment(ctx, store, staged.Schema, row)
+	rejections := &ValidationError{}
+	applyRow := func(ctx context.Context, row Row) error {
+		commitTS, err := SendAdjustment(ctx, store, staged.Schema, row)
 		switch code := status.Code(err); {
 		case code == codes.FailedPrecondition || code == codes.AlreadyExists || code == codes.NotFound:
-			rejections.Add(&csvimport.LineError{Line: row.Line, Cause: err})
+			rejections.Add(&LineError{Line: row.Line, Cause: err})
 		case err != nil:
-			return &csvimport.LineError{Line: row.Line, Cause: err}
+			return &LineError{Line: row.Line, Cause: err}
 		case commitTS <= startTS: // A repeated request returns its original commit timestamp.
-			report.addRows(1, row.ID)
+			i.addRows(1, row.ID)
 		default:
-			report.addRows(1)
+			i.addRows(1)
 		}
 		return nil
 	}
-	for rows, err := range staged.ReadBatches(bulkBatchSize) {
+	for rows, err := range staged.ReadBatches(batchRowCount) {
 		if err != nil {
 			return err
 		}
@@ -56,8 +56,8 @@ func importAdjustments(ctx context.Context, store *client.Client, staged *csvimp
 	return nil
 }
 
-func applyRowsByTarget(ctx context.Context, rows []csvimport.Row, applyRow func(context.Context, csvimport.Row) error) error {
-	rowsByTarget := make(map[string][]csvimport.Row)
+func applyRowsByTarget(ctx context.Context, rows []Row, applyRow func(context.Context, Row) error) error {
+	rowsByTarget := make(map[string][]Row)
 	for _, row := range rows {
 		rowsByTarget[row.Target] = append(rowsByTarget[row.Target], row)
 	}
@@ -76,17 +76,18 @@ func applyRowsByTarget(ctx context.Context, rows []csvimport.Row, applyRow func(
 	return group.Wait()
 }
 
-func sendAdjustment(ctx context.Context, store *client.Client, schema csvimport.Schema, row csvimport.Row) (commitTS uint64, err error) {
-	if schema == csvimport.StockAdjustments {
+// SendAdjustment applies row, whose schema is StockAdjustments or BalanceAdjustments.
+func SendAdjustment(ctx context.Context, store *client.Client, schema Schema, row Row) (commitTS uint64, err error) {
+	if schema == StockAdjustments {
 		return store.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{RequestId: row.ID, ItemId: row.Target, Delta: row.Value})
 	}
 	return store.AdjustBalance(ctx, &jorvikv1.AdjustBalanceRequest{RequestId: row.ID, ShopperId: row.Target, Delta: row.Value})
 }
 
 // checkTargetsExist finds a mistyped item or shopper ID before any row is applied.
-func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimport.StagedFile) error {
-	problems := &csvimport.ValidationError{}
-	for rows, err := range staged.ReadBatches(bulkBatchSize) {
+func checkTargetsExist(ctx context.Context, store *client.Client, staged *StagedFile) error {
+	problems := &ValidationError{}
+	for rows, err := range staged.ReadBatches(batchRowCount) {
 		if err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func checkTargetsExist(ctx context.Context, store *client.Client, staged *csvimp
 		}
 		for _, row := range rows {
 			if _, exists := ledgers[row.Target]; !exists {
-				problems.Add(&csvimport.LineError{Line: row.Line, Cause: fmt.Errorf("%s %q does not exist", staged.Schema.TargetColumn, row.Target)})
+				problems.Add(&LineError{Line: row.Line, Cause: fmt.Errorf("%s %q does not exist", staged.Schema.TargetColumn, row.Target)})
 			}
 		}
 	}

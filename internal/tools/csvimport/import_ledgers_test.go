@@ -1,4 +1,4 @@
-package cli
+package csvimport
 
 import (
 	"testing"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
-	"github.com/jorvik-market/jorvik/internal/tools/csvimport"
 )
 
 func TestCreateAbsentRowsHasOneResultInBothModes(t *testing.T) {
@@ -16,16 +15,16 @@ func TestCreateAbsentRowsHasOneResultInBothModes(t *testing.T) {
 		store, err := client.New(client.Config{Addresses: []string{address}})
 		require.NoError(t, err)
 		t.Cleanup(store.Close)
-		importer := &ledgerImporter{schema: csvimport.Items, createRows: createItems}
+		importer := &importer{store: store, staged: &StagedFile{Header: Header{Schema: Items}}}
 		for _, step := range []struct {
-			rows     []csvimport.Row
+			rows     []Row
 			expected map[string]ledger
 		}{
-			{[]csvimport.Row{{ID: "lamp", Value: 1}}, map[string]ledger{}},
-			{[]csvimport.Row{{ID: "lamp", Value: 2}, {ID: "rug", Value: 3}}, map[string]ledger{"lamp": {1, 1}}},
-			{[]csvimport.Row{{ID: "lamp", Value: 4}, {ID: "rug", Value: 4}}, map[string]ledger{"lamp": {1, 1}, "rug": {3, 3}}},
+			{[]Row{{ID: "lamp", Value: 1}}, map[string]ledger{}},
+			{[]Row{{ID: "lamp", Value: 2}, {ID: "rug", Value: 3}}, map[string]ledger{"lamp": {1, 1}}},
+			{[]Row{{ID: "lamp", Value: 4}, {ID: "rug", Value: 4}}, map[string]ledger{"lamp": {1, 1}, "rug": {3, 3}}},
 		} {
-			actual, err := importer.createAbsentRows(t.Context(), store, step.rows, readsFirst)
+			actual, err := importer.createAbsentRows(t.Context(), step.rows, readsFirst)
 			require.NoError(t, err)
 			require.Equal(t, step.expected, actual, "readsFirst %v", readsFirst)
 		}

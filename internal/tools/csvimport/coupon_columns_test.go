@@ -1,0 +1,67 @@
+package csvimport
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestStageListsEveryUndefinedCouponColumn(t *testing.T) {
+	const text = "ID,coupon_code,post_status,Disabled At,redemption_quantity,Done,redeemed\n1,A,draft,,1,,no\n"
+	_, err := Stage(t.Context(), strings.NewReader(text), CouponColumns{Ignored: []string{"id"}}, Coupons)
+	require.ErrorContains(t, err, `line 1: the columns ["post_status" "Disabled At" "redemption_quantity" "Done" "redeemed"] are not defined`)
+	require.ErrorContains(t, err, "--ignore-column")
+	require.ErrorContains(t, err, "--redeemed-column")
+}
+
+func TestStageReadsNamedCouponColumns(t *testing.T) {
+	done := CouponColumns{Redeemed: []string{"done"}}
+	for _, test := range []struct {
+		text     string
+		columns  CouponColumns
+		expected []Redemption
+	}{
+		{"coupon_code,Redeemed By Order ID\nA,0\nB,\nC\n", CouponColumns{}, []Redemption{RedeemedByOrder, NotRedeemed, NotRedeemed}},
+		{"coupon_code,Done\nA,1\nB,TRUE\nC, Yes\n", done, []Redemption{RedeemedByFlag, RedeemedByFlag, RedeemedByFlag}},
+		{"Done;coupon_code\n;A\n0;B\nFalse;C\nNO;D\n", done, make([]Redemption, 4)},
+		{"coupon_code,done,redeemed_by_order_id\nA,no,o-1\nB,yes,o-2\n", done, []Redemption{RedeemedByOrder, RedeemedByFlag}},
+		{"coupon_code,a,b\nA,1,0\nB,0,1\nC,0,0\n", CouponColumns{Redeemed: []string{"a", "b"}}, []Redemption{RedeemedByFlag, RedeemedByFlag, NotRedeemed}},
+		{"coupon_code,Usage Count\nA,redeemed\n", CouponColumns{Ignored: []string{"usage_count", "absent"}}, []Redemption{NotRedeemed}},
+		{",coupon_code,\n0,A,x\n", CouponColumns{Ignored: []string{""}}, []Redemption{NotRedeemed}},
+		{",coupon_code,,\n,A,,\n", CouponColumns{}, []Redemption{NotRedeemed}},
+	} {
+		staged, err := Stage(t.Context(), strings.NewReader(test.text), test.columns, Coupons)
+		require.NoError(t, err, test.text)
+		var actual []Redemption
+		for _, row := range readAllRows(t, staged) {
+			actual = append(actual, row.Redemption)
+		}
+		assert.Equal(t, test.expected, actual, test.text)
+		staged.Close()
+	}
+}
+
+func TestStageRefusesCouponColumnsWithoutOneMeaning(t *testing.T) {
+	done := CouponColumns{Redeemed: []string{"done"}, Ignored: []string{"note", "owner"}}
+	for _, test := range []struct {
+		text          string
+		columns       CouponColumns
+		expectedError string
+	}{
+		{"coupon_code,done\nA,no\nB,2\n", done, `line 3: column "done" is "2"`},
+		{"coupon_code,done\nA,2030-01-01\n", done, `line 2: column "done" is "2030-01-01"`},
+		{"coupon_code,done\nA,NULL\n", done, `line 2: column "done" is "NULL"`},
+		{"coupon_code,done\nA,no\nA,yes\n", done, `line 3: duplicate coupon_code "A" has a redemption here, but no redemption on line 2`},
+		{"coupon_code,owner,done,note\nA,Smith,,yes,\nB,Doe,,no,\n", done, "line 2: the row has 5 cells"},
+		{"coupon_code\nA\n", done, `--redeemed-column names column "done"`},
+		{",coupon_code\nused,A\n", CouponColumns{}, `line 2: column 1 has no name, but has the value "used"`},
+		{"coupon_code,\nA,used\n", CouponColumns{}, "line 2: the row has 2 cells"},
+		{"coupon_code,done\n", CouponColumns{Ignored: []string{"Done"}, Redeemed: []string{"done"}}, "both"},
+		{"coupon_code,redeemed_by_order_id\n", CouponColumns{Ignored: []string{"redeemed_by_order_id"}}, "has a defined meaning"},
+	} {
+		_, err := Stage(t.Context(), strings.NewReader(test.text), test.columns, Coupons)
+		assert.ErrorContains(t, err, test.expectedError, test.text)
+	}
+}
