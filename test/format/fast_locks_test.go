@@ -46,7 +46,7 @@ func checkFastFixture(t *testing.T, directory string) {
 		resolve := func(role orderRole) *jorvikv1.Outcome {
 			return callOK(c, c.service.ResolveOrder, &jorvikv1.ResolveOrderRequest{OrderId: s.getOrderID(role)}).Outcome
 		}
-		c.requireEqual(outcomes[s.getOrderID(roleHeld)], resolve(roleHeld))
+		requireEqualMessages(c.t, outcomes[s.getOrderID(roleHeld)], resolve(roleHeld))
 		require.Equal(t, jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, resolve(roleUndecided).Status)
 		require.Equal(t, jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED, resolve(roleSoldOut).Status)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -75,8 +74,8 @@ func (c *cluster) checkSale(s sale, outcomes outcomesByID) {
 			continue
 		}
 		// Unlike a placement, a lookup cannot produce the outcome anew.
-		c.requireEqual(outcomes[s.getOrderID(role)], callOK(c, c.service.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: s.getOrderID(role)}).Outcome)
-		c.requireEqual(outcomes[s.getOrderID(role)], callOK(c, c.service.PlaceOrder, s.newOrder(role)).Outcome)
+		requireEqualMessages(c.t, outcomes[s.getOrderID(role)], callOK(c, c.service.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: s.getOrderID(role)}).Outcome)
+		requireEqualMessages(c.t, outcomes[s.getOrderID(role)], callOK(c, c.service.PlaceOrder, s.newOrder(role)).Outcome)
 	}
 	for role, expected := range []jorvikv1.OrderState{
 		roleHeld: jorvikv1.OrderState_ORDER_STATE_HELD, roleHalfCommitted: jorvikv1.OrderState_ORDER_STATE_HELD,
@@ -95,8 +94,8 @@ func (c *cluster) checkSale(s sale, outcomes outcomesByID) {
 func (c *cluster) checkCounters() {
 	const soldCount, suppliedCount = 2 * 3, initialStock + 2*restockDelta
 	snapshot := callOK(c, c.service.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{ItemIds: []string{itemID}, ShopperIds: []string{shopperID}})
-	c.requireEqual(&jorvikv1.Item{ItemId: itemID, Stock: suppliedCount - soldCount, TotalSupplied: suppliedCount}, snapshot.Items[0])
-	c.requireEqual(&jorvikv1.Account{ShopperId: shopperID, Balance: initialBalance - soldCount*orderAmount, TotalFunded: initialBalance}, snapshot.Accounts[0])
+	requireEqualMessages(c.t, &jorvikv1.Item{ItemId: itemID, Stock: suppliedCount - soldCount, TotalSupplied: suppliedCount}, snapshot.Items[0])
+	requireEqualMessages(c.t, &jorvikv1.Account{ShopperId: shopperID, Balance: initialBalance - soldCount*orderAmount, TotalFunded: initialBalance}, snapshot.Accounts[0])
 
 	// The purchased counter shows only through a limit.
 	limited := &jorvikv1.PlaceOrderRequest{ShopperId: shopperID, SaleId: "sale", Lines: []*jorvikv1.OrderLine{{ItemId: itemID, Quantity: 1, PerShopperLimit: soldCount + 1}}}
@@ -105,9 +104,4 @@ func (c *cluster) checkCounters() {
 	limited.OrderId = "above the limit"
 	require.Equal(c.t, jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED, callOK(c, c.service.PlaceOrder, limited).Outcome.RejectReason)
 	c.RunFor(backgroundWorkTime)
-}
-
-func (c *cluster) requireEqual(expected, actual proto.Message) {
-	c.t.Helper()
-	require.True(c.t, proto.Equal(expected, actual), "expected: %v\nactual:   %v", expected, actual)
 }
