@@ -1,19 +1,16 @@
 package fault
 
 import (
-	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
@@ -71,7 +68,7 @@ func (c *testCluster) describeContents() []string {
 // placedAtPattern matches the field that release 71cff9e omits. It follows from commit_ts.
 var placedAtPattern = regexp.MustCompile(`"placed_at": ?("[^"]*"|null), ?`)
 
-func TestBackupMovesWholeToAndFromEachRelease(t *testing.T) {
+func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, from release, released string) {
 		source := startCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
 		source.storeEveryRowKind(from.version)
@@ -81,66 +78,5 @@ func TestBackupMovesWholeToAndFromEachRelease(t *testing.T) {
 		current := startAnotherCluster(t, localcluster.Config{NodeCount: 1, IsForRestore: true})
 		current.restoreBackup(path)
 		require.Equal(t, expected, current.describeContents())
-
-		earlier := startAnotherCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
-		earlier.restoreBackup(current.writeBackup())
-		require.Equal(t, expected, earlier.describeContents())
 	})
-}
-
-func TestBackupCommandOfEachReleaseCopiesACurrentCluster(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _ release, released string) {
-		source := startCluster(t, localcluster.Config{NodeCount: 1})
-		source.storeEveryRowKind(1)
-		path := filepath.Join(t.TempDir(), "released.backup")
-		source.requireExitStatus(0, released, "backup", path)
-		// The rows are numbered, so that release refuses them. This release's command removes the numbers.
-		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
-		target.requireExitStatus(1, released, "restore", path)
-		target.restoreBackup(path)
-		require.Equal(t, source.describeContents(), target.describeContents())
-	})
-}
-
-func TestRestoreCommandOfEachReleaseFillsACurrentCluster(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _ release, released string) {
-		source := startCluster(t, localcluster.Config{NodeCount: 1})
-		source.storeEveryRowKind(1)
-		path := source.writeBackup()
-		target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, IsForRestore: true})
-		target.requireExitStatus(0, released, "restore", path)
-		require.Equal(t, source.describeContents(), target.describeContents())
-	})
-}
-
-func TestFirstReleaseRefusesABackupOfVersion2(t *testing.T) {
-	source := startCluster(t, localcluster.Config{NodeCount: 1})
-	source.storeEveryRowKind(latestVersion)
-	path, released := source.writeBackup(), buildReleasedBinary(t)
-	target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
-	for _, binary := range []string{released, *binaryPath} {
-		require.Contains(t, target.requireExitStatus(1, binary, "restore", path), "format version 2")
-	}
-	target.createCatalog("sale", 1) // A cluster that a restore has claimed refuses writes.
-}
-
-func TestRestoreByFirstReleaseInvalidatesSnapshots(t *testing.T) {
-	released := buildReleasedBinary(t)
-	source := startCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
-	source.createCatalog("sale", 1)
-	path := source.writeBackup()
-	sourceTS, err := source.store.GetSnapshotTimestamp(t.Context())
-	require.NoError(t, err)
-
-	target := startAnotherCluster(t, localcluster.Config{NodeCount: 1, Binary: released})
-	time.Sleep(time.Until(keyspace.Timestamp(sourceTS).Time())) // An oracle may lead the clock.
-	target.requireExitStatus(0, released, "restore", path)
-	targetTS, err := target.store.GetSnapshotTimestamp(t.Context())
-	require.NoError(t, err)
-	target.kill("gateway-1")
-	require.NoError(t, target.SetBinary("gateway-1", *binaryPath))
-	target.restart("gateway-1")
-	target.waitUntilReady()
-	require.Contains(t, target.requireExitStatus(1, *binaryPath, "export", "items", fmt.Sprint("--snapshot-ts=", sourceTS)), "older than the cluster's history")
-	require.Contains(t, target.requireExitStatus(0, *binaryPath, "export", "items", fmt.Sprint("--snapshot-ts=", targetTS)), "sale-item")
 }

@@ -2,9 +2,7 @@ package fault
 
 import (
 	"fmt"
-	"net/http"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -167,37 +165,4 @@ func TestKnownLossNeedsAcceptLoss(t *testing.T) {
 	c.waitUntilReady()
 	c.waitUntilReplicated()
 	c.checkAudit()
-}
-
-// A released server answers no survey, so both commands would take it for a dead one.
-func TestNodeCommandsRefuseReleasedServers(t *testing.T) {
-	c := startCluster(t, localcluster.Config{NodeCount: 3, Binary: buildReleasedBinary(t)})
-	c.terminate("server-1")
-	require.NoError(t, c.SetBinary("server-1", *binaryPath))
-	c.restart("server-1")
-	c.waitUntilReady()
-	c.requireNodeCommandFailure("upgrade it first", "check-stop", c.getAddress("server-1"))
-	c.requireNodeCommandFailure("upgrade it first", "declare-lost", c.getAddress("server-2"), c.getAddress("server-3"))
-	c.waitUntilReplicated()
-}
-
-func TestDecommissionedReleasedServerBlocksNodeCommandsOnlyWhileItRuns(t *testing.T) {
-	c := startCluster(t, localcluster.Config{NodeCount: 4, Binary: buildReleasedBinary(t)})
-	c.runNodeCommand("decommission", c.getAddress("server-1"))
-	for _, name := range c.listServers()[1:] {
-		c.terminate(name)
-		require.NoError(t, c.SetBinary(name, *binaryPath))
-		c.restart(name)
-		c.waitUntil(name+" is ready", func() (bool, string) {
-			status, body := c.getReadiness(name)
-			return status == http.StatusOK, body
-		})
-	}
-	expected := "([" + c.getAddress("server-1") + "]): it cannot report its replicas' state; upgrade it first, or stop it if it is decommissioned"
-	c.waitUntil("check-stop names server-1", func() (bool, string) {
-		output, status := c.tryNodeCommand("check-stop", c.getAddress("server-2"))
-		return status == 1 && strings.Contains(output, expected), output
-	})
-	c.kill("server-1")
-	c.waitUntilStoppable("server-2")
 }

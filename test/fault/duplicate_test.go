@@ -21,11 +21,6 @@ func TestDuplicateServerIsRefused(t *testing.T) {
 	runScenario(t, localcluster.Config{NodeCount: 3}, 1, (*scenario).startDuplicates)
 }
 
-// Released servers believe whoever claims an address, so the duplicate must not contact them.
-func TestDuplicateOfReleasedServerIsRefused(t *testing.T) {
-	runScenario(t, localcluster.Config{NodeCount: 3, Binary: buildReleasedBinary(t)}, 1, (*scenario).startDuplicates)
-}
-
 // startDuplicates starts second processes with the --advertise of server-1, one at a time.
 func (s *scenario) startDuplicates() {
 	const name = "server-1"

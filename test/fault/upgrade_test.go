@@ -6,20 +6,17 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
-// release is a commit from which a rolling upgrade must work.
+// release is a commit from which an upgrade must work.
 type release struct {
 	commit string
 	// version is both its cluster version and its directory format.
@@ -29,17 +26,10 @@ type release struct {
 }
 
 var releases = []release{
-	{"71cff9ed5d12a65e5a1fc3945eb77b14a46318ff", 1, "it has protocol version 3, expected 1"},
-	{"838b2c34579b1400ffe07c8cceecbaca9647350f", 2, "its cluster requires version 3, but this binary supports only version 2"},
+	{"71cff9ed5d12a65e5a1fc3945eb77b14a46318ff", 1, "it has protocol version 4, expected 1"},
+	{"838b2c34579b1400ffe07c8cceecbaca9647350f", 2, "its cluster requires version 4, but this binary supports only version 2"},
+	{"09c3f7908ef01f8d702960a1232636a456a71683", 3, "its cluster requires version 4, but this binary supports only version 3"},
 }
-
-const (
-	latestVersion     = uint32(keyspace.LatestClusterVersion)
-	oldGatewayBlocker = "gateways below version 3 are connected (1)"
-)
-
-// fastCommitCount orders show that a gateway has changed over to fast commit.
-const fastCommitCount = 50
 
 // forEachRelease runs test as a subtest with each release and the path of its binary.
 func forEachRelease(t *testing.T, test func(t *testing.T, from release, released string)) {
@@ -48,9 +38,6 @@ func forEachRelease(t *testing.T, test func(t *testing.T, from release, released
 		t.Run(from.commit[:7], func(t *testing.T) { test(t, from, from.buildBinary(t)) })
 	}
 }
-
-// buildReleasedBinary builds the first release.
-func buildReleasedBinary(t *testing.T) string { return releases[0].buildBinary(t) }
 
 func (r release) buildBinary(t *testing.T) string {
 	if testing.Short() {
@@ -64,84 +51,67 @@ func (r release) buildBinary(t *testing.T) string {
 	return path
 }
 
-// Each shard has a replica on all three servers. So the first upgraded server can rejoin and get its
-// snapshots only from released servers, and the last released server only from upgraded ones.
-func TestRollingUpgrade(t *testing.T) {
-	forEachRelease(t, testRollingUpgrade)
-}
+// The history spans the upgrade, so its check covers every order that the release has confirmed. Abandoned
+// attempts leave live locks in the directories, and one server stays down with the released binary.
+func TestFullStopUpgrade(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, from release, released string) {
+		config := localcluster.Config{NodeCount: 4, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.05"}}
+		runScenario(t, config, 1, func(s *scenario) {
+			const straggler = "server-4"
+			s.kill(straggler)
+			if from.version > 1 { // Version 1 does not demote a dead voter, so the restart waits for it.
+				s.waitUntilDemoted(straggler)
+			}
+			s.waitForStatus("a lock is live", "", func(status *jorvikv1.GetStatusResponse) bool { return status.LockCount > 0 })
+			upgraded := slices.DeleteFunc(s.listProcesses(), func(name string) bool { return name == straggler })
+			s.kill(upgraded...)
+			for _, name := range upgraded {
+				require.NoError(t, s.SetBinary(name, *binaryPath))
+			}
+			s.restart(upgraded...)
+			if from.version > 1 {
+				s.waitUntilAvailable()
+			}
+			s.requireRefusal(straggler, from.refusalReason)
 
-func testRollingUpgrade(t *testing.T, from release, released string) {
-	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released}, 1, func(s *scenario) {
-		s.upgradeProcess("gateway-1")
-		s.upgradeProcess("server-1")
-		s.injectMixedVersionFaults("server-1", "server-2")
-		s.upgradeProcess("server-2")
-		s.injectMixedVersionFaults("server-3", "server-1")
-		s.waitForUpgradeStatus(from.version, from.version, "upgrade")
-		require.Equal(t, from.version > 1, s.sumPath("fast_commit", s.Gateways()[0]) > 0)
-		s.upgradeLastServer("server-3")
-		s.waitForUpgradeStatus(latestVersion, from.version, oldGatewayBlocker)
-		s.upgradeProcess("gateway-2")
-		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[1])
-
-		s.terminate("server-1")
-		require.NoError(t, s.SetBinary("server-1", released))
-		s.restart("server-1")
-		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
-		defer cancel()
-		require.ErrorContains(t, s.WaitUntilReady(ctx, "server-1"), fmt.Sprintf(" has format version 3, but this binary reads only up to %d", from.version))
-		require.NoError(t, s.SetBinary("server-1", *binaryPath))
-		s.restartAndWait("server-1")
+			require.NoError(t, s.SetBinary(straggler, *binaryPath))
+			s.restartAndWait(straggler)
+			s.waitUntilReplicated()
+			s.requireFormatRefusal(straggler, from, released)
+		})
 	})
 }
 
-func TestRollingUpgradeOfServersBeforeGateways(t *testing.T) {
-	forEachRelease(t, testRollingUpgradeOfServersBeforeGateways)
-}
-
-func testRollingUpgradeOfServersBeforeGateways(t *testing.T, from release, released string) {
-	runScenario(t, localcluster.Config{NodeCount: 4, Binary: released, ServerFlags: []string{"--dead-node-delay=10s"}}, 1, func(s *scenario) {
-		version1Disk := filepath.Join(t.TempDir(), "server-4")
-		s.terminate("server-4")
-		require.NoError(t, s.CopyDisk("server-4", version1Disk))
-		s.restartAndWait("server-4")
-		for _, name := range s.listServers() {
-			s.upgradeProcess(name)
-		}
-		s.upgradeProcess("gateway-1")
-		s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
-		status := s.waitForUpgradeStatus(latestVersion, from.version, oldGatewayBlocker)
-		for _, node := range status.Nodes {
-			require.Equal(t, latestVersion, node.Version, node.Address)
-		}
-
-		// A machine that is rolled back has the old binary and the identity of a registered server.
-		s.requireRefusal("server-4", released, from.refusalReason, func() { require.NoError(t, s.RestoreDisk("server-4", version1Disk)) })
-		s.requireRefusal("server-4", released, from.refusalReason, func() { require.NoError(t, s.EraseDisk("server-4")) })
-
-		s.upgradeProcess("gateway-2")
-		require.Empty(t, s.waitForUpgradeStatus(latestVersion, latestVersion, "").UpgradeBlockers)
-		s.requireRefusal("gateway-2", released, from.refusalReason, func() {})
+func (s *scenario) waitUntilDemoted(name string) {
+	address := s.getAddress(name)
+	s.waitForStatus(name+" is no voter", "", func(status *jorvikv1.GetStatusResponse) bool {
+		isVoter := func(shard *jorvikv1.ShardStatus) bool { return slices.Contains(shard.Voters, address) }
+		return !slices.Contains(status.MetaVoters, address) && !slices.ContainsFunc(status.Shards, isVoter)
 	})
 }
 
-// The new servers first open directories with the live locks of abandoned attempts. Then the released
-// gateway's reads, fences and captures meet the fast locks that the upgraded gateway abandons.
-func TestReleasedGatewayMeetsFastLocks(t *testing.T) {
-	released := buildReleasedBinary(t)
-	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.2"}}, 1, func(s *scenario) {
-		s.waitForStatus("a lock is live", "", func(status *jorvikv1.GetStatusResponse) bool { return status.LockCount > 0 })
-		upgraded := append(s.listServers(), "gateway-1")
-		s.kill(upgraded...)
-		for _, name := range upgraded {
-			require.NoError(t, s.SetBinary(name, *binaryPath))
-		}
-		s.restartAndWait(upgraded...)
-		s.waitForUpgradeStatus(latestVersion, 1, oldGatewayBlocker)
-		s.waitForPath("attempt_abandoned_after_answer", 5, s.Gateways()[0])
-		s.waitForPath("fast_attempt_recovered_as_committed", 5, s.Servers()...)
-		s.waitForPath("attempt_abandoned", 5, s.Gateways()[1])
-	})
+// requireRefusal starts the named server with its released binary. It and an upgraded server must log why they refuse each other.
+func (s *scenario) requireRefusal(name, reason string) {
+	s.restart(name)
+	isLogged := func() bool {
+		hasRefused := func(other string) bool { return s.countInLog(other, "it runs an earlier release") > 0 }
+		return s.countInLog(name, reason) > 0 && slices.ContainsFunc(s.listServers(), hasRefused)
+	}
+	require.Eventually(s.t, isLogged, recoveryTimeout, 50*time.Millisecond, "a side logs no reason")
+	s.kill(name)
+}
+
+// requireFormatRefusal requires that the released binary does not open the named server's upgraded directory.
+func (s *scenario) requireFormatRefusal(name string, from release, released string) {
+	s.terminate(name)
+	require.NoError(s.t, s.SetBinary(name, released))
+	s.restart(name)
+	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
+	defer cancel()
+	expected := fmt.Sprintf(" has format version 4, but this binary reads only up to %d", from.version)
+	require.ErrorContains(s.t, s.WaitUntilReady(ctx, name), expected)
+	require.NoError(s.t, s.SetBinary(name, *binaryPath))
+	s.restartAndWait(name)
 }
 
 func TestBackupOfReleasedClusterRestores(t *testing.T) {
@@ -165,104 +135,4 @@ func testBackupOfReleasedClusterRestores(t *testing.T, _ release, released strin
 		require.Equal(t, original.Outcome.CommitTs, target.store.PlaceOrder(t.Context(), order).Outcome.GetCommitTs())
 		target.checkAudit()
 	})
-}
-
-// waitForUpgradeStatus asks gateway-1, which must have been upgraded.
-func (s *scenario) waitForUpgradeStatus(clusterVersion, gatewayVersion uint32, blocker string) *jorvikv1.GetStatusResponse {
-	store := s.connectTo("gateway-1")
-	defer store.Close()
-	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(100 * time.Millisecond) {
-		status, err := store.GetStatus(s.t.Context(), &jorvikv1.GetStatusRequest{})
-		if err == nil && status.ClusterVersion == clusterVersion && status.GatewayVersion == gatewayVersion &&
-			strings.Contains(strings.Join(status.UpgradeBlockers, "\n"), blocker) {
-			return status
-		}
-		require.True(s.t, time.Now().Before(deadline), "expected versions %d and %d with %q: error %v, status {%v}", clusterVersion, gatewayVersion, blocker, err, status)
-	}
-}
-
-func (s *scenario) connectTo(gateway string) *client.Client {
-	config := s.getConnection()
-	index := slices.Index(listNames(s.Gateways()), gateway)
-	config.Addresses = config.Addresses[index : index+1]
-	store, err := client.New(config)
-	require.NoError(s.t, err)
-	return store
-}
-
-// requireRefusal runs the released binary as the named process, which must log why it is refused and
-// never become ready, while orders commit. It then upgrades the process again.
-func (s *scenario) requireRefusal(name, released, reason string, prepareDisk func()) {
-	defer s.requireCommits(s.getConnection())()
-	s.terminate(name)
-	prepareDisk()
-	require.NoError(s.t, s.SetBinary(name, released))
-	formerCount := s.countInLog(name, reason)
-	s.restart(name)
-	require.Eventually(s.t, func() bool { return s.countInLog(name, reason) > formerCount }, recoveryTimeout, 50*time.Millisecond, "%s logs no reason", name)
-	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
-	defer cancel()
-	require.Error(s.t, s.WaitUntilReady(ctx, name))
-	s.terminate(name)
-	require.NoError(s.t, s.SetBinary(name, *binaryPath))
-	s.restartAndWait(name)
-	s.waitUntilReplicated()
-}
-
-func (s *scenario) upgradeProcess(name string) {
-	s.logf("upgrade %s", name)
-	require.NoError(s.t, s.SetBinary(name, *binaryPath))
-	s.restartGracefully(name)
-}
-
-// upgradeLastServer fails no order, even without retries, until gateway-1 commits fast.
-func (s *scenario) upgradeLastServer(name string) {
-	config := s.getConnection()
-	config.DisableRetries = true
-	defer s.requireCommits(config)()
-	s.upgradeProcess(name)
-	s.waitForPath("fast_commit", fastCommitCount, s.Gateways()[0])
-}
-
-// restartGracefully fails no order. Gateways hide the restart of a server, and the client's retries
-// that of a gateway.
-func (s *scenario) restartGracefully(name string) {
-	config := s.getConnection()
-	config.DisableRetries = slices.Contains(s.listServers(), name)
-	defer s.requireCommits(config)()
-	s.terminate(name)
-	s.restartAndWait(name)
-}
-
-// injectMixedVersionFaults takes the only server of its version, and one of the other two. Each
-// fault on one of them needs the vote of the other, which has just recovered from its own.
-func (s *scenario) injectMixedVersionFaults(minority, majority string) {
-	names := []string{minority, majority}
-	for _, name := range names {
-		s.restartGracefully(name)
-	}
-	defer s.requireCommits(s.getConnection())()
-	for _, name := range names {
-		s.kill(name)
-		s.waitUntilAvailable()
-		s.restartAndWait(name)
-	}
-	for _, kind := range []string{"empty", "old"} {
-		for _, name := range names {
-			s.logf("%s gets an %s disk", name, kind)
-			apply := diskFaults[kind](s, name)
-			s.kill(name)
-			apply()
-			snapshotCount := s.countInLog(name, "installed a snapshot")
-			s.restartAndWait(name)
-			s.waitUntilReplicated()
-			if kind == "empty" {
-				require.Greater(s.t, s.countInLog(name, "installed a snapshot"), snapshotCount)
-			}
-		}
-	}
-	// Every server rejoins at once, with no leader to help.
-	s.kill(s.listServers()...)
-	s.restartAndWait(s.listServers()...)
-	s.waitUntilReplicated()
 }

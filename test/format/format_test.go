@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
@@ -62,7 +61,6 @@ func checkFixture(t *testing.T, directory string) {
 		require.Greater(t, report.SnapshotTS, outcome.CommitTs, "the oracle went back")
 	}
 	require.Zero(t, c.countLocks())
-	require.True(t, c.RunUntil(func() bool { return c.metaClient.GetClusterVersion() == keyspace.LatestClusterVersion }, waitTimeout))
 }
 
 // checkSale repeats every request, which must find its stored result.

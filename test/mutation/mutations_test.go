@@ -115,7 +115,7 @@ var mutations = []mutation{
 		{"replication/replica/checkpoint.go", "min(index, r.checkpoint.index)", "min(index, r.applied.Index)"},
 	}},
 	{"time from the leader's clock", []edit{
-		{"cluster/tso/clock.go", "o.config.GetClusterVersion() < keyspace.ClusterVersion2", "true"},
+		{"cluster/tso/clock.go", "member == o.config.Network.LocalAddress() {", "true {"},
 	}},
 	{"feed resolves before its last page", []edit{
 		{"orders/order/watch.go", "len(w.scans) == 0 && ", ""},

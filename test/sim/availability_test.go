@@ -13,7 +13,7 @@ import (
 // setAvailability pauses items, or gives them a window near the present. It then removes those
 // limits, so that most orders of a run can still commit.
 func (w *workload) setAvailability() {
-	if len(w.timestamps) == 0 || w.cluster.gateways[0].metaClient.GetGatewayVersion() < keyspace.ClusterVersion2 {
+	if len(w.timestamps) == 0 {
 		return
 	}
 	request := &jorvikv1.SetAvailabilityRequest{ItemIds: drawDistinct(1+w.Random().IntN(3), w.drawItemID), Paused: new(w.DrawBool(0.3))}

@@ -32,16 +32,12 @@ type cluster struct {
 	gateways       []*gateway
 	replicaMonitor *replicaMonitor
 	oracleMonitor  *oracleMonitor
-	// usesVersion2 is set by the first command of that version during an upgrade.
-	usesVersion2 bool
 }
 
 type server struct {
 	*simenv.Host
 	// node belongs to the latest process.
 	node *node.Node
-	// version is that of the installed binary, and processVersion that of the latest process.
-	version, processVersion keyspace.ClusterVersion
 	// oldDisks are earlier copies of the disk.
 	oldDisks []*simenv.Disk
 	// replacedDisks are the disks that faults have taken away or damaged, oldest first.
@@ -61,7 +57,6 @@ type server struct {
 
 type gateway struct {
 	*simenv.Host
-	version keyspace.ClusterVersion
 	// These belong to the latest process.
 	monitor     *monitor.Monitor
 	metaClient  *meta.Client
@@ -81,10 +76,10 @@ func startCluster(s *simulation) *cluster {
 	}
 	s.logState = c.logReplicas
 	for range s.scenario.serverCount {
-		c.addServer().version = c.getInitialVersion()
+		c.addServer()
 	}
 	for index := range s.scenario.gatewayCount {
-		c.gateways = append(c.gateways, &gateway{Host: s.AddHost(keyspace.Address(formatID("gateway", index+1))), version: c.getInitialVersion()})
+		c.gateways = append(c.gateways, &gateway{Host: s.AddHost(keyspace.Address(formatID("gateway", index+1)))})
 	}
 	if s.scenario.initializesUnderFaults {
 		s.SetNetworkConditions(s.scenario.network)
@@ -113,7 +108,7 @@ func (c *cluster) copySomeDisks() {
 
 func (c *cluster) addServer() *server {
 	c.addedServerCount++
-	added := &server{Host: c.AddHost(keyspace.Address(formatID("server", c.addedServerCount))), version: keyspace.LatestClusterVersion}
+	added := &server{Host: c.AddHost(keyspace.Address(formatID("server", c.addedServerCount)))}
 	c.servers = append(c.servers, added)
 	return added
 }
@@ -161,10 +156,9 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	c.recordSecondFailures()
 	c.logger.Info("start", "host", s.Address())
 	process := s.Start()
-	s.processVersion = s.version
 	prepare()
 	opened, err := node.Open(node.Config{
-		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate, Version: s.version,
+		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate,
 		GetExpiry: order.GetExpiry,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return order.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
@@ -200,8 +194,6 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	s.Kill()
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EIO) && c.Now() <= s.readFailureEndTime:
-	case errors.Is(err, meta.ErrRefused) && s.processVersion == keyspace.ClusterVersion1 && s == c.decommissioned:
-		s.version = keyspace.LatestClusterVersion
 	// The flags are right, so a wrong address means that the identity file is another server's.
 	case s.fault != nil && (strings.Contains(err.Error(), "empty the directory") || strings.Contains(err.Error(), "wrong address")):
 		pathRefusedDisk.Record()
@@ -223,7 +215,7 @@ func (c *cluster) startGateway(g *gateway) {
 	process := g.Start()
 	g.monitor = monitor.New(monitor.Config{Runtime: process, Network: process, Logger: process.Logger(), IsGateway: true})
 	g.metaClient = meta.NewClient(meta.ClientConfig{
-		Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger(), Version: g.version,
+		Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger(),
 		OnRollback: func(err error) { c.failf("%s exits: %v", g.Address(), err) },
 	})
 	g.monitor.Start(g.metaClient, monitor.Server{})
@@ -235,10 +227,6 @@ func (c *cluster) startGateway(g *gateway) {
 		Runtime: process, Network: g.monitor, Directory: g.metaClient, Oracle: oracle, IsSlow: g.monitor.IsSuspect,
 		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate, Timeout: c.scenario.coordinatorTimeout,
 		IsFastCommitDisabled: c.DrawBool(c.scenario.classicGatewayRate),
-	}
-	if g.version == keyspace.ClusterVersion1 {
-		old := version1Gateway{config.Network, g.metaClient, c}
-		config.Network, config.Directory = old, old
 	}
 	g.coordinator = txn.NewCoordinator(config)
 	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient, MaxScanRows: c.scenario.maxScanRows})

@@ -19,7 +19,7 @@ func runScriptedSeeds(t *testing.T, injectFaults func(*injector)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			settings := drawScenario(seed)
-			settings.serverCount, settings.startsAtVersion1, settings.damagesManyStores = 3+int(seed%3), false, false
+			settings.serverCount, settings.damagesManyStores = 3+int(seed%3), false
 			_, err := runSimulation(seed, settings, getLogWriter(), injectFaults)
 			require.NoError(t, err)
 		})

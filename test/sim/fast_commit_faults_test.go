@@ -9,6 +9,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
@@ -20,7 +21,7 @@ import (
 // listFastPrewrites returns the fast prewrites in message.
 func listFastPrewrites(message simenv.Message) (locks []kv.Lock) {
 	if message.Channel == transport.ChannelShardRequest {
-		transformCommands(message.Data, func(command *kv.Command) {
+		visitCommands(message.Data, func(command *kv.Command) {
 			if command.Op == kv.OpPrewriteFast {
 				locks = append(locks, command.Lock)
 			}
@@ -122,4 +123,14 @@ func TestLateLockCommitsAboveAnEarlierSnapshot(t *testing.T) {
 			require.NoError(t, err, "%+v", fault)
 		}
 	}
+}
+
+// visitCommands calls visit with each command of a shard request.
+func visitCommands(message []byte, visit func(*kv.Command)) {
+	requireValue(message, kv.VisitBatches(message, func(_ kv.SessionID, _ keyspace.ShardID, commands []byte) {
+		for reader := wire.NewReader(commands); reader.Len() > 0; {
+			var command kv.Command
+			visit(requireValue(&command, command.Decode(&reader)))
+		}
+	}))
 }

@@ -83,9 +83,6 @@ func (f *injector) injectRandomFaults() {
 	isActive := func() bool { return f.isActive }
 	f.SetNetworkConditions(f.scenario.network)
 	f.Intercept(f.filterMessage)
-	if f.scenario.startsAtVersion1 {
-		f.scheduleUpgrade()
-	}
 	f.repeatWhile(isActive, f.scenario.faultDuration/6, func() { f.copyDiskOf(f.drawServer()) })
 	// A burst precedes each fault, so that the fault finds transactions at every step.
 	lastStartTime := f.Now() + f.scenario.faultDuration
@@ -129,7 +126,6 @@ func (f *injector) heal() {
 			each.Kill()
 		}
 	}
-	f.stopOldProcesses()
 	f.addMissingServers()
 	f.startAll()
 }

@@ -54,7 +54,7 @@ func (m *oracleMonitor) checkTimestamps(first keyspace.Timestamp, count int, flo
 func (m *oracleMonitor) checkPhysicalTime(physicalTime time.Time) {
 	// The lead is the bound's 250 ms, and 10 ms for each of a series of failovers.
 	const maxLead = 300 * time.Millisecond
-	if len(m.jumpedHosts) > 1 || len(m.jumpedHosts) == 1 && (m.scenario.serverCount < 3 || m.scenario.startsAtVersion1) {
+	if len(m.jumpedHosts) > 1 || len(m.jumpedHosts) == 1 && m.scenario.serverCount < 3 {
 		return
 	}
 	if lead := physicalTime.Sub(m.GetTrueTime()); lead > maxLead {

@@ -3,7 +3,6 @@ package sim
 import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
@@ -11,9 +10,6 @@ var pathRefundCommitted = coverage.NewPath("sim_refund_committed")
 
 // refundOrder captures an order, and sends refunds that race with each other and sometimes with the capture.
 func (w *workload) refundOrder() {
-	if w.cluster.gateways[0].metaClient.GetGatewayVersion() < keyspace.ClusterVersion2 {
-		return
-	}
 	placement := w.drawOrder()
 	if w.DrawBool(0.3) {
 		w.startRefund(placement)

@@ -81,7 +81,6 @@ func (s *simulation) runScenario(injectFaults func(*injector)) {
 	c.waitForNoLocks()
 	w.resolveEverything()
 	c.waitForConvergence()
-	c.waitForLatestVersion()
 	if s.scenario.readsEveryReplica {
 		w.listOnEveryReplica()
 	}

@@ -22,9 +22,7 @@ type scenario struct {
 	abandonRate               float64
 	// classicGatewayRate is the share of gateway processes that make no fast attempts.
 	classicGatewayRate float64
-	// startsAtVersion1 upgrades the cluster during the faults.
-	startsAtVersion1 bool
-	meta             meta.Config
+	meta               meta.Config
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool
@@ -110,7 +108,6 @@ func drawScenario(seed uint64) scenario {
 		readsEveryReplica:      random.IntN(3) == 0,
 		restartsAtEnd:          random.IntN(3) == 0,
 		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
-		startsAtVersion1:       random.IntN(4) == 0,
 		maxScanRows:            drawElement(random, 0, 1, 5),
 		maxHoldTimeout:         drawElement(random, 0, 50*millisecond, 2*second, 25*second),
 	}

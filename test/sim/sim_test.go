@@ -37,7 +37,7 @@ var requiredPaths = []string{
 	"fast_attempt_withdrawn", "withdrawal_refused",
 	"attempt_abandoned_before_batch_request", "attempt_abandoned_after_answer", "fast_attempt_recovery_abandoned",
 	"batch_recorded_for_recovery", "batch_expired_before_request", "scan_blocked_by_fast_lock", "scan_skipped_fast_lock",
-	"sim_split_with_fast_primary", "sim_split_with_fast_secondary", "sim_upgrade_during_faults", "sim_old_gateway_read_after_upgrade",
+	"sim_split_with_fast_primary", "sim_split_with_fast_secondary",
 	"rejoin_old_disk", "recovery_membership_forced", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
 	"raftlog_disk_read", "raftlog_replay_cache_read",

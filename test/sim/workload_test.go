@@ -43,7 +43,7 @@ type workload struct {
 
 func newWorkload(c *cluster) *workload {
 	w := &workload{simulation: c.simulation, cluster: c}
-	w.history.SnapshotsMayExpire, w.history.IsUpgrade = w.scenario.expiresSnapshots(), w.scenario.startsAtVersion1
+	w.history.SnapshotsMayExpire = w.scenario.expiresSnapshots()
 	w.mix = append(drawMix(w.Random(), []weightedAction{
 		{8, w.placeNewOrder},
 		{2, w.placeDuplicateOrder},

@@ -117,7 +117,7 @@ func (a *agent) poll() {
 	}
 	beat := &heartbeat{
 		NodeID: s.config.NodeID, Zone: s.config.Zone, Incarnation: a.incarnation, Challenge: a.challenge,
-		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), RecordedVersions: s.recordedVersions, IsUnanswered: a.isUnanswered,
+		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), IsUnanswered: a.isUnanswered,
 	}
 	if a.reportVersion != a.acknowledgedVersion {
 		report := a.report
@@ -159,13 +159,9 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 		a.nextHeartbeatAt = now
 	}
 	a.isLeaderUnreachable.Store(now-a.answeredAt > leaderWaitHeartbeats*s.config.HeartbeatInterval)
-	if errors.Is(err, ErrRefused) {
-		s.config.OnFatal(err)
-	}
 	if err != nil {
 		return
 	}
-	s.recordVersions()
 	s.observeClusterClaim(answer.Claim)
 	if answer.Challenge == 0 {
 		s.client.observeReclaimVersion(answer.ReclaimVersion)

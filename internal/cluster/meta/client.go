@@ -32,9 +32,6 @@ type ClientConfig struct {
 	// that rarely route, and is off by default because a gateway needs every route
 	// before its first order. See journal/metadata-group.md.
 	IsDirectoryLazy bool
-	// Version is what the process reports to support. The default is
-	// keyspace.LatestClusterVersion; a simulation of an upgrade starts lower.
-	Version keyspace.ClusterVersion
 	// OnRollback, unless nil, is called once if the cluster has returned to a state before one that the
 	// process has seen. The process cannot follow that, and must stop. The callback must not block.
 	OnRollback func(error)
@@ -77,7 +74,6 @@ type call struct {
 // NewClient returns the process's client, which takes transport.ChannelMetaReply.
 func NewClient(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.Version = cmp.Or(config.Version, keyspace.LatestClusterVersion)
 	c := &Client{
 		config:  config,
 		loop:    config.Runtime.NewLoop("meta-client"),
@@ -85,7 +81,6 @@ func NewClient(config ClientConfig) *Client {
 		// A random first ID keeps replies to an earlier process from matching.
 		lastID: config.Runtime.Uint64() >> 1,
 	}
-	c.locator.versions.Store(&Versions{})
 	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
 	config.Network.Handle(transport.ChannelMetaReply, func(from keyspace.Address, message []byte) {
 		if decoded, err := decode[reply](message); err == nil {
@@ -148,7 +143,7 @@ func (c *Client) startCall(destination keyspace.Address, r request, timeout time
 		return
 	}
 	c.lastID++
-	r.ID, r.Version = c.lastID, c.config.Version
+	r.ID = c.lastID
 	started := &call{request: r, destination: destination, timeout: timeout, deadline: c.config.Runtime.Now() + timeout, done: done}
 	started.resendDelay = c.getFirstResendDelay(started)
 	c.calls = append(c.calls, started)

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -80,8 +79,7 @@ func (w *decommissionWait) surveyNodes(nodes []NodeStatus, directory recovery.Di
 	for _, node := range nodes {
 		recoveryCluster{w.client}.Call(node.Address, recovery.Request{Survey: &recovery.SurveyRequest{IsDurable: true}}, func(response recovery.Response, err error) {
 			switch {
-			// Release 71cff9e answers no survey, and R1 does not cover a cluster that has such a server.
-			case errors.Is(err, ErrOldServer) || err == nil && recovery.AllowsErasure(response.Server, directory, w.address):
+			case err == nil && recovery.AllowsErasure(response.Server, directory, w.address):
 				w.isConfirmed[node.ID] = true
 			case err != nil:
 				progress.Silent = append(progress.Silent, node.Address)

@@ -2,7 +2,7 @@
 // agent through which every storage node reports to it.
 //
 // The group replicates the nodes, the shard directory, the next shard ID, the
-// oracle's bound and batch records, the safe point and the versions. Liveness, snapshot
+// oracle's bound and batch records, the safe point and the version. Liveness, snapshot
 // holds and placement steps in flight exist only on its leader, which rebuilds them from heartbeats.
 //
 // Invariants:
@@ -11,7 +11,7 @@
 //   - A shard ID is durable before a split uses it, and is never reused.
 //   - The safe point stays at or below every timestamp that was issued or held
 //     during the last Config.Retention of monotonic time.
-//   - Versions never decrease, and no server below Versions.Cluster is registered.
+//   - A leader serves nothing before the group has logged this binary's version.
 //   - Only Client.Initialize creates a cluster, and a node joins at most one.
 //
 // The metadata group's loop owns machine and leader. The client's loop owns the

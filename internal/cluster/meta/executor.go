@@ -63,7 +63,7 @@ func (l *leader) describeCluster() placement.Cluster {
 	now := l.runtime.Now()
 	cluster := placement.Cluster{
 		Nodes: l.describeNodes(), Shards: make([]placement.Shard, len(l.state.Shards)),
-		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes, NeedsDemotions: l.state.Versions.Cluster < keyspace.ClusterVersion2,
+		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes,
 	}
 	for i := range l.state.Shards {
 		record, shard := &l.state.Shards[i], &cluster.Shards[i]

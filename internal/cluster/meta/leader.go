@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -39,7 +40,6 @@ type leader struct {
 
 	executor    executor
 	collector   collector
-	upgrader    upgrader
 	batchExpiry batchExpiry
 }
 
@@ -51,7 +51,6 @@ func startLeader(m *machine) *leader {
 		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
 		collector: collector{safePoint: m.state.SafePoint},
-		upgrader:  upgrader{versions: m.state.Versions, oldGateways: map[keyspace.Address]gatewayContact{}},
 	}
 	l.pendingDecommissions = map[keyspace.Address]int{}
 	if m.formerLeader != nil {
@@ -62,7 +61,6 @@ func startLeader(m *machine) *leader {
 		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
 		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
-		GetClusterVersion: func() keyspace.ClusterVersion { return m.state.Versions.Cluster },
 	})
 	m.server.oracle.Store(l.oracle)
 	m.publishHint()
@@ -84,7 +82,7 @@ func startLeader(m *machine) *leader {
 // pause, the first tick restarts the observation.
 func (l *leader) continueObservation(former *leader) {
 	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
-	l.upgrader.oldGateways, l.unlistedSince = former.upgrader.oldGateways, former.unlistedSince
+	l.unlistedSince = former.unlistedSince
 	for _, node := range l.state.Nodes {
 		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
 	}
@@ -122,7 +120,6 @@ func (l *leader) tick() {
 	dueAt := min(now, l.lastTickAt+l.config.HeartbeatInterval)
 	l.lastTickAt = now
 	l.oracle.Advance()
-	l.advanceVersions()
 	var members []keyspace.Address
 	for _, member := range l.group.Descriptor().Replicas {
 		members = append(members, member.Address)
@@ -140,10 +137,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	// Confirm waits for the proposals made before it, and excludes a deposed leader.
 	respondConfirmed := func(err error) { l.group.Confirm(func() { respond(newErrorReply(err)) }) }
 	switch {
-	case r.Heartbeat != nil && normalizeVersion(r.Version) < l.upgrader.versions.Cluster:
-		respondConfirmed(newOldServerError(r.Version, l.upgrader.versions.Cluster))
 	case r.Heartbeat != nil:
-		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Version, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
+		if answer := (reply{Heartbeat: l.handleHeartbeat(from, r.Heartbeat)}); answer.Heartbeat.Challenge == 0 {
 			respond(answer)
 		} else {
 			// An empty server joins on this reply. S27 relies on its epoch, and from then on waits for every server.
@@ -152,7 +147,6 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Directory != nil && r.Directory.IsPartial:
 		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:
-		l.observeGateway(from, r.Version)
 		changes := l.state.getDirectoryChanges(r.Directory.AfterVersion)
 		if group, hasHistory := l.group.(replica.HistorySource); hasHistory {
 			history := group.GetHistory()
@@ -168,7 +162,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Hold != nil:
 		respondConfirmed(l.collector.hold(*r.Hold))
 	case r.TimestampBand != 0:
-		respondConfirmed(l.setTimestampBand(r.TimestampBand))
+		l.setTimestampBand(r.TimestampBand)
+		respondConfirmed(nil)
 	case r.AdvanceAbove != nil:
 		respondConfirmed(l.advanceTimestamps(*r.AdvanceAbove))
 	case r.DeadNodes != nil:
@@ -177,7 +172,7 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Decommission != nil:
 		respondConfirmed(l.decommission(r.Decommission))
 	default:
-		respond(newErrorReply(fmt.Errorf("%w: the metadata leader's version does not know this request", ErrRefused)))
+		respond(newErrorReply(fmt.Errorf("%w: the request is empty", ErrRefused)))
 	}
 }
 
@@ -215,4 +210,13 @@ func (l *leader) decommission(r *decommissionRequest) error {
 	}
 	l.group.Confirm(l.requestPlan)
 	return nil
+}
+
+// hasLeft reports that node is decommissioned and a member of no group.
+func (l *leader) hasLeft(node nodeRecord) bool {
+	hasMember := func(descriptor keyspace.Descriptor) bool {
+		return slices.ContainsFunc(descriptor.Replicas, func(r keyspace.Replica) bool { return r.NodeID == node.ID })
+	}
+	return node.IsDecommissioning && !hasMember(l.group.Descriptor()) &&
+		!slices.ContainsFunc(l.state.Shards, func(shard shardRecord) bool { return hasMember(shard.Descriptor) })
 }

@@ -3,7 +3,6 @@ package meta
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -20,8 +19,6 @@ type Locator struct {
 	network  transport.Network
 	seeds    []keyspace.Address
 	isServer bool
-	// versions is a copy of hint.Versions that needs no lock.
-	versions atomic.Pointer[Versions]
 
 	mutex        sync.Mutex
 	hint         leaderHint
@@ -91,18 +88,6 @@ func (l *Locator) setCluster(id ClusterID) {
 func (l *Locator) adoptClusterLocked(id ClusterID) {
 	l.hint = leaderHint{ClusterID: id}
 	l.network.SetClusterID(uint64(id))
-	l.setVersionsLocked(Versions{})
-}
-
-func (l *Locator) getVersions() Versions { return *l.versions.Load() }
-
-// setVersionsLocked shuts out older peers before any caller can act on versions.
-func (l *Locator) setVersionsLocked(versions Versions) {
-	if filter, isFilter := l.network.(transport.VersionFilter); isFilter {
-		filter.SetMinVersions(versions.Cluster, versions.MinGateway)
-	}
-	l.hint.Versions = versions
-	l.versions.Store(&versions)
 }
 
 // setMembers takes the members from the leader itself, whose epoch is below the
@@ -128,9 +113,6 @@ func (l *Locator) observe(hint leaderHint) {
 	var callbacks []func()
 	l.mutex.Lock()
 	if hint.ClusterID != 0 && hint.ClusterID == l.hint.ClusterID {
-		if versions := l.hint.Versions.merge(hint.Versions); versions != l.hint.Versions {
-			l.setVersionsLocked(versions)
-		}
 		if hint.Epoch > l.hint.Epoch {
 			l.hint.Members, l.hint.Epoch = hint.Members, hint.Epoch
 		}

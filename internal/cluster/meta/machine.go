@@ -55,12 +55,8 @@ func (m *machine) applyCommand(data []byte) error {
 	if err != nil {
 		return err
 	}
-	formerVersions := m.state.Versions
 	m.state.apply(decoded)
-	if m.state.Versions != formerVersions {
-		m.server.client.locator.observe(leaderHint{ClusterID: m.state.ClusterID, Versions: m.state.Versions})
-	}
-	m.startLeaderIfInitialized()
+	m.startLeaderIfReady()
 	return nil
 }
 
@@ -75,11 +71,15 @@ func (m *machine) FinishCheckpoint(view storage.View) { view.Release() }
 
 func (m *machine) StartLeading() {
 	m.isLeading = true
-	m.startLeaderIfInitialized()
+	if m.state.ClusterID != 0 && m.state.Versions != latestVersion {
+		m.group.Propose(encode(command{Versions: latestVersion}))
+	}
+	m.startLeaderIfReady()
 }
 
-func (m *machine) startLeaderIfInitialized() {
-	if m.isLeading && m.leader == nil && m.state.ClusterID != 0 {
+// startLeaderIfReady serves nothing before latestVersion has applied, because that entry may set FirstTaggedTS.
+func (m *machine) startLeaderIfReady() {
+	if m.isLeading && m.leader == nil && m.state.ClusterID != 0 && m.state.Versions == latestVersion {
 		m.leader, m.formerLeader = startLeader(m), nil
 	}
 }
@@ -100,7 +100,7 @@ func (m *machine) Close() {
 // publishHint passes this replica's knowledge of its group to the locator.
 func (m *machine) publishHint() {
 	descriptor := m.group.Descriptor()
-	hint := leaderHint{ClusterID: m.state.ClusterID, Epoch: descriptor.Epoch, Versions: m.state.Versions}
+	hint := leaderHint{ClusterID: m.state.ClusterID, Epoch: descriptor.Epoch}
 	if hint.ClusterID == 0 {
 		hint.ClusterID = m.server.getMembership().ClusterID
 	}
@@ -136,7 +136,7 @@ func (m *machine) handleRequest(from keyspace.Address, r request) {
 
 func (m *machine) initialize(proposal *initialization, respond func(reply)) {
 	if m.state.ClusterID == 0 {
-		m.group.Propose(encode(command{Initialize: proposal}))
+		m.group.Propose(encode(command{Initialize: proposal, Versions: latestVersion}))
 	}
 	m.group.Confirm(func() {
 		respond(reply{AlreadyInitialized: m.state.InitCallID != proposal.CallID, Status: m.leader.getStatus()})

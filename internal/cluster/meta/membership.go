@@ -51,8 +51,7 @@ func (s *Server) enqueueIdentityUpdate(update func(finish func())) {
 // saveMembership runs within an identity update. A failure is fatal, and done is then not called.
 func (s *Server) saveMembership(membership Membership, done func()) {
 	var err error
-	versions := s.recordedVersions
-	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership, versions) }, func() {
+	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership) }, func() {
 		if err != nil {
 			s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", cmp.Or(membership.ClusterID, membership.PendingClusterID), err))
 			return

@@ -34,8 +34,6 @@ type request struct {
 	ID uint64 `json:",omitzero"`
 	// ClusterID is zero if the sender has none yet.
 	ClusterID ClusterID `json:",omitzero"`
-	// Version is the highest that the sender supports.
-	Version keyspace.ClusterVersion `json:",omitzero"`
 
 	// Any server answers these.
 	Locate    *locateRequest    `json:",omitzero"`
@@ -88,8 +86,6 @@ type leaderHint struct {
 	// Members were the group's at Epoch.
 	Members []keyspace.Address
 	Epoch   uint64
-	// Versions have been committed.
-	Versions Versions `json:",omitzero"`
 }
 
 type locateRequest struct {
@@ -103,9 +99,7 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
-	// AnswersSurveys is false from a version that lacks the Recovery and Inspect requests.
-	AnswersSurveys bool         `json:",omitzero"`
-	Claim          addressClaim `json:",omitzero"`
+	Claim addressClaim `json:",omitzero"`
 	// RemainingContactTime is positive while a running cluster may have yet to contact this process.
 	RemainingContactTime time.Duration `json:",omitzero"`
 }
@@ -124,8 +118,6 @@ type heartbeat struct {
 	IsStarting bool `json:",omitzero"`
 	// IsUnanswered reports that the last heartbeat got no reply, so the node may accept no connections.
 	IsUnanswered bool `json:",omitzero"`
-	// RecordedVersions are durable in the node's directory.
-	RecordedVersions Versions `json:",omitzero"`
 }
 
 type nodeReport struct {
@@ -138,7 +130,7 @@ type nodeReport struct {
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`
-	// SilentPeers is the result of replica.Host.ListSilentPeers. It is nil only from a server below version 3.
+	// SilentPeers is the result of replica.Host.ListSilentPeers.
 	SilentPeers []keyspace.Address `json:",omitzero"`
 	Claim       addressClaim       `json:",omitzero"`
 }
@@ -243,8 +235,7 @@ func newErrorReply(err error) reply {
 	return reply{Error: remote}
 }
 
-// encode returns the JSON form of value. Unknown fields are ignored on decoding,
-// so versions of the binary can be mixed during a rolling upgrade.
+// encode returns the JSON form of value.
 func encode[T request | reply | command | state](value T) []byte {
 	encoded, err := json.Marshal(value)
 	if err != nil {

@@ -64,7 +64,7 @@ func (s copyScenario) sendHeartbeat(from keyspace.Address, hosted []replicaRepor
 	if hosted != nil {
 		beat.Report = &nodeReport{Replicas: hosted}
 	}
-	s.handleHeartbeat(from, 0, beat)
+	s.handleHeartbeat(from, beat)
 }
 
 func (s copyScenario) reportLeader(descriptor keyspace.Descriptor) {

@@ -25,7 +25,7 @@ func (s *state) findReclamation(led *leadershipReport) reclamation {
 		listedTerm = known.Term
 	}
 	// The survivor may have missed elections, so its forced term is less than UnseenTermCount above the listed one.
-	if s.Versions.Cluster < keyspace.ClusterVersion3 || led.Descriptor.ID == keyspace.MetaShardID || led.DescriptorTerm < listedTerm+recovery.UnseenTermCount/2 {
+	if led.Descriptor.ID == keyspace.MetaShardID || led.DescriptorTerm < listedTerm+recovery.UnseenTermCount/2 {
 		return reclamation{}
 	}
 	return reclamation{led.Descriptor.Range, led.DescriptorTerm}

@@ -18,7 +18,6 @@ type reclaimScenario struct{ copyScenario }
 
 func newReclaimScenario(t *testing.T) reclaimScenario {
 	s := reclaimScenario{newCopyScenario(t)}
-	s.state.Versions.Cluster = keyspace.ClusterVersion3
 	return s
 }
 

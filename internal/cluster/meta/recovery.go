@@ -17,9 +17,6 @@ const (
 	recoveryStepTimeout = 4 * time.Second
 )
 
-// ErrOldServer reports a server that cannot take part in a recovery.
-var ErrOldServer = errors.New("it cannot report its replicas' state; upgrade it first")
-
 // recoveryCluster implements recovery.Cluster with calls that any server answers.
 type recoveryCluster struct{ client *Client }
 
@@ -30,11 +27,7 @@ func (r recoveryCluster) Call(address keyspace.Address, step recovery.Request, d
 	}
 	c.loop.Post(func() {
 		c.startCall(address, request{ClusterID: c.locator.getHint().ClusterID, Recovery: &step}, timeout, func(answer reply, err error) {
-			switch {
-			case errors.Is(err, errNotLeader) || errors.Is(err, ErrRefused):
-				// It has taken the unknown request for one to the metadata leader.
-				err = fmt.Errorf("%s: %w", address, ErrOldServer)
-			case errors.Is(err, ErrUnavailable):
+			if errors.Is(err, ErrUnavailable) {
 				err = fmt.Errorf("no answer from %s within %v", address, timeout)
 			}
 			done(answer.Recovery, err)
@@ -114,24 +107,19 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 	})
 }
 
-// discoverServers returns the running servers of the seeds' cluster. It fails if one has an
-// older version, which a survey would take for a dead server although it may lead shards.
+// discoverServers returns the running servers of the seeds' cluster.
 func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
-			var addresses, oldAddresses []keyspace.Address
+			var addresses []keyspace.Address
 			for _, server := range result.servers {
-				if addresses = append(addresses, server.Node.Address); !server.AnswersSurveys {
-					oldAddresses = append(oldAddresses, server.Node.Address)
-				}
+				addresses = append(addresses, server.Node.Address)
 			}
 			switch membership, err := c.selectSurveyedCluster(result); {
 			case err != nil:
 				done(nil, err)
 			case len(addresses) == 0:
 				done(nil, fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent))
-			case len(oldAddresses) > 0:
-				done(nil, fmt.Errorf("a server has an older version (%v): %w, or stop it if it is decommissioned or empty", oldAddresses, ErrOldServer))
 			default:
 				if membership.ClusterID != 0 {
 					c.locator.setCluster(membership.ClusterID)

@@ -35,11 +35,10 @@ type ServerConfig struct {
 	Client *Client
 	NodeID keyspace.NodeID
 	Zone   string
-	// Membership and Versions are what the data directory holds. SaveIdentity replaces
-	// them durably, and may block on the disk. Its calls do not overlap.
+	// Membership is what the data directory holds. SaveIdentity replaces
+	// it durably, and may block on the disk. Its calls do not overlap.
 	Membership   Membership
-	Versions     Versions
-	SaveIdentity func(Membership, Versions) error
+	SaveIdentity func(Membership) error
 	// Claims is what ClaimFile holds. SaveClaims replaces it, and may block on the disk.
 	Claims     ClaimRecord
 	SaveClaims func(ClaimRecord) error
@@ -71,10 +70,8 @@ type Server struct {
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
 	// The client's loop also owns these.
-	recordedVersions    Versions
-	isRecordingVersions bool
-	recordedClaims      ClaimRecord
-	isRecordingClaims   bool
+	recordedClaims    ClaimRecord
+	isRecordingClaims bool
 
 	searcherMutex sync.Mutex
 	searchedAt    map[keyspace.Address]time.Duration
@@ -91,9 +88,7 @@ func NewServer(config ServerConfig) *Server {
 	if pending := config.Membership.PendingClusterID; pending != 0 {
 		config.Network.SetClusterID(uint64(pending))
 	}
-	s.recordedVersions = config.Versions
 	s.restoreClaims(config.Claims)
-	s.client.locator.observe(leaderHint{ClusterID: config.Membership.ClusterID, Versions: config.Versions})
 	return s
 }
 
@@ -215,8 +210,8 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	}
 	slices.Sort(peers)
 	return reply{Probe: probeReply{
-		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: s.client.config.Version},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), AnswersSurveys: true,
+		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: keyspace.LatestClusterVersion},
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
 		Claim: s.getProbedClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
 	}}
 }

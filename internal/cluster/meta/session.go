@@ -14,15 +14,14 @@ type session struct {
 	challenge   uint64
 	incarnation uint64
 	// proposedNode is the registration that this leadership has proposed or found.
-	proposedNode     nodeRecord
-	heardAt          time.Duration
-	liveSince        time.Duration
-	isConnected      bool
-	isDeclaredDead   bool
-	reportVersion    uint64
-	report           nodeReport
-	readySince       time.Duration
-	recordedVersions Versions
+	proposedNode   nodeRecord
+	heardAt        time.Duration
+	liveSince      time.Duration
+	isConnected    bool
+	isDeclaredDead bool
+	reportVersion  uint64
+	report         nodeReport
+	readySince     time.Duration
 	// hasDeferredShard reports a leadership in report that mergeLeaderships has kept out of the directory.
 	hasDeferredShard bool
 	// nextBalancingAt is the earliest time of another balancing step on the node.
@@ -41,7 +40,7 @@ func (l *leader) getSession(address keyspace.Address) *session {
 	return s
 }
 
-func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.ClusterVersion, beat *heartbeat) heartbeatReply {
+func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbeatReply {
 	s := l.getSession(from)
 	if beat.Incarnation != s.incarnation {
 		if beat.Challenge != s.challenge {
@@ -55,15 +54,12 @@ func (l *leader) handleHeartbeat(from keyspace.Address, version keyspace.Cluster
 		}
 		s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
 	}
-	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: version}); node != s.proposedNode {
-		l.logger.Info("registering node", "address", from, "zone", node.Zone, "version", normalizeVersion(version), "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
+	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: keyspace.LatestClusterVersion}); node != s.proposedNode {
+		l.logger.Info("registering node", "address", from, "zone", node.Zone, "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
 		s.proposedNode = node
 		l.propose(command{Register: &node})
 		l.group.Confirm(l.requestPlan)
 	}
-	// The node's versions are ahead only if this group has lost entries (R4).
-	s.recordedVersions = beat.RecordedVersions
-	l.raiseVersions(beat.RecordedVersions)
 	if beat.Report != nil && beat.ReportVersion > s.reportVersion {
 		l.acceptReport(from, s, beat)
 	} else if s.hasDeferredShard {

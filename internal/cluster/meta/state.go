@@ -36,7 +36,7 @@ type state struct {
 	TimestampBound keyspace.Timestamp
 	TimestampBand  keyspace.Band `json:",omitzero"`
 	SafePoint      keyspace.Timestamp
-	Versions       Versions `json:",omitzero"`
+	Versions       storedVersion `json:",omitzero"`
 	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
@@ -48,7 +48,7 @@ type nodeRecord struct {
 	ID                keyspace.NodeID
 	Zone              string `json:",omitzero"`
 	IsDecommissioning bool   `json:",omitzero"`
-	// Version is the highest that the node supports. An older binary does not open its directory.
+	// Version is that of the binary with which the node last registered. Zero means version 1.
 	Version keyspace.ClusterVersion `json:",omitzero"`
 }
 
@@ -77,7 +77,7 @@ type command struct {
 	TimestampBound keyspace.Timestamp   `json:",omitzero"`
 	TimestampBand  keyspace.Band        `json:",omitzero"`
 	SafePoint      keyspace.Timestamp   `json:",omitzero"`
-	Versions       Versions             `json:",omitzero"`
+	Versions       storedVersion        `json:",omitzero"`
 }
 
 type initialization struct {
@@ -109,7 +109,7 @@ func (s *state) apply(c command) {
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
 	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
 	s.SafePoint = max(s.SafePoint, c.SafePoint)
-	s.Versions = s.Versions.merge(c.Versions)
+	s.Versions.Cluster = max(s.Versions.Cluster, c.Versions.Cluster)
 	if s.FirstTaggedTS == 0 && s.Versions.Cluster >= keyspace.ClusterVersion3 {
 		s.FirstTaggedTS = s.TimestampBound + 1
 	}
@@ -123,9 +123,9 @@ func (s *state) initialize(initial *initialization) {
 		s.registerNode(node)
 	}
 	if len(s.Nodes) > 0 {
-		// A new cluster has no older gateways to wait for.
+		// The entry of an earlier release must set FirstTaggedTS as it did then.
 		oldest := slices.MinFunc(s.Nodes, func(a, b nodeRecord) int { return cmp.Compare(a.Version, b.Version) })
-		s.Versions = newUniformVersions(oldest.Version)
+		s.Versions.Cluster = oldest.Version
 	}
 	for _, descriptor := range initial.Shards {
 		s.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})

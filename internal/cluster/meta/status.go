@@ -24,8 +24,6 @@ type Status struct {
 	ReclaimedTerm uint64 `json:",omitzero"`
 	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
 	MissingRanges []keyspace.Range `json:",omitzero"`
-	// Upgrade is zero from a leader of version 1.
-	Upgrade UpgradeStatus `json:",omitzero"`
 }
 
 // NodeStatus describes the current identity at one address.
@@ -34,7 +32,7 @@ type NodeStatus struct {
 	Address                   keyspace.Address
 	Zone                      string
 	IsLive, IsDecommissioning bool
-	// Version is the highest that the node supports, or zero from a leader of version 1.
+	// Version is that of the binary with which the node last registered.
 	Version keyspace.ClusterVersion `json:",omitzero"`
 	// ReplicaCount and LeaderCount cover the data shards.
 	ReplicaCount, LeaderCount int
@@ -75,7 +73,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 
 func (l *leader) getStatus() Status {
 	status := Status{
-		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore, Upgrade: l.getUpgradeStatus(),
+		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
 		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
 		MissingRanges: l.listMissingRanges(),
 	}
@@ -106,7 +104,7 @@ func (l *leader) getStatus() Status {
 		s := l.getSession(record.Address)
 		node := NodeStatus{
 			ID: record.ID, Address: record.Address, Zone: record.Zone, IsLive: l.isLive(s), IsDecommissioning: record.IsDecommissioning,
-			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: normalizeVersion(record.Version),
+			ReplicaCount: replicaCounts[record.ID], LeaderCount: leaderCounts[record.Address], Version: max(record.Version, keyspace.ClusterVersion1),
 		}
 		if node.IsDecommissioning && !l.hasLeft(record) {
 			node.DecommissionWaits = l.listDecommissionWaits(record.Address, getNodes())

@@ -111,8 +111,6 @@ type Cluster struct {
 	Tables []TableSpec
 	// SplitSizeBytes is the size above which a shard splits.
 	SplitSizeBytes int64
-	// NeedsDemotions reports that a shard's leader may have version 1, which demotes a voter only on request.
-	NeedsDemotions bool
 }
 
 // Step is a change and the node that must run it. The ChildID of a split is left

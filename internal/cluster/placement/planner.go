@@ -150,7 +150,7 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 		m := member{Replica: r, node: nodesByAddress[r.Address], isLagging: slices.Contains(shard.Lagging, r.ID)}
 		isUnregistered := (m.node == nil || m.node.ID != r.NodeID && m.node.Health < Live) && !slices.Contains(shard.Lost, r.ID)
 		switch {
-		case isUnregistered && !r.IsLearner && (!m.isLagging || !p.NeedsDemotions || len(shard.ListVoters()) < ReplicationFactor):
+		case isUnregistered && !r.IsLearner:
 			state.unregistered = append(state.unregistered, m)
 		case m.node == nil || m.node.ID != r.NodeID || slices.Contains(shard.Lost, r.ID):
 			state.lost = append(state.lost, m)

@@ -40,12 +40,6 @@ func (p *planner) planRepair(shard *shardState) {
 		} else if spare.learnerCount < maxLearnersPerNode {
 			p.addLearner(shard, spare)
 		}
-	case p.NeedsDemotions && len(shard.voters) >= ReplicationFactor:
-		// Every restart waits for a dead voter (S15), but not for a dead learner.
-		demoted := chooseRemoval(shard, shard.voters)
-		if demoted.node.Health == Dead && !slices.ContainsFunc(retained, func(m member) bool { return m.isLagging }) {
-			p.addStep(shard, replica.Demote, demoted.NodeID, demoted.Address)
-		}
 	}
 }
 

@@ -17,11 +17,10 @@ func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
 		change       func(shard *Shard, voter *keyspace.Replica, node *Node)
 		expectedKind replica.ChangeKind
 	}{
-		"unknown address":      {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, replica.AddLearner},
-		"silent former disk":   {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, replica.AddLearner},
-		"running replacement":  {func(*Shard, *keyspace.Replica, *Node) {}, replica.Remove},
-		"lagging at version 1": {markLagging, replica.Remove},
-		"lagging":              {markLagging, replica.AddLearner},
+		"unknown address":     {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, replica.AddLearner},
+		"silent former disk":  {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, replica.AddLearner},
+		"running replacement": {func(*Shard, *keyspace.Replica, *Node) {}, replica.Remove},
+		"lagging":             {markLagging, replica.AddLearner},
 		"lagging second voter": {func(shard *Shard, voter *keyspace.Replica, _ *Node) {
 			voter.Address, shard.Lagging = "unknown", []keyspace.ReplicaID{voter.ID}
 			shard.Replicas = []keyspace.Replica{shard.Replicas[0], *voter}
@@ -31,7 +30,7 @@ func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
 		}, replica.Remove},
 	} {
 		cluster := newCluster(4, 1)
-		cluster.Shards, cluster.NeedsDemotions = cluster.Shards[1:2], name == "lagging at version 1"
+		cluster.Shards = cluster.Shards[1:2]
 		shard := &cluster.Shards[0]
 		voter := &shard.Replicas[2]
 		node := &cluster.Nodes[voter.NodeID-1]

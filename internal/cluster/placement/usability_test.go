@@ -41,13 +41,10 @@ func TestStalledLearnerIsRemovedOnlyIfItCanBeReplaced(t *testing.T) {
 	require.Equal(t, []Step{{Change: expected, Leader: shard.Leader}}, Plan(*cluster))
 }
 
-func TestDeadVoterIsDemotedForLeadersOfVersion1(t *testing.T) {
+func TestDeadVoterWithoutASpareIsLeftToItsLeader(t *testing.T) {
 	cluster := newCluster(3, 1)
 	setHealth(cluster, 2, Dead)
 	require.Empty(t, Plan(*cluster))
-	cluster.NeedsDemotions = true
-	require.True(t, cluster.converge(testMaxRounds))
-	require.Equal(t, []int{0, 0, 13}, countByNode(cluster, isLearner))
 }
 
 func TestNoLeadershipIsSentToAnEndOfABrokenLink(t *testing.T) {

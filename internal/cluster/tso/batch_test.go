@@ -123,16 +123,6 @@ func TestLimitRefusesOnlyNewBatchesOfCoordinators(t *testing.T) {
 	require.NotZero(t, f.getBatchTimestamp(id+1, false))
 }
 
-func TestNoRecordIsProposedBeforeVersion2(t *testing.T) {
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	f.version = keyspace.ClusterVersion1
-	f.startBatchCall(1, true, func(batchTS keyspace.Timestamp) { require.NotZero(t, batchTS) })
-	f.RunFor(time.Second)
-	require.Empty(t, f.entries)
-	f.version = keyspace.ClusterVersion2
-	f.waitForCalls()
-}
-
 // The durations are simulated.
 func TestRequestsShareEntriesAndWaitForNoEarlierRound(t *testing.T) {
 	f := newFixture(t, 1, simenv.NetworkConditions{})

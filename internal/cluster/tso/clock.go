@@ -83,8 +83,7 @@ func (o *Oracle) pollClocks() {
 	addresses := keyspace.ListAddresses(members)
 	maps.DeleteFunc(o.clock.readings, func(member keyspace.Address, _ clockReading) bool { return !slices.Contains(addresses, member) })
 	for _, member := range addresses {
-		// A server of version 1 does not answer, so the leader's clock stands in for all during an upgrade.
-		if member == o.config.Network.LocalAddress() || o.config.GetClusterVersion() < keyspace.ClusterVersion2 {
+		if member == o.config.Network.LocalAddress() {
 			// Round strips the monotonic reading, with which comparisons would hide a jump.
 			o.clock.observe(member, o.config.Runtime.WallTime().Round(0), now, now)
 		} else {

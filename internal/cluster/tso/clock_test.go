@@ -74,15 +74,6 @@ func TestRequestsWaitForAMajorityOfClocks(t *testing.T) {
 	require.WithinDuration(t, f.GetTrueTime(), actual, 10*time.Millisecond)
 }
 
-func TestLeaderOfVersion1ServersUsesItsOwnClock(t *testing.T) {
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	f.version = keyspace.ClusterVersion1
-	f.followers[0].Kill()
-	f.followers[1].Kill()
-	f.startTerm()
-	f.requireOffset(0)
-}
-
 func TestTimestampsAheadOfTheClocksNearlyStop(t *testing.T) {
 	f := newFixture(t, 1, simenv.NetworkConditions{})
 	first := f.getTimestamp()

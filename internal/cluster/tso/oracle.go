@@ -1,7 +1,6 @@
 package tso
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -59,8 +58,6 @@ type OracleConfig struct {
 	Records *BatchRecords
 	// MaxRecordBytes is the size of Records at which only recovery gets new records.
 	MaxRecordBytes int
-	// GetClusterVersion returns the version that Group has applied.
-	GetClusterVersion func() keyspace.ClusterVersion
 }
 
 // Oracle issues the timestamps of one leadership. Except for the two handlers, its
@@ -175,10 +172,6 @@ func (o *Oracle) startRound() {
 	queuedCount := len(round)
 	for _, queued := range round {
 		totalCount, queuedCount = totalCount+queued.count, queuedCount+len(queued.batches)
-	}
-	if o.config.GetClusterVersion() < keyspace.ClusterVersion2 {
-		// A follower of version 1 cannot apply a record. The client resends.
-		round = slices.DeleteFunc(round, func(queued queuedRequest) bool { return len(queued.batches) > 0 })
 	}
 	for index := range round {
 		round[index].first = o.allocate(round[index].count)

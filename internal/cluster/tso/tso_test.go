@@ -38,14 +38,13 @@ type fixture struct {
 	appliedCount int
 	records      BatchRecords
 	roundLatency time.Duration
-	version      keyspace.ClusterVersion
 	// highestTS is the highest timestamp that a call has returned.
 	highestTS keyspace.Timestamp
 	openCount int
 }
 
 func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) *fixture {
-	f := &fixture{Simulator: simenv.New(seed, simenv.Config{Network: conditions}), t: t, hasQuorum: true, roundLatency: time.Millisecond, version: keyspace.ClusterVersion2}
+	f := &fixture{Simulator: simenv.New(seed, simenv.Config{Network: conditions}), t: t, hasQuorum: true, roundLatency: time.Millisecond}
 	f.host = f.AddHost("oracle")
 	process := f.host.Start()
 	f.loop = process.NewLoop("group")
@@ -74,7 +73,7 @@ func (f *fixture) startTerm() {
 	f.oracle = NewOracle(OracleConfig{
 		Runtime: f.host.Process(), Network: f.host.Process(), Group: f, ClusterID: testClusterID, PreviousBound: f.committedBound,
 		ProposeBound: func(bound keyspace.Timestamp) { f.proposedBound, f.proposalCount = bound, f.proposalCount+1 },
-		Records:      &f.records, MaxRecordBytes: testRecordBytes, GetClusterVersion: func() keyspace.ClusterVersion { return f.version },
+		Records:      &f.records, MaxRecordBytes: testRecordBytes,
 	})
 }
 

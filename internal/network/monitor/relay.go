@@ -161,13 +161,6 @@ func (m *Monitor) SetClusterID(id uint64) {
 	m.Network.SetClusterID(id)
 }
 
-// SetMinVersions implements transport.VersionFilter.
-func (m *Monitor) SetMinVersions(server, client keyspace.ClusterVersion) {
-	if filter, isFilter := m.Network.(transport.VersionFilter); isFilter {
-		filter.SetMinVersions(server, client)
-	}
-}
-
 // ExpandSeed implements transport.SeedExpander.
 func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
 	return transport.ExpandSeed(m.Network, seed)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"log/slog"
 	"net"
@@ -176,11 +175,10 @@ func TestDuplicateWithoutPeersDetectsItself(t *testing.T) {
 func TestDuplicateOfPausedServerReachesNoPeer(t *testing.T) {
 	t.Parallel()
 	var resolver transporttest.Resolver
-	paused, legacy := publishListener(t, &resolver, "db1:1"), startLegacyServer(t, &resolver, "db3:1")
+	paused := publishListener(t, &resolver, "db1:1")
 	peer := startNamedServer(t, &resolver, "db2:1")
 	duplicate := startServer(t, Config{Advertise: "db1:1", Dial: resolver.Dial})
 	duplicate.Send("db2:1", ChannelRaft, nil)
-	duplicate.Send("db3:1", ChannelRaft, nil)
 	require.Equal(t, peer.LocalAddress(), receiveValue(t, duplicate.disconnects), "the peer's probe times out")
 
 	owner := startPeer(t, Config{Listener: paused, Advertise: "db1:1", Dial: resolver.Dial})
@@ -188,7 +186,6 @@ func TestDuplicateOfPausedServerReachesNoPeer(t *testing.T) {
 	require.NoError(t, duplicate.Close())
 	requireDelivery(t, owner, peer, ChannelRaft)
 	require.Empty(t, peer.disconnects)
-	require.Empty(t, legacy.dialers)
 }
 
 func TestServerBehindNATIsHeardBeforeItsOwnCheckEnds(t *testing.T) {
@@ -228,66 +225,4 @@ func TestForeignClusterCannotStopServer(t *testing.T) {
 	receiveValue(t, server.disconnects)
 	require.Empty(t, server.addressErrors)
 	require.Empty(t, foreign.messages)
-}
-
-// legacyServer accepts connections as commit 71cff9e does: it believes every hello.
-type legacyServer struct {
-	// dialers has the address in each server's hello.
-	dialers  chan keyspace.Address
-	messages chan string
-}
-
-func startLegacyServer(t *testing.T, resolver *transporttest.Resolver, name keyspace.Address) *legacyServer {
-	s := &legacyServer{dialers: make(chan keyspace.Address, 100), messages: make(chan string, 100)}
-	listener := publishListener(t, resolver, name)
-	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go s.serveConnection(socket, name)
-		}
-	}()
-	return s
-}
-
-func (s *legacyServer) serveConnection(socket net.Conn, name keyspace.Address) {
-	defer socket.Close()
-	_, _ = socket.Write(Hello{Address: name}.encode())
-	if hello, err := ReadHello(socket); err == nil && hasListener(hello.Address) {
-		s.dialers <- hello.Address
-	}
-	reader := bufio.NewReader(socket)
-	for f, _, err := readFrame(reader); err == nil; f, _, err = readFrame(reader) {
-		if f.channel < ChannelCount {
-			s.messages <- string(f.message)
-		}
-	}
-}
-
-func sendAsLegacyServer(t *testing.T, from keyspace.Address, to *testPeer, message string) net.Conn {
-	socket, err := net.Dial("tcp", to.config.Listener.Addr().String())
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = socket.Close() })
-	_, err = socket.Write(append(Hello{Address: from}.encode(), encodeFrame(t, 0, frame{message: []byte(message)})...))
-	require.NoError(t, err)
-	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	return socket
-}
-
-func TestLegacyServerIsHeardOnlyAtItsOwnAddress(t *testing.T) {
-	var resolver transporttest.Resolver
-	legacy, server := startLegacyServer(t, &resolver, "db1:1"), startNamedServer(t, &resolver, "db2:1")
-	startNamedServer(t, &resolver, "db3:1")
-
-	reader := bufio.NewReader(sendAsLegacyServer(t, "db3:1", server, "duplicate"))
-	_, err := ReadHello(reader)
-	require.NoError(t, err)
-	for _, expected := range []Channel{channelIncarnation, channelAddressInUse} {
-		f, _, err := readFrame(reader)
-		require.NoError(t, err)
-		require.Equal(t, expected, f.channel)
-	}
-	sendAsLegacyServer(t, "db1:1", server, "request")
-	require.Equal(t, receivedMessage{"db1:1", ChannelRaft, []byte("request")}, receiveValue(t, server.messages))
-	server.Send("db1:1", ChannelRaft, []byte("reply"))
-	require.Equal(t, "reply", receiveValue(t, legacy.messages))
-	require.Len(t, legacy.dialers, 1, "a second connection would close the first")
 }

@@ -46,9 +46,6 @@ type connection struct {
 	// wasActive is set by traffic and cleared by the idle check.
 	wasActive     atomic.Bool
 	isClosingIdle atomic.Bool
-	// The handshake sets these. minVersion is the network's, for this kind of peer.
-	peerVersion keyspace.ClusterVersion
-	minVersion  *atomicVersion
 }
 
 // newConnection takes over socket.
@@ -73,8 +70,6 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 		f, clusterID, err := readFrame(reader)
 		if err == nil && f.channel >= ChannelCount {
 			err = c.handleControlFrame(peer, f, clusterID)
-		} else if err == nil {
-			err = c.checkVersion()
 		}
 		if err != nil {
 			c.close(err)
@@ -124,11 +119,7 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 	for {
 		if frames = queue.takeAll(frames); len(frames) > 0 {
 			c.wasActive.Store(true)
-			err := c.checkVersion()
-			if err == nil {
-				err = c.writeFrames(frames)
-			}
-			if err != nil {
+			if err := c.writeFrames(frames); err != nil {
 				c.close(err)
 				return
 			}
@@ -178,10 +169,6 @@ func (c *connection) writeFrames(frames []frame) error {
 	writer := writers.Get().(*bufio.Writer)
 	writer.Reset(c.stream)
 	for _, f := range frames {
-		if len(f.message) > f.channel.getSizeLimit(c.peerVersion) {
-			droppedTooLarge.Inc() // The peer would close the connection.
-			continue
-		}
 		writeFrame(writer, clusterID, f)
 	}
 	err := writer.Flush()

@@ -52,9 +52,6 @@ func (t *TCP) runDialer(r route, queue *sendQueue) {
 // dialAndSend runs one connection. It returns nil if that closed because it was idle,
 // or if it showed that the peer's address is a seed's name for another server.
 func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
-	if err := t.waitUntilSafeToDial(r.peer); err != nil {
-		return err
-	}
 	c, acceptor, err := t.dial(r.peer, Hello{Address: t.address, IsBulk: r.isBulk})
 	if t.recordDialResult(r.peer, err); err != nil {
 		return err

@@ -31,7 +31,6 @@ type endpoint struct {
 // greetAcceptor runs the dialer's handshake up to its incarnation. Until the caller
 // sends that, closing the connection has no effect on the acceptor.
 func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
-	own.MinVersion, c.peerVersion = c.requireVersion(true), keyspace.ClusterVersion1
 	var hello Hello
 	if err = c.prepareStream(true); err == nil {
 		_, err = c.stream.Write(own.encode())
@@ -40,8 +39,8 @@ func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
 		hello, err = ReadHello(c.reader)
 	}
 	acceptor.address = hello.Address
-	if err == nil && hello.announcesIncarnation() {
-		acceptor.incarnation, c.peerVersion, err = readIncarnation(c.reader)
+	if err == nil {
+		acceptor.incarnation, err = readIncarnation(c.reader)
 	}
 	return acceptor, c.finishHandshake(err)
 }
@@ -54,9 +53,9 @@ func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
 	hello, err := ReadHello(c.reader)
 	dialer.address = hello.Address
 	// A dialer whose hello is invalid gets the greeting too, so that it can log the mismatch.
-	_, writeErr := c.stream.Write(encodeAcceptorGreeting(c.network.address, c.requireVersion(hasListener(hello.Address)), c.network.incarnation))
+	_, writeErr := c.stream.Write(encodeAcceptorGreeting(c.network.address, c.network.incarnation))
 	if err = cmp.Or(err, writeErr); err == nil {
-		dialer.incarnation, c.peerVersion, err = readIncarnation(c.reader)
+		dialer.incarnation, err = readIncarnation(c.reader)
 	}
 	return dialer, hello.IsBulk, c.finishHandshake(err)
 }

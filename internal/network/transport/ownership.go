@@ -53,11 +53,8 @@ func (c *connection) sendLastFrame(last frame) {
 	}
 }
 
-// reportUnverifiedAddress skips an older dialer, which would keep the connection open.
 func (c *connection) reportUnverifiedAddress(reason string) {
-	if c.peerVersion >= keyspace.ClusterVersion3 {
-		c.sendLastFrame(frame{channel: channelAddressUnverified, message: []byte(reason)})
-	}
+	c.sendLastFrame(frame{channel: channelAddressUnverified, message: []byte(reason)})
 }
 
 // advertiseFailure is a peer's report that it has not reached this process.
@@ -82,7 +79,7 @@ func (t *TCP) CheckAdvertise() error {
 }
 
 // probe returns the process that address leads to. It dials under a name of its
-// own, because a legacy acceptor would close this process's other connection.
+// own, so that the acceptor does not verify this process in turn.
 func (t *TCP) probe(address keyspace.Address) (endpoint, error) {
 	c, acceptor, err := t.dial(address, Hello{Address: newClientAddress()})
 	if err == nil {
@@ -104,8 +101,8 @@ func (t *TCP) isRecordedOwner(peer endpoint) bool {
 	return isKnown && recorded == peer.incarnation
 }
 
-// checkOwnAddress finds a duplicate that no acceptor would: one without peers, or with
-// legacy peers. It closes t.ownAddressChecked unless it finds one.
+// checkOwnAddress finds a duplicate that no acceptor would: one without peers.
+// It closes t.ownAddressChecked unless it finds one.
 func (t *TCP) checkOwnAddress() {
 	for {
 		owner, err := t.probe(t.address)
@@ -121,25 +118,6 @@ func (t *TCP) checkOwnAddress() {
 			return
 		}
 		t.logWarning(t.address, errors.New("this process's --advertise accepts connections but does not answer; a paused server may have the same address"))
-	}
-}
-
-// waitUntilSafeToDial keeps a possible duplicate from a legacy peer, which would take
-// it for the owner of its address. Other peers are dialed without a wait.
-func (t *TCP) waitUntilSafeToDial(peer keyspace.Address) error {
-	select {
-	case <-t.ownAddressChecked:
-		return nil
-	default:
-	}
-	if acceptor, err := t.probe(peer); err != nil || acceptor.incarnation != legacyIncarnation {
-		return err
-	}
-	select {
-	case <-t.ownAddressChecked:
-		return nil
-	case <-t.context.Done():
-		return t.context.Err()
 	}
 }
 

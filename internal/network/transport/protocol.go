@@ -15,15 +15,15 @@ import (
 
 // Both ends of a connection send a hello and then frames. Integers are little-endian.
 //
-//	hello: magic, required version (2), is bulk (1), address size (2), address
+//	hello: magic, cluster version (2), is bulk (1), address size (2), address
 //	frame: checksum (4), message size (4), cluster ID (8), channel (1), message
 //
 // The checksum covers the rest of the frame. Every frame has the cluster ID
 // because a process may learn it while its connections are open.
 //
-// The first frame of each end is its incarnation and version. The dialer sends that only once the
-// acceptor's hello has named the expected address. A legacy peer (commit 71cff9e) sends
-// none, and ignores frames on channels that it does not know.
+// The first frame of each end is its incarnation. The dialer sends that only once the
+// acceptor's hello has named the expected address. Every release reads the hello's version, and
+// logs why it ends a connection from a later one.
 const (
 	helloMagic      = "JORVIK"
 	helloHeaderSize = len(helloMagic) + 5
@@ -32,25 +32,22 @@ const (
 
 	// MaxMessageSize is the largest message that TCP carries to every peer.
 	MaxMessageSize = 64 << 20
-	// maxRaftMessageSize replaces it for ChannelRaft between peers of version 3, because the log
-	// of an earlier version may have a larger entry, without which its shard cannot commit.
+	// maxRaftMessageSize replaces it for ChannelRaft, because the log of an earlier
+	// version may have a larger entry, without which its shard cannot commit.
 	maxRaftMessageSize = 1 << 30
 
 	// channelIdleClose is the last frame of a connection that closes because it is idle.
 	channelIdleClose Channel = 0xff
-	// channelIncarnation carries the sender's incarnation (8), and the highest version that it supports (2).
+	// channelIncarnation carries the sender's incarnation (8).
 	channelIncarnation Channel = 0xfe
 	// channelAddressInUse tells a dialer that the address in its hello leads to another process.
 	channelAddressInUse Channel = 0xfd
-	// channelAddressUnverified tells a dialer of version 3 why the acceptor has not reached it at that address.
+	// channelAddressUnverified tells a dialer why the acceptor has not reached it at that address.
 	channelAddressUnverified Channel = 0xfc
 )
 
 // incarnation is a random number that identifies one process.
 type incarnation uint64
-
-// legacyIncarnation stands for every process that sends no incarnation.
-const legacyIncarnation incarnation = 0
 
 var (
 	// errProtocol marks failures that an operator must fix, unlike a lost connection.
@@ -62,17 +59,12 @@ var (
 // Hello is the first message of each end of a connection.
 type Hello struct {
 	Address keyspace.Address
-	// IsBulk marks a dialer's second connection. In an acceptor's hello, where legacy
-	// peers neither set nor read it, it means that an incarnation follows.
+	// IsBulk marks a dialer's second connection.
 	IsBulk bool
-	// MinVersion is the version that the receiver must support. Zero is sent as 1.
-	MinVersion keyspace.ClusterVersion
 }
 
-func (h Hello) announcesIncarnation() bool { return h.IsBulk }
-
-func encodeAcceptorGreeting(address keyspace.Address, minVersion keyspace.ClusterVersion, own incarnation) []byte {
-	greeting := bytes.NewBuffer(Hello{Address: address, IsBulk: true, MinVersion: minVersion}.encode())
+func encodeAcceptorGreeting(address keyspace.Address, own incarnation) []byte {
+	greeting := bytes.NewBuffer(Hello{Address: address}.encode())
 	writer := bufio.NewWriterSize(greeting, 2*frameHeaderSize)
 	writeFrame(writer, 0, own.newFrame())
 	_ = writer.Flush()
@@ -80,7 +72,7 @@ func encodeAcceptorGreeting(address keyspace.Address, minVersion keyspace.Cluste
 }
 
 func (h Hello) encode() []byte {
-	buffer := binary.LittleEndian.AppendUint16([]byte(helloMagic), uint16(max(h.MinVersion, keyspace.ClusterVersion1)))
+	buffer := binary.LittleEndian.AppendUint16([]byte(helloMagic), uint16(keyspace.LatestClusterVersion))
 	buffer = append(buffer, 0)
 	if h.IsBulk {
 		buffer[len(buffer)-1] = 1
@@ -99,19 +91,30 @@ func ReadHello(reader io.Reader) (Hello, error) {
 		return Hello{}, fmt.Errorf("%w: it does not speak the cluster protocol; check the address and --cert-dir", errProtocol)
 	}
 	fields := header[len(helloMagic):]
-	minVersion := keyspace.ClusterVersion(binary.LittleEndian.Uint16(fields))
-	if minVersion > keyspace.LatestClusterVersion {
-		return Hello{}, fmt.Errorf("%w: its cluster requires version %d, but this binary supports only version %d; upgrade it", errProtocol, minVersion, keyspace.LatestClusterVersion)
+	if err := checkVersion(keyspace.ClusterVersion(binary.LittleEndian.Uint16(fields))); err != nil {
+		return Hello{}, err
 	}
 	addressSize := binary.LittleEndian.Uint16(fields[3:])
-	if minVersion == 0 || addressSize == 0 || addressSize > maxAddressSize || fields[2] > 1 {
+	if addressSize == 0 || addressSize > maxAddressSize || fields[2] > 1 {
 		return Hello{}, fmt.Errorf("%w: its hello is malformed", errProtocol)
 	}
 	address := make([]byte, addressSize)
 	if _, err := io.ReadFull(reader, address); err != nil {
 		return Hello{}, err
 	}
-	return Hello{Address: keyspace.Address(address), IsBulk: fields[2] == 1, MinVersion: minVersion}, nil
+	return Hello{Address: keyspace.Address(address), IsBulk: fields[2] == 1}, nil
+}
+
+// checkVersion refuses the hello of any other release.
+func checkVersion(version keyspace.ClusterVersion) error {
+	const remedy = "releases cannot be mixed, so stop every server and gateway, and start them all with the later binary"
+	switch own := keyspace.LatestClusterVersion; {
+	case version < own:
+		return fmt.Errorf("%w: it runs an earlier release than this binary of version %d; %s", errProtocol, own, remedy)
+	case version > own:
+		return fmt.Errorf("%w: it has version %d, but this binary has version %d; %s", errProtocol, version, own, remedy)
+	}
+	return nil
 }
 
 type frame struct {
@@ -121,32 +124,27 @@ type frame struct {
 	message    []byte
 }
 
-func (c Channel) getSizeLimit(receiverVersion keyspace.ClusterVersion) int {
-	if c == ChannelRaft && receiverVersion >= keyspace.ClusterVersion3 {
+func (c Channel) getSizeLimit() int {
+	if c == ChannelRaft {
 		return maxRaftMessageSize
 	}
 	return MaxMessageSize
 }
 
 func (i incarnation) newFrame() frame {
-	message := binary.LittleEndian.AppendUint64(nil, uint64(i))
-	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint16(message, uint16(keyspace.LatestClusterVersion))}
+	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint64(nil, uint64(i))}
 }
 
-// readIncarnation waits for the first frame, and leaves it unread if it is not an incarnation.
-func readIncarnation(reader *bufio.Reader) (incarnation, keyspace.ClusterVersion, error) {
-	header, err := reader.Peek(frameHeaderSize)
-	if err != nil || Channel(header[16]) != channelIncarnation {
-		return legacyIncarnation, keyspace.ClusterVersion1, err
-	}
+// readIncarnation reads the first frame.
+func readIncarnation(reader *bufio.Reader) (incarnation, error) {
 	f, _, err := readFrame(reader)
 	if err != nil {
-		return legacyIncarnation, 0, err
+		return 0, err
 	}
-	if len(f.message) != 10 {
-		return legacyIncarnation, 0, fmt.Errorf("%w: its incarnation frame has %d bytes, expected 10", errProtocol, len(f.message))
+	if f.channel != channelIncarnation || len(f.message) != 8 {
+		return 0, fmt.Errorf("%w: its first frame is not an incarnation", errProtocol)
 	}
-	return incarnation(binary.LittleEndian.Uint64(f.message)), keyspace.ClusterVersion(binary.LittleEndian.Uint16(f.message[8:])), nil
+	return incarnation(binary.LittleEndian.Uint64(f.message)), nil
 }
 
 // writeFrame leaves any error in writer, whose Flush reports it.
@@ -167,7 +165,7 @@ func readFrame(reader *bufio.Reader) (f frame, clusterID uint64, err error) {
 	}
 	expectedChecksum, size := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
 	clusterID, f.channel = binary.LittleEndian.Uint64(header[8:]), Channel(header[16])
-	if limit := f.channel.getSizeLimit(keyspace.LatestClusterVersion); size > uint32(limit) {
+	if limit := f.channel.getSizeLimit(); size > uint32(limit) {
 		return frame{}, 0, fmt.Errorf("%w: it sent a message of %d bytes, the limit is %d", errProtocol, size, limit)
 	}
 	checksum := crc32.Checksum(header[4:], castagnoli)

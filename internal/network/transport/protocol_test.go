@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"bytes"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,13 +24,6 @@ func TestEveryFlippedBitOfFrameIsDetected(t *testing.T) {
 		_, _, err := readFrame(bufio.NewReader(bytes.NewReader(damaged)))
 		require.Error(t, err, "bit %d", bit)
 	}
-}
-
-func TestOtherProtocolVersionIsRefused(t *testing.T) {
-	encoded := Hello{Address: "node:7402"}.encode()
-	encoded[len(helloMagic)] = 9
-	_, err := ReadHello(bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "requires version 9, but this binary supports only version 3")
 }
 
 func FuzzReadHello(f *testing.F) {
@@ -59,18 +51,10 @@ func FuzzReadIncarnation(f *testing.F) {
 	f.Add(encodeFrame(f, 0, frame{channel: channelIncarnation, message: []byte("short")}))
 	f.Add(encodeFrame(f, 7, frame{channel: ChannelRaft, message: []byte("message")}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := bufio.NewReader(bytes.NewReader(input))
-		decoded, _, err := readIncarnation(reader)
-		if err != nil {
-			return
-		}
-		unread, err := io.ReadAll(reader)
-		require.NoError(t, err)
-		if first, _, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil && first.channel == channelIncarnation {
+		if decoded, err := readIncarnation(bufio.NewReader(bytes.NewReader(input))); err == nil {
+			first, _, err := readFrame(bufio.NewReader(bytes.NewReader(input)))
+			require.NoError(t, err)
 			require.Equal(t, first, decoded.newFrame())
-		} else {
-			require.Equal(t, legacyIncarnation, decoded)
-			require.Equal(t, input, unread)
 		}
 	})
 }

@@ -67,8 +67,6 @@ type TCP struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	minServerVersion, minClientVersion atomicVersion
-
 	incarnation       incarnation
 	ownAddressChecked chan struct{}
 	firstLookupCount  atomic.Int64
@@ -182,7 +180,7 @@ func (t *TCP) Send(to keyspace.Address, channel Channel, message []byte) {
 }
 
 func (t *TCP) sendFrame(to keyspace.Address, f frame) {
-	if limit := f.channel.getSizeLimit(keyspace.LatestClusterVersion); len(f.message) > limit {
+	if limit := f.channel.getSizeLimit(); len(f.message) > limit {
 		droppedTooLarge.Inc()
 		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(f.message), f.channel, limit))
 		return

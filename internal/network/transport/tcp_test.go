@@ -19,7 +19,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
-	"github.com/jorvik-market/jorvik/internal/testkit/transporttest"
 )
 
 const testTimeout = 20 * time.Second
@@ -180,21 +179,6 @@ func TestOversizedMessageIsDropped(t *testing.T) {
 	sender.Send(receiver.LocalAddress(), ChannelShardRequest, make([]byte, MaxMessageSize+1))
 	requireDelivery(t, sender, receiver, ChannelShardRequest)
 	require.Empty(t, sender.disconnects)
-}
-
-func TestOversizedRaftMessageForAnOlderPeerIsDropped(t *testing.T) {
-	var resolver transporttest.Resolver
-	legacy, sender := startLegacyServer(t, &resolver, "db1:1"), startNamedServer(t, &resolver, "db2:1")
-	// The first delivery completes the handshake, and the last one follows the drop, so the send queue has room for each message.
-	sender.Send("db1:1", ChannelRaft, []byte("before"))
-	require.Equal(t, "before", receiveValue(t, legacy.messages))
-	droppedCount := readCounter(t, droppedTooLarge)
-	sender.Send("db1:1", ChannelRaft, make([]byte, MaxMessageSize+1))
-	require.Eventually(t, func() bool { return readCounter(t, droppedTooLarge) > droppedCount }, testTimeout, time.Millisecond)
-	sender.Send("db1:1", ChannelRaft, []byte("after"))
-	require.Equal(t, "after", receiveValue(t, legacy.messages))
-	require.Empty(t, sender.disconnects)
-	require.Equal(t, MaxMessageSize, ChannelRaft.getSizeLimit(keyspace.ClusterVersion2))
 }
 
 func TestOversizedRaftEntryOfAnEarlierVersionIsCarried(t *testing.T) {

@@ -71,9 +71,7 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 
 func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {
 	response := &jorvikv1.GetStatusResponse{ClusterId: fmt.Sprint(cluster.ClusterID), MetaLeader: string(cluster.Meta.Leader)}
-	response.ClusterVersion = uint32(max(cluster.Upgrade.Versions.Cluster, keyspace.ClusterVersion1))
-	response.GatewayVersion = uint32(max(cluster.Upgrade.Versions.Gateway, keyspace.ClusterVersion1))
-	response.UpgradeBlockers = listUpgradeBlockers(cluster)
+	response.ClusterVersion, response.GatewayVersion = uint32(keyspace.LatestClusterVersion), uint32(keyspace.LatestClusterVersion)
 	response.MetaVoters, _ = listMembers(cluster.Meta.Descriptor)
 	for _, node := range cluster.Nodes {
 		message := &jorvikv1.NodeStatus{

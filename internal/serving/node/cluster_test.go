@@ -52,7 +52,6 @@ type server struct {
 	*simenv.Host
 	node     *Node
 	zone     string
-	version  keyspace.ClusterVersion
 	fatalErr error
 }
 
@@ -77,12 +76,8 @@ func runSeeds(t *testing.T, scenario func(t *testing.T, c *cluster)) {
 }
 
 func (c *cluster) addServers(count int) {
-	c.addServersOfVersion(count, keyspace.LatestClusterVersion)
-}
-
-func (c *cluster) addServersOfVersion(count int, version keyspace.ClusterVersion) {
 	for range count {
-		added := &server{version: version, Host: c.AddHost(keyspace.Address(fmt.Sprint("server-", len(c.servers))))}
+		added := &server{Host: c.AddHost(keyspace.Address(fmt.Sprint("server-", len(c.servers))))}
 		c.servers = append(c.servers, added)
 		c.start(added)
 	}
@@ -93,7 +88,7 @@ func (c *cluster) start(s *server) {
 	var err error
 	s.node, err = Open(Config{
 		Runtime: process, Network: c.addNames(process), FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
-		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, Version: s.version, TuneHost: c.tuneHost,
+		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, TuneHost: c.tuneHost,
 		OnFatal: func(err error) { s.fatalErr = err },
 	})
 	require.NoError(c.t, err)

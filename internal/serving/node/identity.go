@@ -18,7 +18,7 @@ import (
 
 const (
 	// formatVersion covers everything in a data directory.
-	formatVersion = 3
+	formatVersion = 4
 
 	identityFile  = "identity.json"
 	lockFile      = "LOCK"
@@ -33,7 +33,8 @@ type identity struct {
 	// version 1 has none.
 	Address keyspace.Address `json:"address,omitzero"`
 	meta.Membership
-	Versions meta.Versions `json:"versions,omitzero"`
+	// Versions is read only for the checksum of formats 2 and 3.
+	Versions json.RawMessage `json:"versions,omitzero"`
 	// Checksum is the CRC-32 of the encoding in which Checksum is zero.
 	Checksum uint32 `json:"checksum"`
 }
@@ -110,7 +111,7 @@ func loadIdentity(config *Config) (identity, error) {
 	if loaded.FormatVersion == formatVersion {
 		return loaded, nil
 	}
-	loaded.FormatVersion = formatVersion
+	loaded.FormatVersion, loaded.Versions = formatVersion, nil
 	return loaded, saveIdentity(config.FS, config.Directory, loaded)
 }
 

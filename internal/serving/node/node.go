@@ -44,9 +44,7 @@ type Config struct {
 	// MemoryBudget is in bytes; see PlanMemory. Default 256 MiB.
 	MemoryBudget int64
 	Meta         meta.Config
-	// Version is meta.ClientConfig.Version.
-	Version    keyspace.ClusterVersion
-	FastLayout txn.FastLayout
+	FastLayout   txn.FastLayout
 	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
 	GetExpiry  kv.ExpiryFunc
 	NewExpirer func(*txn.Coordinator, *meta.Client) Expirer
@@ -55,7 +53,7 @@ type Config struct {
 	// TuneHost, if not nil, may change the host's limits and timings.
 	TuneHost func(*replica.Config)
 	// OnFatal reports that the node must stop, because its directory belongs to
-	// another cluster or cannot be written, or its version is too old. It must not block. The default logs.
+	// another cluster or cannot be written. It must not block. The default logs.
 	OnFatal func(error)
 }
 
@@ -119,7 +117,7 @@ func (n *Node) start(config *Config) error {
 	// Raft alone uses config.Network directly.
 	n.monitor = monitor.New(monitor.Config{Runtime: config.Runtime, Network: config.Network, Logger: config.Logger})
 	n.metaClient = meta.NewClient(meta.ClientConfig{
-		Runtime: config.Runtime, Network: n.monitor, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true, Version: config.Version,
+		Runtime: config.Runtime, Network: n.monitor, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true,
 	})
 	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: n.monitor, Locator: n.metaClient.Locator()})
 	n.coordinator = txn.NewCoordinator(txn.Config{
@@ -134,11 +132,11 @@ func (n *Node) start(config *Config) error {
 	}
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
-		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, Versions: loaded.Versions,
+		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
 		Claims: claims, SaveClaims: func(record meta.ClaimRecord) error { return saveClaims(config, record) },
-		SaveIdentity: func(membership meta.Membership, versions meta.Versions) error {
-			loaded.Address, loaded.Membership, loaded.Versions = config.Network.LocalAddress(), membership, versions
+		SaveIdentity: func(membership meta.Membership) error {
+			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
 				return addRemedy(err)
 			}
@@ -170,7 +168,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
-		Log: memory.Log, WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined, GetClusterVersion: n.metaClient.GetClusterVersion,
+		Log: memory.Log, WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {
@@ -204,9 +202,6 @@ func (m reportingMachine) StartLeading() {
 
 // ID returns the identity of the data directory.
 func (n *Node) ID() keyspace.NodeID { return n.id }
-
-// GetClusterVersion returns the cluster version that the node has learned.
-func (n *Node) GetClusterVersion() keyspace.ClusterVersion { return n.metaClient.GetClusterVersion() }
 
 // Host returns the host of the node's replicas.
 func (n *Node) Host() *replica.Host { return n.host }

@@ -16,7 +16,7 @@ import (
 
 func (c *cluster) bootstrapInThreeZones(serverCount int) {
 	for index := range serverCount {
-		added := &server{zone: fmt.Sprint("zone-", index%3), version: keyspace.LatestClusterVersion, Host: c.AddHost(keyspace.Address(fmt.Sprint("server-", index)))}
+		added := &server{zone: fmt.Sprint("zone-", index%3), Host: c.AddHost(keyspace.Address(fmt.Sprint("server-", index)))}
 		c.servers = append(c.servers, added)
 		c.start(added)
 	}

@@ -12,10 +12,6 @@ func getCursor(request readRequest) uint64 {
 	return listing.GetChangedAfterTs()
 }
 
-func (c *checker) isVersionRefusal(call *Call) bool {
-	return c.history.IsUpgrade && call.hasCode(codes.FailedPrecondition)
-}
-
 // collectWatch takes a stream as one call, whose response has all its orders and its last resolved_ts.
 func (c *checker) collectWatch(call *Call, request *jorvikv1.WatchOrdersRequest) {
 	response, _ := call.Response.(*jorvikv1.WatchOrdersResponse)
@@ -31,7 +27,7 @@ func (c *checker) collectWatch(call *Call, request *jorvikv1.WatchOrdersRequest)
 func (c *checker) checkWatch(call *Call, request *jorvikv1.WatchOrdersRequest) {
 	if call.Response == nil {
 		isFuture := call.hasCode(codes.OutOfRange) && request.AfterTs > c.timeline.findFloor(call.Start).timestamp
-		if !call.isInconclusive() && !c.isVersionRefusal(call) && !isFuture {
+		if !call.isInconclusive() && !isFuture {
 			c.report(DocumentedError, "%v", call)
 		}
 		return

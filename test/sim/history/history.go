@@ -58,10 +58,8 @@ func IsRetryable(err error) bool {
 type History struct {
 	// SnapshotsMayExpire permits OUT_OF_RANGE for a past snapshot.
 	SnapshotsMayExpire bool
-	// IsUpgrade permits FAILED_PRECONDITION for the features of gateway version 2.
-	IsUpgrade bool
-	Calls     []*Call
-	now       Instant
+	Calls              []*Call
+	now                Instant
 }
 
 // StartCall records that request is being sent.

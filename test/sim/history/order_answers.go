@@ -12,7 +12,7 @@ import (
 // checkOrderErrors checks the parts of an order's answers that are not its outcome.
 func (c *checker) checkOrderErrors(o *order) {
 	for _, call := range o.calls {
-		if placement, _ := call.Request.(*jorvikv1.PlaceOrderRequest); call.isInconclusive() || placement.GetHoldTimeoutMs() != 0 && c.isVersionRefusal(call) {
+		if call.isInconclusive() {
 			continue
 		}
 		if _, isCapture := call.Request.(*jorvikv1.CaptureOrderRequest); isCapture && call.hasCode(codes.FailedPrecondition) && c.mayHaveTimedOut(o, call) {

@@ -65,7 +65,7 @@ func (c *checker) collectRead(call *Call, request readRequest) {
 
 func (c *checker) checkRead(call *Call, request readRequest) {
 	switch {
-	case call.isInconclusive(), getCursor(request) != 0 && c.isVersionRefusal(call):
+	case call.isInconclusive():
 	case call.hasCode(codes.OutOfRange):
 		isFuture := max(request.GetSnapshotTs(), getCursor(request)) > c.timeline.findFloor(call.Start).timestamp
 		if !isFuture && !c.history.SnapshotsMayExpire {
