@@ -15,7 +15,7 @@ const (
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
 	slowCartsTrace  = "test/sim/TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork"
 	orphansTrace    = "test/sim/TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod"
-	restocksTrace   = "test/sim/TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork"
+	restocksTrace   = "test/sim/TestKnownBugOrdersAreRefusedBesideSteadyRestocksOnASlowNetwork"
 	lateReplyTest   = "internal/kv/txn/TestLateReplyRejectsNoTransactionThatFollowsARestock"
 	inboxTest       = "internal/base/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
 	scanTest        = "internal/base/flow/TestScanLimitFollowsTheLatencyOfTransactions"
