@@ -38,14 +38,18 @@ var (
 		A replicates to C through index 2
 		A replicates to E through index 2
 		A commits index 2
-		run 1 names {AE}, and reaches {BCD}
+		run 1 names {A}, and reaches {BCDE}
 		run 1 stops B
 		run 1 stops C
 		run 1 stops D
+		run 1 stops E
 		run 1 confirms its plan
 		D resumes
+		E resumes
 		D asks A
-		D asks E`)
+		E asks A
+		D asks E
+		E asks D`)
 )
 
 func (s scenario) startAfter(steps string) scenario {

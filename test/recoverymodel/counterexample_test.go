@@ -62,14 +62,14 @@ var weakenedCases = []weakenedCase{
 	{"accepts_loss_silently", acceptsLossSilently, oldAndDeclared, propertyR4},
 	{"never_recovers_automatically", neverRecoversAutomatically, twoVoters, propertyAutomatic},
 	{"acts_as_operator", actsAsOperator, twoEmptyDisks, propertyR1},
-	{"declares_majority", declaresMajority, overlappingCommands.useMetadataGroup(), propertyR1},
+	{"declares_majority", declaresMajority, twoDeclared, propertyR1},
 	{"exempts_skipped_split", exemptsSkippedSplit, forgottenChild, propertyR1},
 	{"ignores_silent_learner", ignoresSilentLearner, declaredReturns.useMetadataGroup(), propertyR1},
 	{"surveys_only_members", surveysOnlyMembers, historyAddition, propertyR1},
 	{"ignores_metadata_epoch", ignoresMetadataEpoch, historyAddition.useMetadataGroup(), propertyR1},
 	{"always_compares_learners", alwaysComparesLearners, commandLearner.limitEntries(3), propertyR1},
 	{"never_compares_learners", neverComparesLearners, fourServers, propertyR5},
-	{"ignores_pending_changes", ignoresPendingChanges, commandPromotion, propertyR1},
+	{"ignores_pending_changes", ignoresPendingChanges, newDeclarationWalks(3), propertyR1},
 	{"erases_without_waiting", erasesWithoutWaiting, decommissionAddition.useMetadataGroup(), propertyR1},
 	{"never_excuses", neverExcuses, command, propertyAutomatic},
 	{"excuses_before_rejoining", excusesBeforeRejoining, abandonedCommand, propertyR1},
@@ -89,6 +89,9 @@ var weakenedCases = []weakenedCase{
 	{"drops_report_of_gone_source", dropsReportOfGoneSource, goneSource, propertyR4},
 	{"drops_membership_of_gone_source", dropsMembershipOfGoneSource, goneSource, propertyR1},
 
+	{"declares_half_of_two", declaresHalfOfTwo, mutualDeclarations, propertyR1},
+	{"declares_half_of_four", declaresHalfOfFour, newDeclarationWalks(3), propertyR1},
+	{"forgets_declared_nodes", forgetsDeclaredNodes, newDeclarationWalks(3), propertyR1},
 	{"ignores_reclaimed_range", ignoresReclaimedRange, givenUpChildWalks, propertyOneOwner},
 }
 

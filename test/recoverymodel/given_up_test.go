@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // recoversGivenUpChild lets a command continue the parent from before its split on the running servers. It reports whether
@@ -30,19 +28,16 @@ func (m *model) recoversGivenUpChild(running serverSet, minTermSkip uint64) bool
 	return false
 }
 
-// It passes only while the bug exists. B has been declared lost, and its membership has only A beside it, so a
-// declaration of A and C continues from B without seeing a loss. See journal/bugs/bug-second-accepted-loss-recovers-given-up-child.md.
-func TestKnownBugDeclaredDiskContinuesAParentBesideItsChild(t *testing.T) {
-	c := weakenedCase{"known_child_beside_obsolete_parent", noWeakening, givenUpChildWalks, propertyOneOwner}
-	trace := c.loadTrace(t)
-	taken, _ := c.replayTrace(noWeakening, trace)
-	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+// The steps declare one of two voters lost, whose disk would later continue the parent beside its child. S33 refuses
+// that command. See journal/bugs/bug-second-accepted-loss-recovers-given-up-child.md.
+func TestDeclaredDiskContinuesNoParentBesideItsChild(t *testing.T) {
+	c := weakenedCase{"child_beside_obsolete_parent", noWeakening, givenUpChildWalks, propertyOneOwner}
+	taken, violated := c.replayTrace(noWeakening, c.loadTrace(t))
+	require.Zero(t, violated)
 	m := newModel(c.scenario, noWeakening, c.checked)
 	for _, next := range taken {
 		m.takeStep(next)
 	}
-	start := m.state
-	require.False(t, m.recoversGivenUpChild(serverB|serverD, recovery.UnseenTermCount))
-	m.state = start
-	require.True(t, m.recoversGivenUpChild(serverB|serverD, 0))
+	require.NotContains(t, formatTrace(taken), "names {C}")
+	require.False(t, m.recoversGivenUpChild(serverB|serverD, 0))
 }

@@ -20,9 +20,3 @@ func (c weakenedCase) requireKnownViolation(t *testing.T) {
 	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
 	require.Equal(t, c.checked, violated)
 }
-
-// The steps are expected to fail: each command sees one dead voter of two. See journal/bugs/bug-overlapping-declarations-lose-orders.md.
-func TestKnownBugMutualDeclarationsSplitAGroup(t *testing.T) {
-	bounds := newScenario("mutual_declarations", 2, 0, 4, 3, counts{entries: 3, runs: 2}, withTwoFaults|withOperator|withAtomicRuns)
-	weakenedCase{"known_mutual_declarations", noWeakening, bounds, propertyR1}.requireKnownViolation(t)
-}

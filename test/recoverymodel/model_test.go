@@ -111,6 +111,13 @@ var designCases = []struct {
 	{splitDamage, damageSafety | propertySkippedSplit},
 	{givenUpChildWalks, propertyOneOwner},
 
+	{mutualDeclarations, propertyR1},
+	{learnerDeclarations, propertyR1},
+	{newDeclarationWalks(2), propertyR1},
+	{newDeclarationWalks(3), propertyR1},
+	{newDeclarationWalks(3).useMetadataGroup(), propertyR1},
+	{newDeclarationWalks(4).useAtomicRuns(), propertyR1},
+	{newDeclarationWalks(5).useAtomicRuns(), propertyR1},
 	{droppedVoter, safety},
 	{droppedDamagedVoters, damageSafety},
 	{leavingVoter, propertyR1 | propertyOneHistory},

@@ -25,7 +25,7 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 	m.weakening.filterRejoin(m.rejoins[g.id][i], &rejoin, m.get(r.last).log)
 	m.rejoins[g.id][i] = &rejoin
 	if r.role == roleWaiting && rejoin.Stage != recovery.StageWaiting {
-		r.hasWitness, r.disk.mayBeRemoved = m.includes(withColdStarts), false
+		r.hasWitness, r.disk.mayBeRemoved, r.disk.declaredCounts = m.includes(withColdStarts), false, identityCounts{}
 		if r.role = roleFollower; uint32(rejoin.Term) > r.disk.term {
 			r.disk.term, r.disk.hasVoted = uint32(rejoin.Term), m.weakening != votesInAdoptedTerm
 		}

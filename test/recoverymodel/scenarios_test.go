@@ -57,6 +57,8 @@ const (
 	withColdStarts
 	// withRunCopy restarts every server once, and one voter on a copy that has run.
 	withRunCopy
+	// withExactReach lets a run reach exactly the servers that it does not name, which makes commands frequent in a walk.
+	withExactReach
 
 	withChanges    = withDemotion | withPromotion | withAddition | withRemoval
 	withEverything = withUnsyncedWrites | withApplyLag | withCommitIndexes | withDelayedAppends | withDelayedResponses | withChanges |

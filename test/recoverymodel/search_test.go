@@ -107,6 +107,9 @@ func (w *walker) getWeight(candidate step) float64 {
 	case stepChange:
 		return 0.15 * factor
 	case stepStartCommand:
+		if w.includes(withExactReach) {
+			return 0.03 * factor * factor
+		}
 		return 0.002 * factor * factor
 	case stepRestart, stepUpgrade, stepDamage:
 		return 0.01 * factor * factor

@@ -25,6 +25,8 @@ type replicaDisk struct {
 	isDamaged, isRetired bool
 	// mayBeRemoved records the stop of a plan that removes the replica, until that enters Raft.
 	mayBeRemoved bool
+	// declaredCounts records the identities that stops have named, until the replica enters Raft.
+	declaredCounts identityCounts
 	// isIncomplete marks a log that has lost its end.
 	isIncomplete bool
 	// hasSplitRows marks a child that was lost when its parent applied the split.
@@ -226,6 +228,7 @@ type replicaView struct {
 	condition, prefixCondition            recovery.Condition
 	hasRejoined, wasCurrent, hasSplitRows bool
 	mayBeRemoved                          bool
+	declaredCounts                        identityCounts
 }
 
 func (m *model) getView(g *group, i int) replicaView {
@@ -235,6 +238,7 @@ func (m *model) getView(g *group, i int) replicaView {
 	}
 	view := replicaView{term: r.disk.term, last: r.last, commit: r.commit, known: r.known, truncated: r.disk.truncated, id: r.disk.id, token: r.token}
 	view.hasSplitRows, view.mayBeRemoved = r.disk.hasSplitRows && r.role == roleDamaged, r.disk.mayBeRemoved
+	view.declaredCounts = r.disk.declaredCounts
 	if view.condition = recovery.ConditionDamaged; r.role > roleDamaged {
 		// An intact replica reports only the entries that it has not applied.
 		view.truncated = m.roundCommit(r.commit)

@@ -264,7 +264,7 @@ func (l *stepList) addRunStarts(g *group, slot int) {
 		if reachable.count() < 2 || known == 0 {
 			continue
 		}
-		l.addIf(mayNeedRun, stepStartRun, slot, uint32(reachable))
+		l.addIf(mayNeedRun && (!l.includes(withExactReach) || reachable == l.getServers()), stepStartRun, slot, uint32(reachable))
 		if !l.includes(withOperator) || l.includes(withOneCommand) && l.used.runs > 0 {
 			continue
 		}
@@ -272,6 +272,7 @@ func (l *stepList) addRunStarts(g *group, slot int) {
 			isAllowed := named == 0 && mayNeedRun || named.count() == 1 || named.count() == 2 && l.includes(withTwoNames)
 			// A copy beside a declared voter of the cluster cannot be detected.
 			isAllowed = isAllowed && (!l.includes(withRunCopy) || named&(makeSet(l.voterCount)-1) == 0)
+			isAllowed = isAllowed && (!l.includes(withExactReach) || reachable == l.getServers()&^named)
 			l.addIf(isAllowed, stepStartCommand, slot, uint32(named)<<8|uint32(reachable))
 		}
 	}

@@ -38,8 +38,8 @@ type run struct {
 	members                 serverSet
 	excusedID, excusedEpoch uint8
 	force                   forceRequest
-	// namedCounts holds how many identities of each server the operator has named.
-	namedCounts             [maxServerCount]uint8
+	// namedCounts holds the identities that the operator has named.
+	namedCounts             identityCounts
 	isOperator, acceptsLoss bool
 	group                   groupID
 	number                  uint8
@@ -60,14 +60,20 @@ type forceRequest struct {
 	token, restartCount        uint8
 }
 
-func (r *run) getAuthority() recovery.Authority {
-	authority := recovery.Authority{IsOperator: r.isOperator, AcceptsLoss: r.acceptsLoss}
-	for i, count := range r.namedCounts {
+// identityCounts stands for the first identities of each server.
+type identityCounts [maxServerCount]uint8
+
+func (counts identityCounts) listNodes() (nodes []keyspace.NodeID) {
+	for i, count := range counts {
 		for identity := range count {
-			authority.Named = append(authority.Named, keyspace.NodeID(makeID(i, identity)))
+			nodes = append(nodes, keyspace.NodeID(makeID(i, identity)))
 		}
 	}
-	return authority
+	return nodes
+}
+
+func (r *run) getAuthority() recovery.Authority {
+	return recovery.Authority{IsOperator: r.isOperator, AcceptsLoss: r.acceptsLoss, Named: r.namedCounts.listNodes()}
 }
 
 // buildSurvey gives a directory that lists every server and, as it may lag, no shard.
@@ -107,7 +113,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows, MayBeRemoved: view.mayBeRemoved,
-		Hearsay:        m.buildHearsay(view),
+		Hearsay: m.buildHearsay(view), DeclaredNodes: view.declaredCounts.listNodes(),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
@@ -192,6 +198,9 @@ func (m *model) stopReplica(r *run, i int) bool {
 		target.disk.mayBeRemoved = target.disk.mayBeRemoved || request.mayBeRemoved && m.weakening != forgetsPlannedRemoval
 		m.syncDisk(target)
 		m.leaveRaft(g, i, roleStopped, recovery.Excuse{Voter: keyspace.ReplicaID(r.excusedID), Epoch: uint64(r.excusedEpoch)})
+	}
+	for j, count := range r.namedCounts {
+		target.disk.declaredCounts[j] = max(target.disk.declaredCounts[j], count)
 	}
 	target.stopCount++
 	if target.token, target.stoppingRun = target.stopCount, r.number; r.phase == phaseStopping && request.token == 0 {

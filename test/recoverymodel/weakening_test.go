@@ -88,6 +88,11 @@ const (
 	dropsReportOfGoneSource
 	dropsMembershipOfGoneSource
 
+	// S33.
+	declaresHalfOfTwo
+	declaresHalfOfFour
+	forgetsDeclaredNodes
+
 	// Accepted losses.
 	ignoresReclaimedRange
 
@@ -158,9 +163,23 @@ func (w weakening) filterAuthority(authority recovery.Authority) recovery.Author
 
 type planFunc func(keyspace.ShardID, *recovery.Survey, recovery.Authority) (recovery.Plan, error)
 
+// getIgnoredRefusal returns the error after which the weakening proceeds as if an operator had accepted a loss, or nil.
+func (w weakening) getIgnoredRefusal() error {
+	switch w {
+	case declaresMajority:
+		return recovery.ErrMajorityMissing
+	case trustsRepairedSurvivor:
+		return recovery.ErrSurvivorMayBeRemoved
+	case declaresHalfOfTwo, declaresHalfOfFour:
+		return recovery.ErrHalfDeclared
+	default:
+		return nil
+	}
+}
+
 func (w weakening) createPlan(create planFunc, shard keyspace.ShardID, survey *recovery.Survey, authority recovery.Authority) (recovery.Plan, error) {
 	plan, err := create(shard, survey, w.filterAuthority(authority))
-	if w == declaresMajority && errors.Is(err, recovery.ErrMajorityMissing) || w == trustsRepairedSurvivor && errors.Is(err, recovery.ErrSurvivorMayBeRemoved) {
+	if ignored := w.getIgnoredRefusal(); ignored != nil && errors.Is(err, ignored) {
 		authority.AcceptsLoss = true
 		return create(shard, survey, authority)
 	}
@@ -213,6 +232,8 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 		report.History = recovery.History{}
 	case w == ignoresMissedColdStart:
 		report.Hearsay = &recovery.Hearsay{}
+	case w == forgetsDeclaredNodes:
+		report.DeclaredNodes = nil
 	case w == ignoresPendingChanges:
 		report.Pending = nil
 	case w == alwaysComparesLearners:

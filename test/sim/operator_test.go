@@ -28,7 +28,7 @@ var (
 
 // operator acts only in the cases that docs/recovery.md lists, which it tells from the
 // injected faults. Every other recovery must be automatic. The only losses that it accepts are those
-// of a forced entry, of a voter that was never created and beside a repaired survivor, so the checker still requires every commit.
+// of a forced entry, of a voter that was never created, and those of isRefusedWithoutLoss, so the checker still requires every commit.
 type operator struct {
 	*injector
 	commandCount, runningCount int
@@ -78,7 +78,7 @@ func (o *operator) superviseShards() {
 	case !o.isActive && o.lacksOnlyUncreatedVoters():
 		pathSkippedSplitAccepted.Record()
 		o.runCommands(lost, true, func() {})
-	case !o.isActive && len(lost) > 0 && o.hasOnlyRepairedSurvivors():
+	case !o.isActive && len(lost) > 0 && o.isRefusedWithoutLoss():
 		o.runCommands(lost, true, func() {})
 	case len(lost) > 0:
 		o.declareLost(lost, func() {})
@@ -96,12 +96,17 @@ func (o *operator) lacksOnlyForcedEntries() bool {
 	})
 }
 
-// hasOnlyRepairedSurvivors reports whether the last command has left some shards without a leader,
-// and each of them only because a declared voter may have removed a replica whose store was corrupt.
-func (o *operator) hasOnlyRepairedSurvivors() bool {
-	return len(o.lastResults) > 0 && !slices.ContainsFunc(o.lastResults, func(result recovery.Result) bool {
-		return !errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) ||
-			!o.findServer(result.Plan.Survivor.Address).hasCorruptReplica(o.replicaMonitor.shards[result.Shard])
+// isRefusedWithoutLoss reports whether the last command has left some shards without a leader, and each only because
+// a declared server could still commit (S33), or may have removed a replica whose store was corrupt.
+func (o *operator) isRefusedWithoutLoss() bool {
+	results := slices.DeleteFunc(slices.Clone(o.lastResults), func(result recovery.Result) bool {
+		return errors.Is(result.Err, recovery.ErrNeedsDirectory)
+	})
+	return len(results) > 0 && !slices.ContainsFunc(results, func(result recovery.Result) bool {
+		if errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) {
+			return !o.findServer(result.Plan.Survivor.Address).hasCorruptReplica(o.replicaMonitor.shards[result.Shard])
+		}
+		return !errors.Is(result.Err, recovery.ErrHalfDeclared) && !errors.Is(result.Err, recovery.ErrDeclaredMember)
 	})
 }
 

@@ -77,6 +77,7 @@ func TestDeadVoterAndDeadLearnerAreBothDeclared(t *testing.T) {
 		f.loseServer(voter)
 		f.startServer(survivor)
 		f.addAndStartServer()
+		f.isActive = false // The operator accepts the loss of one of two voters only then (S33).
 		f.waitForCommitsWithout(voter)
 		require.Contains(t, f.operator.silentAddresses, learner.Address())
 	})
@@ -115,6 +116,7 @@ func TestDeadVoterAndDeadPendingLearnerAreBothNamed(t *testing.T) {
 		f.loseServer(pending)
 		f.loseServer(voter)
 		f.addAndStartServer()
+		f.isActive = false // The operator accepts the loss of one of two voters only then (S33).
 		f.waitForCommitsWithout(voter)
 	})
 	require.NoError(t, err)

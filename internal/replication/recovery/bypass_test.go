@@ -58,12 +58,13 @@ func TestNamedVoterNeedsASurvivorThatEveryMemberMustAsk(t *testing.T) {
 }
 
 func TestConfirmedPlanRemovesOnlyMembersWhoseStopsRecordedThat(t *testing.T) {
-	state := newState(dataShardID, replicaA, replicaB, replicaC)
+	state := newState(dataShardID, replicaA, replicaB, replicaD, replicaC)
 	pending := state.Membership.Descriptor
-	pending.Epoch, pending.Replicas = pending.Epoch+1, pending.Replicas[:2]
+	pending.Epoch, pending.Replicas = pending.Epoch+1, pending.Replicas[:3]
 	removing := state
 	removing.Log.TermEnds, removing.Pending = []EntryID{{Index: 6, Term: 1}}, []keyspace.Descriptor{pending}
 	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaB, ConditionIntact, removing), newServerReport(replicaC, ConditionIntact, state)}}
+	survey.Servers = append(survey.Servers, newServerReport(replicaD, ConditionIntact, state))
 	plan, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{replicaA.NodeID}})
 	require.NoError(t, err)
 	require.Equal(t, []keyspace.ReplicaID{replicaC.ID}, plan.ListRemoved())

@@ -10,5 +10,5 @@
 //   - NewPlan chooses the survivor of a group that cannot elect a leader, and Run
 //     carries out that plan through the servers (S27).
 //
-// No decision depends on a clock, and none is stored except as a log entry (R3).
+// No decision depends on a clock, and no stored record can allow a plan (R3).
 package recovery

@@ -68,7 +68,7 @@ func TestMissingMajorityNeedsAnAcceptedLoss(t *testing.T) {
 		members, pending, intact, erased, named replicas
 		expected                                error
 	}{
-		"one of two":          {members: replicas{replicaA, replicaB}, named: replicas{replicaB}},
+		"one of two":          {members: replicas{replicaA, replicaB}, named: replicas{replicaB}, expected: ErrHalfDeclared},
 		"two of three":        {members: replicas{replicaA, replicaB, replicaC}, named: replicas{replicaB, replicaC}, expected: ErrMajorityMissing},
 		"erased and declared": {members: replicas{replicaA, replicaB, replicaC}, erased: replicas{replicaB}, named: replicas{replicaC}, expected: ErrMajorityMissing},
 		"two erased":          {members: replicas{replicaA, replicaB, replicaC}, erased: replicas{replicaB, replicaC}, expected: ErrMajorityMissing},
@@ -142,7 +142,9 @@ func TestSpareIsNoDecommissionedServer(t *testing.T) {
 	active.HeldRanges = []HeldRange{{Range: keyspace.Range{Start: 20, End: 30}}}
 	for shard, directory := range map[keyspace.ShardID]*Directory{keyspace.MetaShardID: nil, dataShardID: {Decommissioning: []keyspace.NodeID{departed.NodeID}}} {
 		survey := &Survey{Directory: directory, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, newState(shard, replicaA, replicaB)), departed, active}}
-		plan, err := NewPlan(shard, survey, newOperator(replicaB))
+		authority := newOperator(replicaB)
+		authority.AcceptsLoss = true
+		plan, err := NewPlan(shard, survey, authority)
 		require.NoError(t, err)
 		assert.Equal(t, []keyspace.Address{replicaA.Address, active.Address}, keyspace.ListAddresses(plan.Force.Membership.Replicas))
 	}
@@ -150,8 +152,9 @@ func TestSpareIsNoDecommissionedServer(t *testing.T) {
 
 // The named voter may have been decommissioned since the survivor's disk was copied.
 func TestDeclarationAwaitsASilentLearnerUnlessAVoterHasRejoined(t *testing.T) {
-	state := newState(dataShardID, replicaA, replicaB, learnerC)
+	state := newState(dataShardID, replicaA, replicaB, replicaE, learnerC)
 	survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaD)}}
+	survey.Servers = append(survey.Servers, newServerReport(replicaE, ConditionIntact, state))
 	_, err := NewPlan(dataShardID, survey, newOperator(replicaB))
 	require.Equal(t, &SilenceError{Addresses: []keyspace.Address{learnerC.Address}}, err)
 	_, err = NewPlan(dataShardID, survey, newOperator(replicaB, learnerC))

@@ -9,7 +9,7 @@ import (
 // Authority is who runs a recovery. The zero value is a server, acting by itself.
 type Authority struct {
 	IsOperator bool
-	// Named holds the identities that the operator has declared lost (R3).
+	// Named holds the identities that the operator has declared lost (R3, S33).
 	Named []keyspace.NodeID
 	// NamedSeeds holds the declared addresses that do not answer, for a survey in which no server knows an identity there.
 	NamedSeeds []keyspace.Address

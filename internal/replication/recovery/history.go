@@ -75,7 +75,7 @@ func (h History) MayBeCopyOf(other History) bool {
 }
 
 // WasGivenUpBy reports whether other has left h by an accepted loss, and h has continued without one or a cold start.
-// A copy that has run has one of those, unless it began by declaring half of the voters lost.
+// A copy that has run has one of those.
 func (h History) WasGivenUpBy(other History) bool {
 	index, isFound := h.FindCommonIndex(other.Log)
 	return isFound && other.findSkipAfterFork(h) >= UnseenTermCount && h.findSkipAfter(h.getEntry(index).Term, ColdStartTermSkip) == 0

@@ -84,8 +84,8 @@ func (g *group) plan() (Plan, error) {
 		survivor, source, isFound = g.chooseSurvivor(candidates)
 	}
 	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
-	incompleteShard := g.findOldCopy()
-	plan.LosesCommits = plan.LacksKnownCommits || g.isMajorityMissing() || incompleteShard != 0 || isFound && g.mayBeBypassed(survivor)
+	lossErr := g.explainPossibleLoss(survivor, plan.LacksKnownCommits)
+	plan.LosesCommits = lossErr != nil
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
 		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
@@ -106,14 +106,8 @@ func (g *group) plan() (Plan, error) {
 		}
 	}
 	switch {
-	case plan.LacksKnownCommits && !g.authority.AcceptsLoss:
-		return plan, g.explainIncompleteLogs(ErrCommitsMissing)
-	case g.isMajorityMissing() && !g.authority.AcceptsLoss:
-		return plan, fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
-	case incompleteShard != 0 && !g.authority.AcceptsLoss:
-		return plan, fmt.Errorf("%w: its replica of shard %d lacks a reported commit", ErrOldCopy, incompleteShard)
 	case plan.LosesCommits && !g.authority.AcceptsLoss:
-		return plan, fmt.Errorf("%w: that replica is at %s", ErrSurvivorMayBeRemoved, survivor.Address)
+		return plan, lossErr
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
 	}
@@ -123,6 +117,23 @@ func (g *group) plan() (Plan, error) {
 	var err error
 	plan.Force, err = g.buildForceRequest(survivor, source, plan.LosesCommits)
 	return plan, err
+}
+
+// explainPossibleLoss returns why a plan that continues from survivor needs Authority.AcceptsLoss, or nil.
+func (g *group) explainPossibleLoss(survivor Member, lacksKnownCommits bool) error {
+	if lacksKnownCommits {
+		return g.explainIncompleteLogs(ErrCommitsMissing)
+	}
+	if g.isMajorityMissing() {
+		return fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
+	}
+	if shard := g.findOldCopy(); shard != 0 {
+		return fmt.Errorf("%w: its replica of shard %d lacks a reported commit", ErrOldCopy, shard)
+	}
+	if g.mayBeBypassed(survivor) {
+		return fmt.Errorf("%w: that replica is at %s", ErrSurvivorMayBeRemoved, survivor.Address)
+	}
+	return g.checkDeclaredVoters()
 }
 
 func (g *group) buildForceRequest(survivor, source Member, losesCommits bool) (force ForceRequest, err error) {
@@ -174,8 +185,6 @@ func (g *group) checkSurvey() error {
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
 	case len(g.listSilentWitnesses()) > 0:
 		return g.newSilenceError(g.listSilentWitnesses())
-	case g.shard != keyspace.MetaShardID && g.survey.Directory == nil && g.isTied():
-		return ErrNeedsDirectory
 	case !g.mayBeObsolete():
 		return nil
 	case g.shard == keyspace.MetaShardID:

@@ -1,6 +1,9 @@
 package recovery
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // GetRemedy returns what an operator can do about the error of a Result, or
 // nothing if the group needs only time.
@@ -25,6 +28,12 @@ func GetRemedy(err error) string {
 		return "no file has been deleted: bring back an intact disk, or continue from the newest remaining log with `jorvik node declare-lost --accept-loss` and no address"
 	case errors.Is(err, ErrMajorityMissing):
 		return "bring back one of their disks, or give up the commits that only they may have with `jorvik node declare-lost --accept-loss`"
+	case errors.Is(err, ErrHalfDeclared):
+		return "bring back a declared server; or, if one of two voters is gone, start an empty server at its address " +
+			"and name only the learners that are gone; or stop the declared servers for good and run " +
+			"`jorvik node declare-lost --accept-loss`"
+	case errors.Is(err, ErrDeclaredMember):
+		return "bring back the declared servers, or stop them for good and run `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrCommitsMissing), errors.Is(err, ErrOldCopy):
 		return "bring back a disk that has them, or give them up with `jorvik node declare-lost --accept-loss`"
 	case errors.Is(err, ErrSurvivorMayBeRemoved):
@@ -40,4 +49,14 @@ func GetRemedy(err error) string {
 	default:
 		return ""
 	}
+}
+
+// NeedsAcceptedLoss reports whether err refuses a plan that Authority.AcceptsLoss would allow.
+func NeedsAcceptedLoss(err error) bool {
+	refusals := []error{
+		ErrCommitsMissing, ErrMajorityMissing, ErrOldCopy, ErrIncompleteLogs, ErrSurvivorMayBeRemoved,
+		ErrHalfDeclared, ErrDeclaredMember,
+	}
+	isRefusal := func(refusal error) bool { return errors.Is(err, refusal) }
+	return slices.ContainsFunc(refusals, isRefusal) && !errors.Is(err, ErrSourceGone)
 }

@@ -199,8 +199,11 @@ func (r *Run) Recover(first *Survey, done func([]Result)) {
 			continue
 		}
 		for _, m := range result.Plan.Members {
-			request := &StopRequest{Shard: result.Shard, Replica: m.ID, Process: m.Process, LastEntry: m.getLastEntry(), RunID: r.ID, Excused: result.Plan.Excused}
-			request.MayBeRemoved, request.HasLeader = slices.Contains(result.Plan.ListRemoved(), m.ID), first.HasLeader(result.Shard)
+			request := &StopRequest{
+				Shard: result.Shard, Replica: m.ID, Process: m.Process, LastEntry: m.getLastEntry(), RunID: r.ID,
+				Excused: result.Plan.Excused, MayBeRemoved: slices.Contains(result.Plan.ListRemoved(), m.ID),
+				DeclaredNodes: result.authority.Named, HasLeader: first.HasLeader(result.Shard),
+			}
 			calls.start(m.Address, Request{Stop: request}, func(response Response, err error) {
 				if stop := (Stop{result.Shard, response.Token}); err == nil && stop.Token != 0 {
 					stops, addresses[stop] = append(stops, stop), m.Address

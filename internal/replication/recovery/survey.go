@@ -45,6 +45,8 @@ type StopRequest struct {
 	Excused Excuse `json:",omitzero"`
 	// MayBeRemoved is set for the replicas in Plan.ListRemoved.
 	MayBeRemoved bool `json:",omitzero"`
+	// DeclaredNodes is Authority.Named. The replica adds them to ReplicaReport.DeclaredNodes.
+	DeclaredNodes []keyspace.NodeID `json:",omitzero"`
 	// HasLeader accepts a log that has grown within the term of LastEntry, because a leader that lacks a split keeps committing.
 	HasLeader bool `json:",omitzero"`
 }
@@ -125,6 +127,8 @@ type ReplicaReport struct {
 	WasCurrent bool `json:",omitzero"`
 	// MayBeRemoved reports that the replica has not entered Raft since a stop with StopRequest.MayBeRemoved, or a report of ConditionLost, in any process.
 	MayBeRemoved bool `json:",omitzero"`
+	// DeclaredNodes holds the nodes that stops have named since the replica last entered Raft, in any process.
+	DeclaredNodes []keyspace.NodeID `json:",omitzero"`
 	// HasSplitRows reports a lost replica beside which its split has kept the shard's first rows.
 	HasSplitRows bool `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.

@@ -221,14 +221,14 @@ func TestDeclaredServersThatReturnBlockNoRecovery(t *testing.T) {
 	c.writeMany(positionCount)
 }
 
-// Node 1 is declared lost as one of two voters, and node 2 as a learner. No loss is accepted, so the forced term skips nothing.
+// Node 1 is declared lost as one of two voters, and node 2 as a learner.
 func TestDeclaredVoterOfTwoThatReturnsBlocksNoRecovery(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.changeMember(Demote, c.nodes[2])
 	c.RunFor(time.Second)
 	c.nodes[1].Kill()
 	c.nodes[2].Kill()
-	c.declareLost(c.nodes[1:3]...)
+	c.declareWithAcceptedLoss(c.nodes[1:3]...)
 	c.addVoter(c.nodes[4])
 	c.RunFor(time.Second)
 	c.restartTogether(c.nodes[0], c.nodes[3], c.nodes[4])
@@ -300,8 +300,8 @@ func TestNoRecoveryContinuesAChildOfACopy(t *testing.T) {
 	}
 }
 
-// This test passes while the limit exists. The disks are those of a cluster that has accepted the loss of nodes 1 and 2, and then lost node 3's replica.
-func TestKnownBugCopyThatBeganWithAnAcceptedLossOverrulesTheCluster(t *testing.T) {
+// The disks are those of a cluster that has accepted the loss of nodes 1 and 2, and then lost node 3's replica.
+func TestDeclarationDoesNotContinueFromACopyThatBeganWithAnAcceptedLoss(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	c.RunFor(time.Second)
 	own, expected := c.copyDisks(), c.history
@@ -325,9 +325,9 @@ func TestKnownBugCopyThatBeganWithAnAcceptedLossOverrulesTheCluster(t *testing.T
 		n.start()
 	}
 	c.RunFor(5 * time.Second)
-	c.declareLost(c.nodes[3])
+	c.requireRefusal(recovery.ErrHalfDeclared, c.nodes[3])
 	c.RunFor(5 * time.Second)
-	require.NotEqual(t, expected, c.history, "the limit is gone; update README.md and docs/histories.md")
+	require.Equal(t, expected, c.history)
 }
 
 // Node 0 returns with the only log of the first shard, and with commits of idleShard that an accepted loss has given up.

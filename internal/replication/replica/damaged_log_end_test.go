@@ -79,8 +79,7 @@ func (c *cluster) requireWaitForAcceptedLoss() {
 // acceptLoss requires that the group continues with every value of cluster.history, also after a restart.
 func (c *cluster) acceptLoss(named ...*testNode) {
 	c.t.Helper()
-	progress, err := c.tryDeclareLost(true, named...)
-	require.NoError(c.t, err, "%+v", progress.Results)
+	c.declareWithAcceptedLoss(named...)
 	c.writeMany(positionCount)
 	for _, n := range c.nodes {
 		n.LosePower()

@@ -38,7 +38,7 @@ func TestFirstCommandNamesAFormerVoterOfAStaleReplica(t *testing.T) {
 	progress, _ := c.tryDeclareLost(false)
 	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrSilentServers)
 	require.ErrorContains(t, progress.Results[0].Err, "[node-3 node-1]")
-	c.declareLost(c.nodes[3], former)
+	c.declareWithAcceptedLoss(c.nodes[3], former)
 	c.writeMany(positionCount)
 }
 

@@ -129,16 +129,15 @@ func TestLeaderNamesOnlyAnUnsplitChildOfItsOwnHistory(t *testing.T) {
 func TestParentRecoversBesideItsGivenUpChild(t *testing.T) {
 	for _, acceptsLoss := range []bool{false, true} {
 		c := giveUpChild(t, func(*cluster) {})
-		if acceptsLoss {
-			c.addVoter(c.nodes[5])
-		}
+		c.addVoter(c.nodes[5])
 		c.nodes[3].start()
 		c.RunFor(5 * time.Second)
 		c.nodes[4].Kill()
 		lost := []*testNode{c.nodes[1], c.nodes[2], c.nodes[4]}
-		if acceptsLoss {
-			c.nodes[0].Kill()
+		if c.nodes[0].Kill(); acceptsLoss {
 			lost = append(lost, c.nodes[0])
+		} else {
+			c.nodes[0].start()
 		}
 		_, err := c.tryDeclareLost(acceptsLoss, lost...)
 		require.NoError(t, err, "acceptsLoss=%t", acceptsLoss)

@@ -12,34 +12,68 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-// R5 requires the command to succeed if node 1 is dead. It gets the same answers if node 1 commits beyond
-// a partition, so no rule can refuse it there. See journal/bugs/bug-overlapping-declarations-lose-orders.md.
-func TestDeclarationCannotTellADeadVoterFromOneThatHasDeclaredItLost(t *testing.T) {
-	var surveys []*recovery.Survey
-	for _, isDead := range []bool{true, false} {
-		c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2})
-		c.writeMany(positionCount)
-		c.RunFor(time.Second)
-		otherSide := []keyspace.Address{c.nodes[1].Address(), c.nodes[3].Address()}
-		c.Intercept(func(message simenv.Message) bool {
-			return slices.Contains(otherSide, message.From) == slices.Contains(otherSide, message.To)
-		})
-		if isDead {
-			c.nodes[1].Kill()
-			c.nodes[3].Kill()
-		} else {
-			otherSide = append(otherSide, "operator-1")
-			c.declareLost(c.nodes[0])
-			c.write(0)
-		}
-		c.RunFor(10 * time.Second)
-		client := c.newRecoveryClient(c.AddHost("surveyor").Start())
-		run := recovery.Run{Loop: client.loop, Cluster: client}
-		expectedCount := len(surveys) + 1
-		client.loop.Post(func() { run.SurveyAll(func(survey *recovery.Survey) { surveys = append(surveys, survey) }) })
-		c.waitUntil("the survey", func() bool { return len(surveys) == expectedCount })
-		c.declareLost(c.nodes[1])
+// Each command gets the answers that it would get if the other side were dead.
+func TestNeitherOfTwoVotersContinuesByDeclaringTheOtherLost(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4, voterCount: 2})
+	c.writeMany(positionCount)
+	side := []keyspace.Address{c.nodes[1].Address(), c.nodes[3].Address(), "operator-1"}
+	c.Intercept(func(message simenv.Message) bool {
+		return slices.Contains(side, message.From) == slices.Contains(side, message.To)
+	})
+	c.RunFor(5 * time.Second)
+	c.requireRefusal(recovery.ErrHalfDeclared, c.nodes[0])
+	c.requireRefusal(recovery.ErrHalfDeclared, c.nodes[1])
+
+	c.Intercept(nil)
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+}
+
+// The remedy of recovery.ErrHalfDeclared that needs no accepted loss.
+func TestEmptyServerAtTheAddressOfOneOfTwoVotersAvoidsTheAcceptedLoss(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	voter, learner := c.nodes[1], c.nodes[2]
+	c.changeMember(Demote, learner)
+	c.writeMany(positionCount)
+	voter.Kill()
+	learner.Kill()
+	c.RunFor(5 * time.Second)
+	c.requireRefusal(recovery.ErrHalfDeclared, voter, learner)
+
+	voter.eraseDisk()
+	voter.start()
+	c.declareLost(learner)
+	c.writeMany(positionCount)
+}
+
+// Node 0 forces a membership with node 1, which does not hear of it. Node 1 and the first command's declared
+// node 2 are a majority of the former membership, and must not continue it beside node 0.
+func TestCommandDoesNotContinueFromANodeThatAnEarlierOneHasDeclared(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	survivor, recorder, declared := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	for _, n := range c.nodes {
+		n.Kill()
 	}
-	require.Len(t, surveys[0].Servers, 2)
-	require.Equal(t, surveys[0], surveys[1])
+	c.partition(survivor)
+	survivor.start()
+	recorder.start()
+	getForcedCount := watchPath("recovery_membership_forced")
+	_, err := c.tryDeclareLost(false, declared)
+	require.ErrorIs(t, err, recovery.ErrIncomplete)
+	require.Positive(t, getForcedCount())
+
+	survivor.Kill()
+	recorder.LosePower()
+	recorder.start()
+	declared.start()
+	c.RunFor(time.Second)
+	c.requireRefusal(recovery.ErrDeclaredMember, survivor)
+
+	c.Heal()
+	survivor.start()
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+	require.Empty(t, recorder.host.replicas[firstShard].registration.declaredNodes)
 }

@@ -87,6 +87,8 @@ type registration struct {
 	isCorrupt bool
 	// mayBeRemoved is recovery.ReplicaReport.MayBeRemoved.
 	mayBeRemoved bool
+	// declaredNodes is recovery.ReplicaReport.DeclaredNodes. It is replaced, never modified.
+	declaredNodes []keyspace.NodeID
 	// parent is the shard whose split created the replica, or zero.
 	parent keyspace.ShardID
 	// membership is the one that created or removed the replica.
@@ -103,6 +105,8 @@ const registrationVersion = 2
 const (
 	flagCorrupt = 1 << iota
 	flagMayBeRemoved
+	// flagHasDeclaredNodes announces a list of node IDs after the membership.
+	flagHasDeclaredNodes
 )
 
 func (r registration) encode() []byte {
@@ -113,24 +117,36 @@ func (r registration) encode() []byte {
 	if r.mayBeRemoved {
 		flags |= flagMayBeRemoved
 	}
+	if len(r.declaredNodes) > 0 {
+		flags |= flagHasDeclaredNodes
+	}
 	buffer := append(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), flags)
-	buffer = appendUvarints(buffer, uint64(r.parent), 0)
-	return appendMembership(buffer, r.membership)
+	buffer = appendMembership(appendUvarints(buffer, uint64(r.parent), 0), r.membership)
+	if flags&flagHasDeclaredNodes != 0 {
+		buffer = appendList(buffer, r.declaredNodes, wire.AppendUint64[keyspace.NodeID])
+	}
+	return buffer
 }
 
 func readRegistration(reader *wire.Reader) registration {
 	history, version := readHistoryPrefix(reader)
 	record := registration{isRemoved: reader.Byte() != 0, history: history}
+	var flags byte
 	if version == registrationVersion {
-		flags := reader.Byte()
+		flags = reader.Byte()
 		record.isCorrupt, record.mayBeRemoved, record.parent = flags&flagCorrupt != 0, flags&flagMayBeRemoved != 0, keyspace.ShardID(reader.Uvarint())
 		readList(reader, readHeldRange)
 	} else if version != formatVersion {
 		reader.Fail()
 	}
 	record.membership = readMembership(reader)
+	if flags&flagHasDeclaredNodes != 0 {
+		record.declaredNodes = readList(reader, readNodeID)
+	}
 	return record
 }
+
+func readNodeID(reader *wire.Reader) keyspace.NodeID { return keyspace.NodeID(reader.Uint64()) }
 
 func readHeldRange(reader *wire.Reader) recovery.HeldRange {
 	return recovery.HeldRange{Range: readRange(reader), Replica: keyspace.ReplicaID(reader.Uvarint())}

@@ -129,6 +129,21 @@ func (c *cluster) declareLost(lost ...*testNode) {
 	require.NoError(c.t, err, "%+v", progress.Results)
 }
 
+// declareWithAcceptedLoss runs `declare-lost --accept-loss`.
+func (c *cluster) declareWithAcceptedLoss(lost ...*testNode) {
+	c.t.Helper()
+	progress, err := c.tryDeclareLost(true, lost...)
+	require.NoError(c.t, err, "%+v", progress.Results)
+}
+
+// requireRefusal runs `declare-lost`, whose first result must have the expected error.
+func (c *cluster) requireRefusal(expected error, lost ...*testNode) {
+	c.t.Helper()
+	progress, err := c.tryDeclareLost(false, lost...)
+	require.ErrorIs(c.t, err, recovery.ErrIncomplete)
+	require.ErrorIs(c.t, progress.Results[0].Err, expected)
+}
+
 // registerNodes plays the metadata group, which a running node joins once that has a leader.
 func (c *cluster) registerNodes() {
 	for _, n := range c.nodes {

@@ -16,7 +16,7 @@ import (
 const storeNameFormat = "%d-%d"
 
 // declarationsGroupID is the log group in which format version 1 listed the addresses that
-// were declared lost. No disk may keep those (R3).
+// were declared lost, which allowed later recoveries without them. Open drops it (R3).
 var declarationsGroupID = raftlog.GroupID{}
 
 // tombstone is a shard's last removed replica on this node. No replica with

@@ -155,9 +155,9 @@ func (r *replica) enterRaft(term uint64) {
 		state = &raftpb.HardState{Term: &term, Vote: new(uint64(r.id)), Commit: state.Commit}
 	}
 	write := raftlog.Write{HardState: state}
-	if r.registration.mayBeRemoved {
-		// Every voter has responded, so none has forced, or still holds, the plan that removes this replica.
-		r.registration.mayBeRemoved = false
+	if r.registration.mayBeRemoved || len(r.registration.declaredNodes) > 0 {
+		// Every voter has responded, so no plan that stopped this replica is in progress, or forced and unknown to it.
+		r.registration.mayBeRemoved, r.registration.declaredNodes = false, nil
 		write.Metadata = r.registration.encode()
 	}
 	r.log.Append(write, nil)

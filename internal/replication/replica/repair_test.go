@@ -69,7 +69,7 @@ func TestRepairedStoreDoesNotReviveAnObsoleteMembership(t *testing.T) {
 	image := c.nodes[0].copyDisk()
 	c.nodes[1].recordDamage()
 	c.nodes[1].Kill()
-	c.declareLost(c.nodes[1])
+	c.declareWithAcceptedLoss(c.nodes[1])
 	c.write(0)
 	c.nodes[2].Pause()
 	c.nodes[0].restoreDisk(image)

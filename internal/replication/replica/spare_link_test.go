@@ -43,7 +43,7 @@ func TestForcedMembershipPrefersASpareThatTheSurvivorHears(t *testing.T) {
 	c.changeMemberAt(4, Promote, c.nodes[4])
 	c.changeMemberAt(4, Remove, c.nodes[2])
 	c.killVotersBesideUnknownLink()
-	c.declareLost(c.nodes[1], c.nodes[2])
+	c.declareWithAcceptedLoss(c.nodes[1], c.nodes[2])
 	c.writeMany(positionCount)
 	c.requireVoters(c.nodes[0], c.nodes[4])
 }
@@ -52,10 +52,10 @@ func TestForcedMembershipPrefersASpareThatTheSurvivorHears(t *testing.T) {
 func TestKnownBugIsolatedSurvivorGetsASpareBehindABrokenLink(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.killVotersBesideUnknownLink()
-	_, err := c.tryDeclareLost(false, c.nodes[1], c.nodes[2])
+	_, err := c.tryDeclareLost(true, c.nodes[1], c.nodes[2])
 	require.ErrorIs(t, err, recovery.ErrIncomplete, "the limit is gone; update the README")
 	c.nodes[3].Kill()
-	c.declareLost(c.nodes[3])
+	c.declareWithAcceptedLoss(c.nodes[1:4]...)
 	c.writeMany(positionCount)
 	c.requireVoters(c.nodes[0], c.nodes[4])
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
@@ -33,18 +34,14 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 	case recovery.ConditionDamaged:
 		// A later process could find the store readable, and would then vote beside the forced group.
 		r.registration.isCorrupt = true
-		write.Metadata = r.registration.encode()
 		if r.stop == nil {
 			pathDamagedStopped.Record()
 			r.stop = &recoveryStop{token: r.host.drawToken()}
 		}
 	case recovery.ConditionIntact, recovery.ConditionRepaired:
 		write.HardState = r.getHardState()
-		if request.MayBeRemoved {
-			// The forced membership may never reach this replica, which a later recovery must not take for a voter.
-			r.registration.mayBeRemoved = true
-			write.Metadata = r.registration.encode()
-		}
+		// The forced membership may never reach this replica, which a later recovery must not take for a voter.
+		r.registration.mayBeRemoved = r.registration.mayBeRemoved || request.MayBeRemoved
 		if r.stop == nil || r.stop.runID != request.RunID {
 			pathRecoveryStop.Record()
 			r.stopRaft(phaseStopped)
@@ -55,6 +52,10 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		done(0)
 		return
 	}
+	declaredNodes := slices.Concat(r.registration.declaredNodes, request.DeclaredNodes)
+	slices.Sort(declaredNodes)
+	r.registration.declaredNodes = slices.Compact(declaredNodes)
+	write.Metadata = r.registration.encode()
 	token := r.stop.token
 	r.log.Append(write, func() { r.loop.Post(func() { done(token) }) })
 }

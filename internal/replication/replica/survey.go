@@ -160,7 +160,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		r.registration.mayBeRemoved = true
 		r.log.Append(raftlog.Write{Metadata: r.registration.encode(), Sync: true}, nil)
 	}
-	report.MayBeRemoved = r.registration.mayBeRemoved
+	report.MayBeRemoved, report.DeclaredNodes = r.registration.mayBeRemoved, r.registration.declaredNodes
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}

@@ -72,6 +72,6 @@ func TestKnownBugStaleServerMakesADeclarationAwaitADecommissionedOne(t *testing.
 		})
 		require.ErrorIs(t, err, recovery.ErrIncomplete)
 		require.ErrorContains(t, progress.Results[0].Err, string(decommissioned.Address()))
-		c.requireDeclaration("server-3", "server-4", decommissioned.Address())
+		c.requireDeclarationWithLoss("server-3", "server-4", decommissioned.Address())
 	})
 }

@@ -48,9 +48,15 @@ func (c *cluster) decommission(s *server) {
 }
 
 func (c *cluster) requireDeclaration(addresses ...keyspace.Address) {
-	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-		c.metadata.DeclareLost(meta.Declaration{Addresses: addresses, Timeout: time.Minute}, done)
-	})
+	c.runDeclaration(meta.Declaration{Addresses: addresses, Timeout: time.Minute})
+}
+
+func (c *cluster) requireDeclarationWithLoss(addresses ...keyspace.Address) {
+	c.runDeclaration(meta.Declaration{Addresses: addresses, AcceptsLoss: true, Timeout: time.Minute})
+}
+
+func (c *cluster) runDeclaration(declaration meta.Declaration) {
+	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) { c.metadata.DeclareLost(declaration, done) })
 	require.NoError(c.t, err, "%+v", progress.Results)
 }
 

@@ -24,7 +24,7 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 		c.seeds = []keyspace.Address{"server-0", "server-3"}
 		c.metadata, _ = c.newClient(c.seeds...)
 		c.RunFor(5 * time.Second)
-		c.requireDeclaration("server-1", "server-2")
+		c.requireDeclarationWithLoss("server-1", "server-2", "never-registered")
 		c.requireRows()
 
 		// The spare reports no leadership, so placement can repair a shard only after a handover.

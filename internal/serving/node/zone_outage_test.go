@@ -38,7 +38,7 @@ func TestKnownBugZoneOutageDuringAMoveStopsItsShard(t *testing.T) {
 					require.False(t, slices.ContainsFunc(s.node.Host().GetReplicas(), isLeader), "the limit is gone; update the README")
 				}
 				if isDeclaredLost {
-					c.requireDeclaration(source.Address(), target.Address())
+					c.requireDeclarationWithLoss(source.Address(), target.Address())
 				} else {
 					c.start(source)
 					c.start(target)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -78,8 +77,7 @@ func (p *declarationPrinter) writeFailures(progress recovery.Progress) {
 		} else {
 			message += "\n  what helps: read the servers' logs, and repeat the command"
 		}
-		if errors.Is(result.Err, recovery.ErrCommitsMissing) && !errors.Is(result.Err, recovery.ErrSourceGone) || errors.Is(result.Err, recovery.ErrMajorityMissing) ||
-			errors.Is(result.Err, recovery.ErrOldCopy) || errors.Is(result.Err, recovery.ErrIncompleteLogs) || errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) {
+		if recovery.NeedsAcceptedLoss(result.Err) {
 			message += "\n  --accept-loss would continue " + describePlan(result.Plan)
 		}
 		failures.add(result.Shard, message)
