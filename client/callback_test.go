@@ -3,7 +3,6 @@ package client_test
 import (
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,20 +29,4 @@ func TestCallbackThatRepeatsARefusedOrderHasABoundedStack(t *testing.T) {
 		repeatOrder(client.Result{})
 		require.Less(t, <-frameCounts, orderCount/10)
 	}
-}
-
-func TestCheckOfHoldTimeoutSupportKeepsTheOrdersDeadline(t *testing.T) {
-	const timeout = 4 * time.Second
-	gateway := startGateway(t, &mockGateway{})
-	store := newClient(t, client.Config{Timeout: timeout}, gateway)
-	require.Equal(t, client.StatusCommitted, store.PlaceOrder(t.Context(), newOrder(0)).Status)
-	gateway.isPaused.Store(true)
-	request := newOrder(1)
-	request.HoldTimeoutMs = 60_000
-	store.PlaceOrderAsync(request, func(client.Result) {})
-	// The second order waits for the first one's check, and starts its own just before its deadline.
-	time.Sleep(timeout / 8)
-	startTime := time.Now()
-	require.Equal(t, client.StatusRefused, store.PlaceOrder(t.Context(), request).Status)
-	require.Less(t, time.Since(startTime), timeout*7/4)
 }

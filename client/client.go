@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +26,7 @@ var (
 
 // Config configures a Client. Only Addresses is required.
 type Config struct {
-	// Addresses lists the gRPC addresses of gateways, as HOST:PORT.
+	// Addresses lists the gRPC addresses of gateways, as HOST:PORT. Each IP address of a name is one gateway.
 	Addresses []string
 	// TLS enables TLS. Without it, all traffic is plaintext.
 	TLS *tls.Config
@@ -60,10 +59,12 @@ type Config struct {
 
 // Client is a connection to a cluster's gateways. It is safe for concurrent use.
 type Client struct {
-	config   Config
-	gateways []*gateway
-	pin      *clusterpin.Pin
-	retries  *retryQueue
+	config  Config
+	pin     *clusterpin.Pin
+	retries *retryQueue
+
+	gateways      atomic.Pointer[[]*gateway]
+	gatewaysMutex sync.Mutex // Serializes the replacements of gateways.
 
 	orderService   jorvikv1.OrderServiceClient
 	catalogService jorvikv1.CatalogServiceClient
@@ -113,20 +114,22 @@ func New(config Config) (*Client, error) {
 	c.cancellations.initialize(c, jorvikv1.OrderService_CancelOrder_FullMethodName, c.cancelAlone, c.cancelTogether)
 	c.reads.initialize(c, "", c.readAlone, c.readTogether)
 	c.itemReads.initialize(c, "", c.getItemAlone, c.getItemsTogether)
+	c.gateways.Store(new([]*gateway))
+	var names []*hostName
 	for _, address := range config.Addresses {
-		gateway, err := newGateway(c, address)
+		name, err := c.addAddress(address)
 		if err != nil {
 			c.Close()
 			return nil, fmt.Errorf("client: gateway address %q: %w", address, err)
 		}
-		c.gateways = append(c.gateways, gateway)
+		if name != nil {
+			names = append(names, name)
+		}
 	}
-	for _, gateway := range c.gateways {
-		c.goroutines.Go(gateway.monitorHealth)
-		c.goroutines.Go(gateway.followName)
-		c.goroutines.Go(gateway.sender.run)
+	for _, name := range names {
+		c.goroutines.Go(name.run)
 	}
-	if len(c.gateways) > 1 {
+	if len(config.Addresses) > 1 || len(names) > 0 {
 		c.goroutines.Go(c.compareGateways)
 	}
 	c.goroutines.Go(c.retries.run)
@@ -140,49 +143,10 @@ func (c *Client) Close() {
 	c.closeOnce.Do(func() {
 		c.cancel()
 		c.goroutines.Wait()
-		for _, gateway := range c.gateways {
-			_ = gateway.connection.Close() // It fails only when called twice.
+		for _, gateway := range c.listGateways() {
+			gateway.close()
 		}
 	})
-}
-
-// selectGateway returns the less loaded of two available gateways. It returns previous, which may be
-// nil, or a slow gateway only if no other is available, and an unavailable gateway only if all are.
-func (c *Client) selectGateway(previous *gateway) *gateway {
-	startIndex := rand.IntN(len(c.gateways))
-	var selected, slow *gateway
-	for offset := range c.gateways {
-		candidate := c.gateways[(startIndex+offset)%len(c.gateways)]
-		if candidate == previous || !candidate.isAvailable.Load() {
-			continue
-		}
-		if candidate.isSlow.Load() {
-			slow = candidate
-			continue
-		}
-		if selected == nil {
-			selected = candidate
-			continue
-		}
-		if candidate.requestCount.Load() < selected.requestCount.Load() {
-			return candidate
-		}
-		break
-	}
-	if selected == nil && slow == nil && previous != nil && previous.isAvailable.Load() {
-		return previous
-	}
-	return cmp.Or(selected, slow, c.gateways[startIndex])
-}
-
-// selectOrderGateway is selectGateway, except that a few first sends try a slow gateway.
-func (c *Client) selectOrderGateway(previous *gateway) *gateway {
-	if index := rand.IntN(trialSpacing * len(c.gateways)); previous == nil && index < len(c.gateways) {
-		if trial := c.gateways[index]; trial.needsTrials.Load() && trial.isAvailable.Load() {
-			return trial
-		}
-	}
-	return c.selectGateway(previous)
 }
 
 // runExpiry enforces the deadlines of all orders with one ticker.
@@ -194,7 +158,7 @@ func (c *Client) runExpiry() {
 		case <-c.lifetime.Done():
 			return
 		case now := <-ticker.C:
-			for _, gateway := range c.gateways {
+			for _, gateway := range c.listGateways() {
 				gateway.sender.expireOrders(now)
 			}
 		}

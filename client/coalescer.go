@@ -20,7 +20,7 @@ const (
 	// would also end under overload, which the far costlier single calls then prolong.
 	coalescedTimeout = time.Second
 	// soloDuration follows that timeout, so that a slow cluster does not get every call twice. It also
-	// follows a refusal of the shared call itself, as by an old gateway or for a narrow role.
+	// follows a refusal of the shared call itself, as for a narrow role.
 	soloDuration = 2 * time.Second
 )
 

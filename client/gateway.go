@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,16 +16,15 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
 const (
 	maxResponseBytes   = 256 << 20 // A page of 10,000 orders of the largest size.
 	receiveWindowBytes = 16 << 20
-	lookupInterval     = time.Second
 )
 
 // gateway is the connection to one gateway and its health.
@@ -43,31 +42,44 @@ type gateway struct {
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
 	silentSince atomic.Pointer[time.Time]
 
-	// unusablePeers passes the peer of a failed health check to followName, unless that is busy.
-	unusablePeers chan net.Addr
+	// isAvoided means that hostName prefers other gateways of the name, even unavailable ones.
+	isAvoided atomic.Bool
 
 	latencies latencyMeter
+	// score and stalledAt belong to compareGateways.
+	score     health.GatewayScore
+	stalledAt time.Time
+
+	lifetime context.Context // Cancelled by close, and with the client's.
+	cancel   context.CancelFunc
 
 	sessionMutex  sync.Mutex
 	session       context.Context // Bounds every request. Cancelled and replaced on failover.
 	cancelSession context.CancelFunc
 }
 
-func newGateway(client *Client, address string) (*gateway, error) {
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		return nil, err
-	}
-	connection, err := client.pin.Dial(address, append(client.config.GetDialOptions(), client.config.extraDialOptions...)...)
+// newGateway starts to connect to address through the gRPC resolver of scheme.
+func newGateway(client *Client, scheme, address string, options ...grpc.DialOption) (*gateway, error) {
+	options = slices.Concat(client.config.GetDialOptions(), options, client.config.extraDialOptions)
+	connection, err := client.pin.Dial(scheme, address, options...)
 	if err != nil {
 		return nil, err
 	}
 	connection.Connect()
-	g := &gateway{client: client, address: address, connection: connection, unusablePeers: make(chan net.Addr)}
+	g := &gateway{client: client, address: address, connection: connection}
 	g.sender = newOrderSender(g)
-	g.session, g.cancelSession = context.WithCancel(client.lifetime)
+	g.lifetime, g.cancel = context.WithCancel(client.lifetime)
+	g.session, g.cancelSession = context.WithCancel(g.lifetime)
 	g.isAvailable.Store(true)
 	return g, nil
 }
+
+func (g *gateway) close() {
+	g.cancel()
+	g.client.pin.CloseConnection(g.connection)
+}
+
+func (g *gateway) isSelectable() bool { return g.isAvailable.Load() && !g.isAvoided.Load() }
 
 // GetDialOptions returns the client's TLS, token, codec and flow control settings, for callers that
 // use the generated gRPC stubs directly. Without TLS or AllowPlaintextToken, a connection with a token
@@ -111,14 +123,14 @@ func (g *gateway) cancelRequests() {
 	g.sessionMutex.Lock()
 	defer g.sessionMutex.Unlock()
 	g.cancelSession()
-	g.session, g.cancelSession = context.WithCancel(g.client.lifetime)
+	g.session, g.cancelSession = context.WithCancel(g.lifetime)
 }
 
 // monitorHealth distinguishes an unresponsive gateway from a slow order, which may wait many seconds
 // for a shard. It sends no health check to a gateway that is idle or responding, unless it is slow.
 func (g *gateway) monitorHealth() {
 	interval := g.client.config.FailoverTimeout / 8
-	for sleep(g.client.lifetime, interval) {
+	for sleep(g.lifetime, interval) {
 		hasResponded := g.hasResponded.Swap(false)
 		if hasResponded {
 			g.silentSince.Store(nil)
@@ -129,28 +141,13 @@ func (g *gateway) monitorHealth() {
 	}
 }
 
-// followName leaves an unusable gateway that its host name no longer lists, because gRPC resolves a name again only
-// after a connection has closed. It has its own goroutine, so that a slow lookup delays no health check.
-func (g *gateway) followName() {
-	for {
-		select {
-		case address := <-g.unusablePeers:
-			g.client.pin.LeaveRemovedAddress(g.client.lifetime, g.connection, address)
-			sleep(g.client.lifetime, lookupInterval)
-		case <-g.client.lifetime.Done():
-			return
-		}
-	}
-}
-
 // checkHealth leaves two of monitorHealth's intervals of FailoverTimeout for noticing the silence.
 func (g *gateway) checkHealth() {
-	ctx, cancel := context.WithTimeout(g.client.lifetime, g.client.config.FailoverTimeout/4*3)
+	ctx, cancel := context.WithTimeout(g.lifetime, g.client.config.FailoverTimeout/4*3)
 	defer cancel()
 	var header metadata.MD
-	var checkedPeer peer.Peer
 	startTime := time.Now()
-	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header), grpc.Peer(&checkedPeer))
+	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 		g.silentSince.CompareAndSwap(nil, &startTime)
 	} else {
@@ -174,11 +171,5 @@ func (g *gateway) checkHealth() {
 		}
 	default:
 		g.isAvailable.Store(true) // Any other error is a response.
-	}
-	if !g.isAvailable.Load() && checkedPeer.Addr != nil {
-		select {
-		case g.unusablePeers <- checkedPeer.Addr:
-		default:
-		}
 	}
 }

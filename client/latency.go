@@ -47,23 +47,24 @@ func (m *latencyMeter) takeSample(oldestWait time.Duration) health.GatewaySample
 
 // compareGateways marks the gateways that answer orders much later than the others, or not at all.
 func (c *Client) compareGateways() {
-	scores, samples := make([]health.GatewayScore, len(c.gateways)), make([]health.GatewaySample, len(c.gateways))
-	stalledAt := make([]time.Time, len(c.gateways))
 	for sleep(c.lifetime, comparisonInterval) {
-		for index, each := range c.gateways {
+		gateways := c.listGateways()
+		scores, samples := make([]health.GatewayScore, len(gateways)), make([]health.GatewaySample, len(gateways))
+		for index, each := range gateways {
 			var oldestWait time.Duration
 			if stream := each.sender.stream.Load(); stream != nil {
 				oldestWait = stream.getOldestWait()
 			}
-			samples[index] = each.latencies.takeSample(oldestWait)
+			scores[index], samples[index] = each.score, each.latencies.takeSample(oldestWait)
 		}
 		health.CompareGateways(scores, samples)
-		for index, each := range c.gateways {
+		for index, each := range gateways {
 			if !samples[index].HasOutcomes && samples[index].Latency >= stallTimeout {
-				stalledAt[index] = time.Now()
+				each.stalledAt = time.Now()
 			}
+			each.score = scores[index]
 			each.isSlow.Store(scores[index].IsSlow)
-			each.needsTrials.Store(scores[index].IsSlow && time.Since(stalledAt[index]) > trialPause)
+			each.needsTrials.Store(scores[index].IsSlow && time.Since(each.stalledAt) > trialPause)
 		}
 	}
 }

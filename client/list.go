@@ -30,10 +30,6 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State, ChangedAfterTs: filter.ChangedAfterTS,
 		})
-		// The gateways that ignore changed_after_ts are those that omit placed_at.
-		if orders := page.GetOrders(); filter.ChangedAfterTS != 0 && len(orders) > 0 && orders[0].PlacedAt == nil {
-			page, err = nil, newOldGatewayError("changed_after_ts")
-		}
 		return page.GetOrders(), page, c.convertCursorError(err)
 	})
 }

@@ -41,7 +41,6 @@ type mockGateway struct {
 	adjustStock  func() (*jorvikv1.AdjustStockResponse, error)
 	captureOrder func(ctx context.Context, orderID string, isBatched bool) error
 	listItems    func(*jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error)
-	refundOrder  func(context.Context) error
 
 	address      string
 	server       *grpc.Server

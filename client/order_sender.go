@@ -35,7 +35,7 @@ func newOrderSender(gateway *gateway) *orderSender {
 	return &orderSender{client: gateway.client, gateway: gateway, wakeup: make(chan struct{}, 1)}
 }
 
-// enqueue takes ownership of order, or returns false if the client is closed.
+// enqueue takes ownership of order, or returns false if the gateway is closed.
 func (s *orderSender) enqueue(order *pendingOrder) bool {
 	s.mutex.Lock()
 	if s.isClosed {
@@ -55,11 +55,11 @@ func (s *orderSender) enqueue(order *pendingOrder) bool {
 func (s *orderSender) run() {
 	for {
 		select {
-		case <-s.client.lifetime.Done():
+		case <-s.gateway.lifetime.Done():
 			s.mutex.Lock()
 			s.isClosed = true
 			s.mutex.Unlock()
-			s.retryQueuedOrders(ErrClosed)
+			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "the connection to gateway %s is closed", s.gateway.address))
 			return
 		case <-s.wakeup:
 		}
@@ -79,7 +79,7 @@ func (s *orderSender) sendQueuedOrders() {
 			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
 		}
-		if isOpen && (stream.isOnPreviousConnection || stream.needsReplacement()) {
+		if isOpen && stream.needsReplacement() {
 			_ = stream.stream.CloseSend()
 			s.retireStream(stream)
 			isOpen = false
@@ -95,7 +95,7 @@ func (s *orderSender) sendQueuedOrders() {
 		}
 		var orders []*pendingOrder
 		orders, hasMore = s.removeBatch()
-		stream.send(stream.removeUnsupportedOrders(orders))
+		stream.send(orders)
 	}
 }
 

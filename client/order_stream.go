@@ -21,14 +21,11 @@ import (
 
 // orderStream is one PlaceOrders call and the orders in flight on it.
 type orderStream struct {
-	client              *Client
-	gateway             *gateway
-	stream              grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
-	cancel              context.CancelFunc
-	message             encodedMessage // The sender's buffer.
-	supportsHoldTimeout bool           // The sender has checked it.
-	// isOnPreviousConnection means that the sender's check has reached another gateway, so it replaces the stream.
-	isOnPreviousConnection bool
+	client  *Client
+	gateway *gateway
+	stream  grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
+	cancel  context.CancelFunc
+	message encodedMessage // The sender's buffer.
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -26,34 +25,14 @@ func (c *Client) GetOutcome(ctx context.Context, orderID string) (*jorvikv1.Outc
 // moment during the call.
 func (c *Client) ResolveOrderWithState(ctx context.Context, orderID string) (*jorvikv1.Outcome, jorvikv1.OrderState, error) {
 	response, err := c.orderService.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: orderID}, writeCall{})
-	if err != nil {
-		return nil, unspecifiedState, err
-	}
-	return c.completeState(ctx, orderID, response.Outcome, response.State)
+	return response.GetOutcome(), response.GetState(), err
 }
 
 // GetOutcomeWithState is GetOutcome, and also returns the state that a committed order had at some
 // moment during the call.
 func (c *Client) GetOutcomeWithState(ctx context.Context, orderID string) (*jorvikv1.Outcome, jorvikv1.OrderState, error) {
 	response, err := c.orderService.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{OrderId: orderID})
-	if err != nil {
-		return nil, unspecifiedState, err
-	}
-	return c.completeState(ctx, orderID, response.Outcome, response.State)
-}
-
-const unspecifiedState = jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED
-
-// completeState reads a committed order if the gateway predates the state field.
-func (c *Client) completeState(ctx context.Context, orderID string, outcome *jorvikv1.Outcome, state jorvikv1.OrderState) (*jorvikv1.Outcome, jorvikv1.OrderState, error) {
-	if state != unspecifiedState || GetOutcomeStatus(outcome) != StatusCommitted {
-		return outcome, state, nil
-	}
-	order, err := c.orderService.GetOrder(ctx, &jorvikv1.GetOrderRequest{OrderId: orderID})
-	if err != nil {
-		return nil, unspecifiedState, wrapUnknown(fmt.Errorf("order_id %q has committed, but its state could not be read: %w", orderID, err))
-	}
-	return outcome, order.State, nil
+	return response.GetOutcome(), response.GetState(), err
 }
 
 // CaptureOrder consumes the payment hold of a committed order. One that is cancelled or past its ExpiresAt gives

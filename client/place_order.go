@@ -49,13 +49,12 @@ func (c *Client) PlaceOrderAsync(request *jorvikv1.PlaceOrderRequest, done func(
 // pendingOrder is an order without a result. Its owner (see the package comment) accesses the plain
 // fields; a cancelled PlaceOrder call accesses only the atomic ones.
 type pendingOrder struct {
-	encoded        []byte // A PlaceOrderRequest.
-	done           func(Result)
-	deadline       time.Time
-	lastGateway    *gateway
-	lastError      error
-	failureCount   int32
-	hasHoldTimeout bool
+	encoded      []byte // A PlaceOrderRequest.
+	done         func(Result)
+	deadline     time.Time
+	lastGateway  *gateway
+	lastError    error
+	failureCount int32
 
 	sendCount atomic.Int32
 	// ambiguousSendCount counts the sends that were not refused, and so may take effect.
@@ -98,7 +97,7 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 		c.refuseOrder(order, err)
 		return
 	}
-	order.encoded, order.hasHoldTimeout = encoded, request.GetHoldTimeoutMs() != 0
+	order.encoded = encoded
 	order.deadline = time.Now().Add(c.config.Timeout)
 	if !c.dispatchOrder(order) {
 		c.refuseOrder(order, ErrClosed)
@@ -119,8 +118,15 @@ func (c *Client) refuseOrder(order *pendingOrder, cause error) {
 
 // dispatchOrder returns false, and leaves order to its caller, if the client is closed.
 func (c *Client) dispatchOrder(order *pendingOrder) bool {
-	order.lastGateway = c.selectOrderGateway(order.lastGateway)
-	return order.lastGateway.sender.enqueue(order)
+	for {
+		gateway := c.selectOrderGateway(order.lastGateway)
+		if order.lastGateway = gateway; gateway.sender.enqueue(order) {
+			return true
+		}
+		if c.lifetime.Err() != nil { // Otherwise only that gateway has been removed.
+			return false
+		}
+	}
 }
 
 // handleResult processes a gateway's answer to one send.
@@ -138,7 +144,6 @@ func (c *Client) handleResult(order *pendingOrder, result *jorvikv1.PlaceOrderRe
 		return
 	}
 	answer := Result{Status: outcomeStatus, Outcome: result.GetOutcome(), State: result.GetState(), SendCount: int(order.sendCount.Load())}
-	answer.IsHoldTimeoutIgnored = order.hasHoldTimeout && outcomeStatus == StatusCommitted && answer.State == unspecifiedState
 	c.finishOrder(order, answer)
 }
 

@@ -49,7 +49,7 @@ func TestStreamsThatAProxyBreaksAreRetried(t *testing.T) {
 	}
 }
 
-// The mock's health checks name no cluster, like those that a balancer sends to an older gateway.
+// The mock's health checks name no cluster, like those that a balancer answers itself.
 func TestStreamLearnsTheClusterFromItsRefusal(t *testing.T) {
 	store := newClient(t, client.Config{Timeout: testTimeout}, startGateway(t, &mockGateway{authorize: func(ctx context.Context) error {
 		return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], "00000000000000ab")

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -37,8 +36,7 @@ const (
 type namedGateway struct {
 	mockGateway
 	grpc_health_v1.UnimplementedHealthServer
-	ip [4]byte
-	// clusterID is empty for a gateway below version 3.
+	ip               [4]byte
 	clusterID        atomic.Value
 	healthCheckCount atomic.Int64
 	callCount        atomic.Int64 // Without health checks.
@@ -65,10 +63,13 @@ func (l recordingListener) Accept() (net.Conn, error) {
 	return connection, err
 }
 
-func (g *namedGateway) closeConnections() {
+func (g *namedGateway) hasOpenConnection() bool {
 	for connection := range g.connections.Range {
-		_ = connection.(net.Conn).Close()
+		if connection.(net.Conn).SetDeadline(time.Time{}) == nil {
+			return true
+		}
 	}
+	return false
 }
 
 func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
@@ -77,9 +78,7 @@ func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckR
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	if id := g.clusterID.Load().(string); id != "" {
-		_ = grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, id))
-	}
+	_ = grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, g.clusterID.Load().(string)))
 	if g.isUnready.Load() || g.failsEverySecondCheck.Load() && checkCount%2 == 0 {
 		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 	}
@@ -88,10 +87,7 @@ func (g *namedGateway) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckR
 
 func (g *namedGateway) checkCluster(ctx context.Context) error {
 	g.callCount.Add(1)
-	if id := g.clusterID.Load().(string); id != "" {
-		return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], id)
-	}
-	return nil
+	return clusterpin.CheckID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)[0], g.clusterID.Load().(string))
 }
 
 func (g *namedGateway) GetOutcome(ctx context.Context, _ *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
@@ -120,9 +116,6 @@ func startGatewayName(t *testing.T, clusterIDs ...string) *gatewayName {
 		g := &namedGateway{ip: [4]byte{127, 0, 0, byte(index + 1)}}
 		g.clusterID.Store(id)
 		g.authorize = g.checkCluster
-		if id != "" {
-			g.refundOrder = func(context.Context) error { return status.Error(codes.InvalidArgument, "request_id is required") }
-		}
 		g.answerOrder = func(order *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error) {
 			if g.isUnready.Load() {
 				return newFailure(codes.ResourceExhausted), nil
@@ -179,53 +172,59 @@ func (n *gatewayName) waitForLookups(t *testing.T) {
 	waitUntil(t, func() bool { return n.queryCount.Load() >= expectedCount })
 }
 
+var gatewayFaults = map[string]func(*namedGateway){
+	"unready": func(g *namedGateway) { g.isUnready.Store(true) },
+	"silent":  func(g *namedGateway) { g.isPaused.Store(true) },
+	"foreign": func(g *namedGateway) { g.clusterID.Store(foreignClusterID) },
+}
+
 // Regression test of journal/bugs/bug-go-client-stays-on-unusable-address-of-name.md.
 func TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists(t *testing.T) {
 	t.Parallel()
-	for caseName, injectFault := range map[string]func(*namedGateway){
-		"unready": func(g *namedGateway) { g.isUnready.Store(true) },
-		"silent":  func(g *namedGateway) { g.isPaused.Store(true) },
-		"foreign": func(g *namedGateway) { g.clusterID.Store(foreignClusterID) },
-	} {
+	for caseName, injectFault := range gatewayFaults {
 		t.Run(caseName, func(t *testing.T) {
 			t.Parallel()
-			name := startGatewayName(t, ownClusterID, foreignClusterID, "", ownClusterID)
+			name := startGatewayName(t, ownClusterID, foreignClusterID, ownClusterID)
 			store := name.connectClient(t, client.Config{})
 			injectFault(name.gateways[0])
-			name.setRecords(1, 2, 3)
+			name.setRecords(1, 2)
 			waitUntil(t, func() bool {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 				defer cancel()
 				store.PlaceOrder(ctx, newOrder(0))
-				return name.gateways[3].orderCount.Load() > 0
+				return name.gateways[2].orderCount.Load() > 0
 			})
 			requireAllCommitted(t, startOrders(store, 10)())
-			require.Zero(t, name.gateways[1].orderCount.Load()+name.gateways[2].orderCount.Load())
+			require.Zero(t, name.gateways[1].orderCount.Load())
 		})
 	}
 }
 
-// No health check reaches the stream's gateway then, so its pause is noticed only by the keepalive.
-func TestKnownBugOrderStreamStaysBehindAMovedConnection(t *testing.T) {
+func TestRetiredGatewayFinishesItsOrdersAndIsClosed(t *testing.T) {
 	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{})
+	previous, next := name.gateways[0], name.gateways[1]
+	store := name.connectClient(t, client.Config{DisableRetries: true})
 	release := make(chan struct{})
 	releaseOrders := sync.OnceFunc(func() { close(release) })
 	defer releaseOrders()
-	name.gateways[0].release.Store(&release)
+	previous.release.Store(&release)
 	waitForResults := startOrders(store, 1) // A pending order causes health checks.
-	waitUntil(t, func() bool { return name.gateways[0].orderCount.Load() == 1 })
+	waitUntil(t, func() bool { return previous.orderCount.Load() == 1 })
 	name.setRecords(1)
-	name.gateways[0].failsEverySecondCheck.Store(true)
-	waitUntil(t, func() bool { return name.gateways[1].connectionCount.Load() >= 2 }) // The probe's, and the moved one.
+	previous.isUnready.Store(true)
+	waitUntil(t, func() bool {
+		_, err := store.GetOutcome(t.Context(), "order")
+		return err == nil
+	})
+	previous.isUnready.Store(false)
 	releaseOrders()
 	requireAllCommitted(t, waitForResults())
-	_, err := store.GetOutcome(t.Context(), "order")
-	require.NoError(t, err)
-	require.Positive(t, name.gateways[1].callCount.Load())
-	requireAllCommitted(t, startOrders(store, 1)())
-	require.Zero(t, name.gateways[1].orderCount.Load(), "the bug is gone; update the README")
+	waitUntil(t, func() bool { return !previous.hasOpenConnection() })
+
+	requireAllCommitted(t, startOrders(store, 10)())
+	require.EqualValues(t, 1, previous.orderCount.Load())
+	require.EqualValues(t, 10, next.orderCount.Load())
 }
 
 // requireClientStays makes gateways[0] unready for several lookups, and requires that it then commits all orders on the same connection.
@@ -244,12 +243,12 @@ func (n *gatewayName) requireClientStays(t *testing.T, store *client.Client) {
 	}
 }
 
-func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
+func TestClientMovesToNoGatewayOfAnotherCluster(t *testing.T) {
 	t.Parallel()
-	for caseName, records := range map[string][]int{"foreign": {1}, "unidentified": {2}, "failed lookup": {}} {
+	for caseName, records := range map[string][]int{"foreign": {1}, "failed lookup": {}} {
 		t.Run(caseName, func(t *testing.T) {
 			t.Parallel()
-			name := startGatewayName(t, ownClusterID, foreignClusterID, "")
+			name := startGatewayName(t, ownClusterID, foreignClusterID)
 			store := name.connectClient(t, client.Config{})
 			name.setRecords(records...)
 			name.requireClientStays(t, store)
@@ -257,58 +256,41 @@ func TestClientMovesToNoGatewayThatMayBeOfAnotherCluster(t *testing.T) {
 	}
 }
 
-// Two gateways that report no cluster may be of different clusters.
-func TestConnectionMovesOnlyIfItsClusterIsKnown(t *testing.T) {
+func TestNameWithGatewaysOfTwoClustersIsRefused(t *testing.T) {
 	t.Parallel()
-	for caseName, clusterID := range map[string]string{"known": ownClusterID, "unknown": ""} {
+	name := startGatewayName(t, ownClusterID, foreignClusterID)
+	name.setRecords(0, 1)
+	store := newClient(t, client.Config{Addresses: []string{name.address}, FailoverTimeout: relocationTimeout})
+	require.ErrorIs(t, store.PlaceOrder(t.Context(), newOrder(0)).Err, client.ErrClusterMismatch)
+	require.Zero(t, name.gateways[0].orderCount.Load()+name.gateways[1].orderCount.Load())
+}
+
+func TestClientFailsOverBetweenTheAddressesOfAName(t *testing.T) {
+	t.Parallel()
+	for caseName, injectFault := range gatewayFaults {
 		t.Run(caseName, func(t *testing.T) {
 			t.Parallel()
-			name := startGatewayName(t, clusterID, clusterID)
-			pin := clusterpin.New(relocationTimeout)
-			connection, err := pin.Dial(name.address, client.Config{}.GetDialOptions()...)
-			require.NoError(t, err)
-			defer func() { require.NoError(t, connection.Close()) }()
-			var connectedPeer peer.Peer
-			_, err = jorvikv1.NewOrderServiceClient(connection).GetOutcome(t.Context(), &jorvikv1.GetOutcomeRequest{}, grpc.Peer(&connectedPeer), grpc.WaitForReady(true))
-			require.NoError(t, err)
-			name.setRecords(1)
-			pin.LeaveRemovedAddress(t.Context(), connection, connectedPeer.Addr)
-			if clusterID == "" {
-				require.Zero(t, name.gateways[1].connectionCount.Load())
-				return
-			}
-			waitUntil(t, func() bool {
-				_, err := jorvikv1.NewOrderServiceClient(connection).GetOutcome(t.Context(), &jorvikv1.GetOutcomeRequest{})
-				return err == nil && name.gateways[1].callCount.Load() > 0
-			})
+			name := startGatewayName(t, ownClusterID, ownClusterID)
+			name.setRecords(0, 1)
+			store := name.connectClient(t, client.Config{})
+			injectFault(name.gateways[0])
+			requireAllCommitted(t, startOrders(store, 10)())
+			require.EqualValues(t, 10, name.gateways[1].orderCount.Load())
 		})
 	}
 }
 
-func TestKnownBugClientStaysWithAnUnusableGatewayOfAName(t *testing.T) {
-	t.Parallel()
-	name := startGatewayName(t, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{})
-	name.setRecords(1, 0)
-	name.requireClientStays(t, store)
-}
-
-func TestKnownBugPoolStaysWithAGatewayThatItsNameNoLongerLists(t *testing.T) {
+func TestPoolLeavesAnUnreadyGatewayThatItsNameNoLongerLists(t *testing.T) {
 	t.Parallel()
 	name := startGatewayName(t, ownClusterID, ownClusterID)
 	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
 	require.NoError(t, err)
 	defer pool.Close()
-	getOutcome := func(ctx context.Context, gateway *gatewaypool.Gateway) error {
-		_, err := gateway.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{})
-		return err
-	}
 	require.NoError(t, pool.Retry(t.Context(), getOutcome))
 	name.gateways[0].isUnready.Store(true)
 	name.setRecords(1)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	require.Error(t, pool.Retry(ctx, getOutcome))
+	require.NoError(t, pool.Retry(t.Context(), getOutcome))
+	require.Positive(t, name.gateways[1].callCount.Load())
 }
 
 // Regression test of journal/bugs/bug-health-check-moves-healthy-order-stream.md.
@@ -324,28 +306,28 @@ func TestFailedHealthChecksBehindABalancerKeepTheConnection(t *testing.T) {
 	defer releaseOrders()
 	balancer.release.Store(&release)
 	waitForResults := startOrders(store, 1) // A pending order causes health checks.
-	name.waitForLookups(t)
+	expectedCheckCount := balancer.healthCheckCount.Load() + 16
+	waitUntil(t, func() bool { return balancer.healthCheckCount.Load() >= expectedCheckCount })
 	releaseOrders()
 	requireAllCommitted(t, waitForResults())
 	require.Equal(t, connectionCount, balancer.connectionCount.Load())
 	require.EqualValues(t, 1, balancer.orderCount.Load())
 }
 
-// Regression test of journal/bugs/bug-moved-client-keeps-preferred-address.md.
-func TestMovedClientReconnectsInTheOrderOfTheLookup(t *testing.T) {
+func TestPoolUsesEveryAddressOfAName(t *testing.T) {
 	t.Parallel()
-	name := startGatewayName(t, ownClusterID, ownClusterID, ownClusterID)
-	store := name.connectClient(t, client.Config{})
+	name := startGatewayName(t, ownClusterID, ownClusterID)
+	name.setRecords(0, 1)
 	name.gateways[0].isUnready.Store(true)
-	name.setRecords(1)
-	requireAllCommitted(t, startOrders(store, 1)())
-	name.setRecords(2, 1)
-	// Frequent closes would make gateways[1] look dead, which leads to gateways[2] in any order.
-	require.Eventually(t, func() bool {
-		name.gateways[1].closeConnections()
-		_, _ = store.GetOutcome(t.Context(), "order")
-		return name.gateways[2].callCount.Load() > 0
-	}, relocationTimeout, 1700*time.Millisecond)
+	pool, err := gatewaypool.Dial(client.Config{Addresses: []string{name.address}}, 0)
+	require.NoError(t, err)
+	defer pool.Close()
+	require.NoError(t, pool.Retry(t.Context(), getOutcome))
+}
+
+func getOutcome(ctx context.Context, gateway *gatewaypool.Gateway) error {
+	_, err := gateway.GetOutcome(ctx, &jorvikv1.GetOutcomeRequest{})
+	return err
 }
 
 // startOtherService serves only gRPC's standard health checks at address, or no service at all.

@@ -49,15 +49,15 @@ type Result struct {
 	// reason for the rejection.
 	Outcome *jorvikv1.Outcome
 	// State is that of a committed order at some moment during the call. Confirm an order only if it is
-	// held or captured. A gateway that predates the field leaves it unspecified; GetOutcomeWithState
-	// then returns it.
+	// held or captured.
 	State jorvikv1.OrderState
 	// Err is set if Status is refused or unknown.
 	Err error
 	// SendCount is the number of times that the order was sent to a gateway.
 	SendCount int
-	// IsHoldTimeoutIgnored means that the order has committed without its HoldTimeoutMs, and so never expires.
-	// That takes a load balancer that sends the calls of one connection to gateways of release 71cff9e and later ones.
+	// IsHoldTimeoutIgnored is always false.
+	//
+	// Deprecated: Every gateway applies HoldTimeoutMs.
 	IsHoldTimeoutIgnored bool
 }
 

@@ -32,14 +32,14 @@ func (g *balancedGateways) WatchOrders(_ *jorvikv1.WatchOrdersRequest, stream jo
 	return stream.Send(&jorvikv1.WatchOrdersResponse{ResolvedTs: 7})
 }
 
-// WatchItems reports 2 units on the first two streams, and 1 on later ones. Each stream then stays silent. For the items
+// WatchItems reports 2 units on the first stream, and 1 on later ones. Each stream then stays silent. For the items
 // "paused" and "idle", it refuses every stream but the first, and "idle" gets heartbeats for two periods of silence, and then 1 unit.
 func (g *balancedGateways) WatchItems(request *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {
 	item := &jorvikv1.Item{ItemId: request.ItemIds[0], Stock: 2}
 	switch streamNumber := g.streamCount.Add(1); {
 	case streamNumber > 1 && item.ItemId != "lamp":
 		return status.Error(codes.ResourceExhausted, "the gateway has too many streams")
-	case streamNumber > 2:
+	case streamNumber > 1:
 		item.Stock = 1
 	}
 	if err := stream.Send(&jorvikv1.WatchItemsResponse{Items: []*jorvikv1.Item{item}}); err != nil {
@@ -91,20 +91,20 @@ func TestSilentItemWatchFailsWhileNoGatewayAdmitsAnother(t *testing.T) {
 	require.Equal(t, []codes.Code{codes.OK, codes.ResourceExhausted}, errorCodes)
 }
 
-func TestSilentItemWatchIsReopenedAndYieldsOnlyChanges(t *testing.T) {
+func TestSilentItemWatchIsReopened(t *testing.T) {
 	t.Parallel()
-	requireOneChangeWithoutRetries(t, "lamp")
+	requireOneChange(t, "lamp", client.Config{})
 }
 
 func TestIdleItemWatchKeepsItsStreamAtTheStreamLimit(t *testing.T) {
 	t.Parallel()
-	requireOneChangeWithoutRetries(t, "idle")
+	requireOneChange(t, "idle", client.Config{DisableRetries: true})
 }
 
-func requireOneChangeWithoutRetries(t *testing.T, itemID string) {
+func requireOneChange(t *testing.T, itemID string, config client.Config) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	config := client.Config{Addresses: []string{startBalancedGateways(t)}, DisableRetries: true}
+	config.Addresses = []string{startBalancedGateways(t)}
 	var unitCounts []int64
 	for response, err := range newClient(t, config).WatchItems(ctx, []string{itemID}) {
 		require.NoError(t, err)

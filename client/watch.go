@@ -8,7 +8,9 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -32,10 +34,7 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchOrdersResponse, error), error) {
 			ctx, cancel := context.WithCancel(ctx)
 			stream, err := jorvikv1.NewOrderServiceClient(g.connection).WatchOrders(ctx, resumed)
-			return func() (*jorvikv1.WatchOrdersResponse, error) {
-				defer time.AfterFunc(maxFeedSilence, cancel).Stop()
-				return stream.Recv()
-			}, err
+			return func() (*jorvikv1.WatchOrdersResponse, error) { return receiveInTime(stream, cancel) }, err
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
 			resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, response.ResumeToken
@@ -51,14 +50,26 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 func (c *Client) WatchItems(ctx context.Context, itemIDs []string) iter.Seq2[*jorvikv1.WatchItemsResponse, error] {
 	return func(yield func(*jorvikv1.WatchItemsResponse, error) bool) {
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchItemsResponse, error), error) {
-			stream := &itemStream{ctx: ctx, gateway: g, request: &jorvikv1.WatchItemsRequest{ItemIds: itemIDs}}
-			stream.call = stream.startCall()
-			return stream.receiveChange, nil
+			ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, jorvikv1.HeartbeatHeader, "1"))
+			stream, err := jorvikv1.NewCatalogServiceClient(g.connection).WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: itemIDs})
+			return func() (*jorvikv1.WatchItemsResponse, error) {
+				for {
+					if response, err := receiveInTime(stream, cancel); err != nil || !response.IsHeartbeat() {
+						return response, err
+					}
+				}
+			}, err
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchItemsResponse) bool { return yield(response, nil) }); err != nil {
 			yield(nil, err)
 		}
 	}
+}
+
+// receiveInTime returns the next response of stream. It calls cancel, which ends the stream, after maxFeedSilence.
+func receiveInTime[Response any](stream grpc.ServerStreamingClient[Response], cancel context.CancelFunc) (*Response, error) {
+	defer time.AfterFunc(maxFeedSilence, cancel).Stop()
+	return stream.Recv()
 }
 
 // watchOpener starts a stream of responses on one gateway.
@@ -104,7 +115,7 @@ var errNoGatewayResponds = status.Error(codes.Unavailable, "no gateway has respo
 func (c *Client) cancelAfterOutage(ctx context.Context, cancel context.CancelCauseFunc) {
 	for delay := c.config.Timeout; sleep(ctx, delay); {
 		outage := c.config.Timeout
-		for _, gateway := range c.gateways {
+		for _, gateway := range c.listGateways() {
 			outage = min(outage, time.Since(*cmp.Or(gateway.silentSince.Load(), new(time.Now()))))
 		}
 		// A health check in progress may yet show that an outage has begun.

@@ -68,14 +68,11 @@ func (s checkoutService) placeOrder(writer http.ResponseWriter, request *http.Re
 		SaleId:        saleID,
 		HoldTimeoutMs: uint32(s.paymentTimeout.Milliseconds()),
 	})
-	switch {
-	case result.Err != nil:
+	if result.Err != nil {
 		writeFailure(writer, result.Err)
-	case result.Status == client.StatusCommitted && result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED:
-		s.resolveOrder(writer, request) // The gateway predates Result.State.
-	default:
-		writeOutcome(writer, result.Outcome, result.State)
+		return
 	}
+	writeOutcome(writer, result.Outcome, result.State)
 }
 
 // resolveOrder is for a shopper who stops waiting. The order has either committed or never will, so

@@ -3,7 +3,6 @@ package clusterpin
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/dialing"
 )
 
@@ -24,39 +22,49 @@ import (
 // the cluster on which all that answer agree. That never changes afterwards.
 type Pin struct {
 	surveyTimeout time.Duration
-	connections   []*grpc.ClientConn
-	addresses     []string
-	names         []*dialing.Name
+
+	mutex     sync.Mutex
+	endpoints []endpoint
 
 	id         atomic.Pointer[string]
 	isSurveyed atomic.Bool
 	surveys    singleflight.Group
 }
 
+// endpoint is an open result of Dial.
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+}
+
 // New returns a Pin that waits up to surveyTimeout for a silent gateway.
 func New(surveyTimeout time.Duration) *Pin { return &Pin{surveyTimeout: surveyTimeout} }
 
-// Dial returns a connection whose calls name the cluster. Every Dial must precede the first call.
-func (p *Pin) Dial(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	connection, name, err := dialing.NewGRPCClient(address, append(options, grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))...)
-	if err == nil {
-		p.connections, p.addresses, p.names = append(p.connections, connection), append(p.addresses, address), append(p.names, name)
+// Dial returns a connection whose calls name the cluster. scheme selects gRPC's resolver for address.
+func (p *Pin) Dial(scheme, address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options = append(slices.Clip(options), grpc.WithChainUnaryInterceptor(p.invokeCall), grpc.WithChainStreamInterceptor(p.openStream))
+	connection, err := grpc.NewClient(dialing.FormatGRPCTarget(scheme, address), options...)
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endpoints = append(p.endpoints, endpoint{address, connection})
+	return connection, nil
 }
 
-// LeaveRemovedAddress moves connection, a result of Dial, if its host name no longer has peer's IP address. It moves
-// only to gateways that report the cluster's ID, because one below version 3 would not refuse another cluster's calls.
-func (p *Pin) LeaveRemovedAddress(ctx context.Context, connection *grpc.ClientConn, peer net.Addr) {
-	name, expectedID := p.names[slices.Index(p.connections, connection)], p.GetID()
-	if name == nil || expectedID == UnknownID {
-		return
-	}
-	name.LeaveRemovedAddress(ctx, peer, func(probe *grpc.ClientConn) bool {
-		ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
-		defer cancel()
-		return p.fetchID(ctx, probe) == expectedID
-	})
+// CloseConnection closes a result of Dial, and excludes it from later surveys.
+func (p *Pin) CloseConnection(connection *grpc.ClientConn) {
+	_ = connection.Close() // It fails only when called twice.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endpoints = slices.DeleteFunc(p.endpoints, func(each endpoint) bool { return each.connection == connection })
+}
+
+func (p *Pin) listEndpoints() []endpoint {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.endpoints)
 }
 
 // GetID returns the cluster's ID, or UnknownID.
@@ -73,16 +81,8 @@ func (p *Pin) IsForeign(header metadata.MD) bool {
 	return len(ids) > 0 && ids[0] != UnknownID && expectedID != UnknownID && ids[0] != expectedID
 }
 
-// surveyCall marks a call that asks for a gateway's cluster.
-type surveyCall struct{ grpc.EmptyCallOption }
-
 func (p *Pin) invokeCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	isExempt := method == healthpb.Health_Check_FullMethodName
-	for _, option := range options {
-		_, isSurvey := option.(surveyCall)
-		isExempt = isExempt || isSurvey
-	}
-	if isExempt {
+	if method == healthpb.Health_Check_FullMethodName {
 		return invoke(ctx, method, request, response, connection, options...)
 	}
 	if err := p.surveyOnce(ctx); err != nil {
@@ -107,7 +107,7 @@ func (p *Pin) openStream(ctx context.Context, description *grpc.StreamDesc, conn
 	}
 	// A refusal would name the cluster too, but only after messages have been sent.
 	if p.GetID() == UnknownID {
-		if id, _ := p.fetchHealthID(ctx, connection); id != UnknownID {
+		if id := p.fetchID(ctx, connection); id != UnknownID {
 			if err := p.adoptID(ctx, id); err != nil {
 				return nil, err
 			}
@@ -154,7 +154,7 @@ func (p *Pin) surveyOnce(ctx context.Context) error {
 
 // awaitSurvey shares one survey among its callers. It outlasts ctx, so that calls with short deadlines get past it.
 func (p *Pin) awaitSurvey(ctx context.Context) error {
-	if len(p.connections) == 1 || p.GetID() != UnknownID {
+	if p.GetID() != UnknownID || len(p.listEndpoints()) == 1 {
 		return nil
 	}
 	select {
@@ -168,10 +168,11 @@ func (p *Pin) awaitSurvey(ctx context.Context) error {
 func (p *Pin) surveyGateways(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
 	defer cancel()
-	ids := make([]string, len(p.connections))
+	endpoints := p.listEndpoints()
+	ids := make([]string, len(endpoints))
 	var requests sync.WaitGroup
-	for index, connection := range p.connections {
-		requests.Go(func() { ids[index] = p.fetchID(ctx, connection) })
+	for index, each := range endpoints {
+		requests.Go(func() { ids[index] = p.fetchID(ctx, each.connection) })
 	}
 	requests.Wait()
 	firstIndex := -1
@@ -182,7 +183,7 @@ func (p *Pin) surveyGateways(ctx context.Context) error {
 			firstIndex = index
 		case id != ids[firstIndex]:
 			return NewMismatchError(codes.PermissionDenied, fmt.Sprintf("%s serves cluster %s, and %s serves cluster %s; list the gateways of one cluster",
-				p.addresses[firstIndex], ids[firstIndex], p.addresses[index], id))
+				endpoints[firstIndex].address, ids[firstIndex], endpoints[index].address, id))
 		}
 	}
 	if firstIndex >= 0 {
@@ -192,27 +193,14 @@ func (p *Pin) surveyGateways(ctx context.Context) error {
 	return nil
 }
 
-// fetchID returns UnknownID if the gateway does not report its cluster.
+// fetchID returns the ID in the header of a health check's response, or UnknownID.
 func (p *Pin) fetchID(ctx context.Context, connection *grpc.ClientConn) string {
-	id, isOldGateway := p.fetchHealthID(ctx, connection)
-	if isOldGateway {
-		// An item ID limits the status to one shard.
-		response, _ := jorvikv1.NewAdminServiceClient(connection).GetStatus(ctx, &jorvikv1.GetStatusRequest{ItemId: "item"}, surveyCall{})
-		if response.GetClusterId() != "" {
-			return response.ClusterId
-		}
-	}
-	return id
-}
-
-// fetchHealthID returns the ID in the header of a health check's response, which gateways below version 3 omit.
-func (p *Pin) fetchHealthID(ctx context.Context, connection *grpc.ClientConn) (id string, isOldGateway bool) {
 	ctx, cancel := context.WithTimeout(ctx, p.surveyTimeout)
 	defer cancel()
 	var header metadata.MD
-	_, err := healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Header(&header))
+	_, _ = healthpb.NewHealthClient(connection).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Header(&header))
 	if ids := header.Get(Header); len(ids) > 0 {
-		return ids[0], false
+		return ids[0]
 	}
-	return UnknownID, err == nil
+	return UnknownID
 }

@@ -34,6 +34,7 @@ type Gateway struct {
 	jorvikv1.CatalogServiceClient
 	Index      int // In the pool.
 	connection *grpc.ClientConn
+	resolver   *nameResolver
 }
 
 // Pool is a set of connections that are used in rotation. Their calls stay with one cluster.
@@ -55,7 +56,8 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 	pool, pin := &Pool{timeout: cmp.Or(config.Timeout, retryTimeout)}, clusterpin.New(surveyTimeout)
 	for len(pool.all) == 0 || len(pool.all) < connectionCount {
 		for _, address := range config.Addresses {
-			connection, err := pin.Dial(address, config.GetDialOptions()...)
+			resolver := newNameResolver()
+			connection, err := pin.Dial(dnsScheme, address, append(config.GetDialOptions(), resolver.getDialOptions()...)...)
 			if err != nil {
 				pool.Close()
 				return nil, fmt.Errorf("gateway %s: %w", address, err)
@@ -66,6 +68,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 				CatalogServiceClient: jorvikv1.NewCatalogServiceClient(connection),
 				Index:                len(pool.all),
 				connection:           connection,
+				resolver:             resolver,
 			})
 		}
 	}
@@ -111,6 +114,7 @@ func (p *Pool) Retry(ctx context.Context, call func(context.Context, *Gateway) e
 		if !IsTransient(status.Code(err)) || time.Until(deadline) <= delay {
 			return err
 		}
+		gateway.resolver.requestLookup()
 		if !Sleep(ctx, delay) {
 			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
