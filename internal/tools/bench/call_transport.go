@@ -7,8 +7,9 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// maxCallsInFlight bounds a sender's calls. Later tasks wait, and the wait counts in their latency.
-const maxCallsInFlight = 4096
+// maxCallsInFlight bounds the memory of the open messages of one sender or operation. Beyond it a call is
+// skipped, and an order waits; a sender reaches it only if its orders take seconds.
+const maxCallsInFlight = 1 << 16
 
 // pool runs tasks on goroutines that it reuses, because growing a new stack for each gRPC call
 // costs several microseconds. One goroutine submits.
@@ -25,17 +26,23 @@ func newPool[T any](ctx context.Context, group *sync.WaitGroup, maxWorkerCount i
 }
 
 func (p *pool[T]) submit(task T) {
-	select {
-	case p.tasks <- task:
-		return
-	default:
-	}
-	if p.workerCount == p.maxWorkerCount {
+	if !p.trySubmit(task) {
 		select {
 		case p.tasks <- task:
 		case <-p.ctx.Done():
 		}
-		return
+	}
+}
+
+// trySubmit returns false if maxWorkerCount tasks are running.
+func (p *pool[T]) trySubmit(task T) bool {
+	select {
+	case p.tasks <- task:
+		return true
+	default:
+	}
+	if p.workerCount == p.maxWorkerCount {
+		return false
 	}
 	p.workerCount++
 	p.group.Go(func() {
@@ -44,6 +51,7 @@ func (p *pool[T]) submit(task T) {
 			p.handle(next)
 		}
 	})
+	return true
 }
 
 // close stops the goroutines once they finish their tasks.

@@ -2,25 +2,17 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"strconv"
-	"strings"
+	"math"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
-const (
-	// A run waits for the holds that time out within maxExpiryWait of its end. Longer ones outlast its checks.
-	maxExpiryWait = 10 * time.Minute
-	// feedTimeout is how long the feed may lack some of a run's changes and deliver none.
-	feedTimeout = 30 * time.Second
-)
+// A run waits for the holds that time out within maxExpiryWait of its end. Longer ones outlast its checks.
+const maxExpiryWait = 10 * time.Minute
 
 // awaitsExpiry reports whether the orders that are neither captured nor cancelled expire before the final checks.
 func (s Spec) awaitsExpiry() bool {
@@ -35,28 +27,56 @@ func (s *Spec) getHoldTimeoutMs(due time.Duration) uint32 {
 	return uint32(max(1, s.ExpireAtSecond*1000-float64(due.Milliseconds())))
 }
 
-// feedCounts has the changes of a worker's orders that the feed has resolved.
-type feedCounts struct{ placedCount, expiredCount int64 }
+// feedCounts counts the changes of a run's orders.
+type feedCounts struct {
+	Placed  int64 `json:"placed"`
+	Expired int64 `json:"expired"`
+	Ended   int64 `json:"-"` // Captured, cancelled or expired.
+}
 
-// feed is the consumers of one run, each of one partition.
+func (c *feedCounts) add(other feedCounts) {
+	*c = feedCounts{c.Placed + other.Placed, c.Expired + other.Expired, c.Ended + other.Ended}
+}
+
+func (c feedCounts) exceeds(other feedCounts) bool {
+	return c.Placed > other.Placed || c.Expired > other.Expired
+}
+
+// feedPass is what a stream has delivered since its last resolved_ts.
+type feedPass struct {
+	counts   feedCounts
+	returned []orderLine // By expiries.
+}
+
+// feedProgress is what all of a worker's streams have resolved.
+type feedProgress struct {
+	counts     feedCounts
+	resolvedTS uint64
+}
+
+// feed is one worker's streams. The worker whose index equals a partition's, modulo the worker count, reads it.
 type feed struct {
 	*run
 	stop  context.CancelFunc
 	group sync.WaitGroup
 
-	mutex  sync.Mutex
-	counts feedCounts
+	mutex      sync.Mutex
+	counts     feedCounts
+	resolvedTS map[uint32]uint64 // By partition.
 }
 
 // startFeed follows the changes after r.startTS. Only a live feed has a latency.
 func (r *run) startFeed(ctx context.Context, consumerCount uint32, isLive bool) *feed {
-	f := &feed{run: r}
+	f := &feed{run: r, resolvedTS: map[uint32]uint64{}}
 	ctx, f.stop = context.WithCancel(ctx)
-	for index := range consumerCount {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index := r.WorkerIndex; index < int64(consumerCount); index += r.WorkerCount {
+		request := &jorvikv1.WatchOrdersRequest{AfterTs: r.startTS, PartitionIndex: uint32(index), PartitionCount: consumerCount}
+		f.resolvedTS[request.PartitionIndex] = r.startTS
 		f.group.Go(func() {
-			request := &jorvikv1.WatchOrdersRequest{AfterTs: r.startTS, PartitionIndex: index, PartitionCount: consumerCount}
 			for isActive := true; isActive; isActive = gatewaypool.Sleep(ctx, retryInterval) {
-				if err := f.readStream(ctx, request, isLive); !gatewaypool.IsTransient(status.Code(err)) {
+				if err := f.readStream(ctx, request, isLive); !isTransient(err) {
 					r.violations.add("feed: %v", err)
 					return
 				}
@@ -71,43 +91,66 @@ func (f *feed) close() {
 	f.group.Wait()
 }
 
+func (f *feed) getProgress() feedProgress {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	progress := feedProgress{counts: f.counts, resolvedTS: math.MaxUint64}
+	for _, resolvedTS := range f.resolvedTS {
+		progress.resolvedTS = min(progress.resolvedTS, resolvedTS)
+	}
+	return progress
+}
+
 // readStream counts each pass once it is resolved, because the next stream repeats an unresolved one.
 func (f *feed) readStream(ctx context.Context, request *jorvikv1.WatchOrdersRequest, isLive bool) error {
 	stream, err := f.gateways.Pick().WatchOrders(ctx, request)
 	if err != nil {
 		return err
 	}
-	for pass := (feedCounts{}); ; {
+	for pass := (feedPass{}); ; {
 		response, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		f.recordOrders(response.Orders, request.AfterTs, isLive, &pass)
-		if response.ResolvedTs > request.AfterTs {
-			f.mutex.Lock()
-			f.counts = feedCounts{f.counts.placedCount + pass.placedCount, f.counts.expiredCount + pass.expiredCount}
-			f.mutex.Unlock()
-			request.AfterTs, pass = response.ResolvedTs, feedCounts{}
+		now := f.getElapsed()
+		f.recordOrders(response.Orders, request.AfterTs, isLive, now, &pass)
+		if response.ResolvedTs <= request.AfterTs {
+			continue
 		}
+		for _, line := range pass.returned {
+			f.ledger.recordReturn(line, now)
+		}
+		f.mutex.Lock()
+		f.counts.add(pass.counts)
+		f.resolvedTS[request.PartitionIndex] = response.ResolvedTs
+		f.mutex.Unlock()
+		request.AfterTs, pass = response.ResolvedTs, feedPass{returned: pass.returned[:0]}
 	}
 }
 
 // recordOrders measures from the dates of the timestamps, so the feed's latency needs the cluster's clock.
-func (f *feed) recordOrders(orders []*jorvikv1.Order, afterTS uint64, isLive bool, pass *feedCounts) {
-	now := f.getElapsed()
+func (f *feed) recordOrders(orders []*jorvikv1.Order, afterTS uint64, isLive bool, now time.Duration, pass *feedPass) {
 	getOffset := func(instant time.Time) time.Duration { return max(instant.Sub(f.start), 0) }
 	var changes, expiries []interval
 	for _, order := range orders {
-		if !f.isOwnOrder(order) {
-			continue
+		if len(order.Lines) == 0 || f.parseItemID(order.Lines[0].ItemId) < 0 {
+			continue // It belongs to another run.
 		}
 		changedAt := getOffset(keyspace.Timestamp(order.GetChangeTS()).Time())
 		if order.CommitTs > afterTS {
-			pass.placedCount++
+			pass.counts.Placed++
+		}
+		if order.StateCommitTs > afterTS {
+			pass.counts.Ended++
 		}
 		if order.State == jorvikv1.OrderState_ORDER_STATE_EXPIRED {
-			pass.expiredCount++
+			pass.counts.Expired++
 			expiries = append(expiries, interval{getOffset(order.ExpiresAt.AsTime()), changedAt})
+			for _, line := range order.Lines {
+				if item := f.parseItemID(line.ItemId); item >= 0 {
+					pass.returned = append(pass.returned, orderLine{item, line.Quantity})
+				}
+			}
 		}
 		if isLive {
 			changes = append(changes, interval{min(changedAt, now), now})
@@ -115,58 +158,4 @@ func (f *feed) recordOrders(orders []*jorvikv1.Order, afterTS uint64, isLive boo
 	}
 	f.recorder.recordIntervals("feed", changes)
 	f.recorder.recordIntervals("expiry", expiries)
-}
-
-func (r *run) isOwnOrder(order *jorvikv1.Order) bool {
-	item, isOwnSale := strings.CutPrefix(order.Lines[0].ItemId, r.saleID)
-	shopper, _ := strconv.ParseInt(order.ShopperId[strings.LastIndexByte(order.ShopperId, 'u')+1:], 10, 64)
-	return isOwnSale && strings.HasPrefix(item, "-item-") && shopper%r.WorkerCount == r.WorkerIndex
-}
-
-// reconcileFeed waits until the feed has shown every placement and expiry, and marks the expired orders as cancelled.
-func (r *run) reconcileFeed(ctx context.Context) {
-	awaitsExpiry := r.Spec.awaitsExpiry()
-	if r.feed == nil && !awaitsExpiry {
-		return
-	}
-	var expected feedCounts
-	for index := range r.orderCount {
-		if status := r.getFinalStatus(index); status.getResult() == statusCommitted {
-			if expected.placedCount++; awaitsExpiry && *status&(flagCaptured|flagCancelled) == 0 {
-				*status |= flagCancelled
-				expected.expiredCount++
-			}
-		}
-	}
-	if awaitsExpiry {
-		end := r.schedule.duration
-		delay := end + time.Duration(r.Spec.getHoldTimeoutMs(end))*time.Millisecond - r.getElapsed()
-		r.Logf("waiting for %d expiries, the last of which is due in %v", expected.expiredCount, max(delay, 0).Round(time.Second))
-		gatewaypool.Sleep(ctx, delay)
-	}
-	if r.feed == nil {
-		const catchUpConsumerCount = 16
-		r.feed = r.startFeed(ctx, catchUpConsumerCount, false)
-	}
-	defer r.feed.close()
-	if err := r.feed.waitForCounts(ctx, expected); err != nil {
-		r.violations.add("%v", err)
-	}
-}
-
-func (f *feed) waitForCounts(ctx context.Context, expected feedCounts) error {
-	var actual feedCounts
-	for deadline := time.Now().Add(feedTimeout); actual != expected; {
-		f.mutex.Lock()
-		if actual != f.counts {
-			actual, deadline = f.counts, time.Now().Add(feedTimeout)
-		}
-		f.mutex.Unlock()
-		isExcess := actual.placedCount > expected.placedCount || actual.expiredCount > expected.expiredCount
-		if isExcess || time.Now().After(deadline) || !gatewaypool.Sleep(ctx, retryInterval) {
-			return fmt.Errorf("the feed has %d placements and %d expiries, expected %d and %d",
-				actual.placedCount, actual.expiredCount, expected.placedCount, expected.expiredCount)
-		}
-	}
-	return nil
 }

@@ -80,18 +80,12 @@ type generator struct {
 
 func newGenerator(config Config) *generator {
 	g := &generator{Config: config, schedule: newSchedule(config.Spec.Phases), key: xxhash.Sum64String(config.Prefix)}
-	g.orderCount = countShare(g.schedule.orderCount, g.WorkerIndex, g.WorkerCount)
-	g.accountCount = countShare(g.Spec.Accounts, g.WorkerIndex, g.WorkerCount)
 	g.initialStock = unlimitedStock
 	if ratio := g.Spec.StockPerOrder; ratio != nil {
 		g.initialStock = int64(*ratio * float64(g.schedule.orderCount) / float64(g.Spec.Items))
 	}
 	if g.Spec.Stock != nil {
 		g.initialStock = *g.Spec.Stock
-	}
-	g.couponCount = g.orderCount
-	if g.Spec.Coupons > 0 {
-		g.couponCount = min(g.couponCount, g.Spec.Coupons)
 	}
 	// Runs that share accounts and coupons still have items of their own.
 	g.saleID = g.Prefix
@@ -112,7 +106,19 @@ func newGenerator(config Config) *generator {
 		item, _ := slices.BinarySearch(g.cumulative, float64(slot)/float64(len(g.guide)))
 		g.guide[slot] = int32(item)
 	}
-	return g
+	return g.selectWorker(config.WorkerIndex)
+}
+
+// selectWorker returns the generator of the worker at index in the same run.
+func (g generator) selectWorker(index int64) *generator {
+	g.WorkerIndex = index
+	g.orderCount = countShare(g.schedule.orderCount, index, g.WorkerCount)
+	g.accountCount = countShare(g.Spec.Accounts, index, g.WorkerCount)
+	g.couponCount = g.orderCount
+	if g.Spec.Coupons > 0 {
+		g.couponCount = min(g.couponCount, g.Spec.Coupons)
+	}
+	return &g
 }
 
 func (g *generator) toGlobal(index int64) int64 { return index*g.WorkerCount + g.WorkerIndex }
@@ -125,7 +131,8 @@ func (g *generator) getDue(index int64) time.Duration {
 // getInitialBalance returns the balance with which an account is created.
 func (g *generator) getInitialBalance(shopper int64) int64 {
 	switch {
-	case float64(shopper) < g.Spec.UnfundedFraction*float64(g.accountCount):
+	// Unfunded accounts are evenly spaced, so the reconciled ones have their share.
+	case math.Ceil(float64(shopper)*g.Spec.UnfundedFraction) < math.Ceil(float64(shopper+1)*g.Spec.UnfundedFraction):
 		return 0
 	case g.Spec.Balance != nil:
 		return *g.Spec.Balance
@@ -173,6 +180,10 @@ type itemFilter [itemFilterSize / 64]uint64
 func (f *itemFilter) add(item int)             { f[item%itemFilterSize/64] |= 1 << (item % 64) }
 func (f *itemFilter) mayContain(item int) bool { return f[item%itemFilterSize/64]&(1<<(item%64)) != 0 }
 
+func (o *order) getHoldTimeout() time.Duration {
+	return time.Duration(o.holdTimeoutMs) * time.Millisecond
+}
+
 func (o *order) hasItem(item int) bool {
 	return slices.ContainsFunc(o.lines, func(line orderLine) bool { return line.item == item })
 }
@@ -190,6 +201,16 @@ func (g *generator) pickItem(source *random, due time.Duration, phase *scheduled
 		return 0
 	}
 	return int(mixBits(uint64(due.Seconds()/g.Spec.HotItemSeconds)) % uint64(g.Spec.Items))
+}
+
+// pickItemAt returns an item with the distribution that orders have at the given time.
+func (g *generator) pickItemAt(number int64, due time.Duration) int {
+	source := random(mixBits(^uint64(g.toGlobal(number))))
+	next := slices.IndexFunc(g.schedule.phases, func(phase scheduledPhase) bool { return phase.start > due })
+	if next < 0 {
+		next = len(g.schedule.phases)
+	}
+	return g.pickItem(&source, due, &g.schedule.phases[next-1])
 }
 
 func (g *generator) appendOrderID(buffer []byte, index int64) []byte {
@@ -226,6 +247,15 @@ func (g *generator) appendCouponCode(buffer []byte, coupon int64) []byte {
 	return strconv.AppendUint(append(append(buffer, g.Prefix...), '-'), code, 32)
 }
 
+// parseItemID returns the index of an item of this run, or -1.
+func (g *generator) parseItemID(itemID string) int {
+	item, err := strconv.Atoi(itemID[strings.LastIndexByte(itemID, '-')+1:])
+	if err != nil || item >= len(g.itemIDs) || g.itemIDs[item] != itemID {
+		return -1
+	}
+	return item
+}
+
 func (g *generator) getOrderID(index int64) string { return string(g.appendOrderID(nil, index)) }
 
 func (g *generator) getShopperID(shopper int64) string {
@@ -253,6 +283,20 @@ func (g *generator) fillRequest(o *order, request *jorvikv1.PlaceOrderRequest) {
 		target := request.Lines[index]
 		target.ItemId, target.Quantity, target.PerShopperLimit = g.itemIDs[line.item], line.quantity, g.Spec.PerShopperLimit
 	}
+}
+
+// buildStrings returns count strings that share one allocation.
+func buildStrings(count int, appendText func(buffer []byte, index int) []byte) []string {
+	buffer, ends := make([]byte, 0, 40*count), make([]int, count+1)
+	for index := range count {
+		buffer = appendText(buffer, index)
+		ends[index+1] = len(buffer)
+	}
+	text, texts := string(buffer), make([]string, count)
+	for index := range texts {
+		texts[index] = text[ends[index]:ends[index+1]]
+	}
+	return texts
 }
 
 // resizePointers returns length non-nil pointers, reusing those within the capacity of pointers.

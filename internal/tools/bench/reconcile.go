@@ -23,30 +23,37 @@ func (r *run) reconcile(ctx context.Context) (*Report, error) {
 	if err := r.resolveUnknowns(ctx); err != nil {
 		return nil, fmt.Errorf("resolving unknown orders: %w", err)
 	}
+	if err := r.completeOpenWrites(ctx); err != nil {
+		return nil, fmt.Errorf("repeating unknown calls: %w", err)
+	}
 	r.recorder.mutex.Lock() // The feed is still recording.
 	for index := range r.orderCount {
 		r.recorder.seconds.getSecond(r.getDue(index)).Counts.addOrder(*r.getFinalStatus(index))
 	}
 	r.recorder.mutex.Unlock()
 	r.foldCopies()
-	r.reconcileFeed(ctx)
+	feed, err := r.finishFeed(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("finishing the feed: %w", err)
+	}
 	report := r.newReport()
-	sold, spent := r.sumActiveOrders()
+	report.Feed = feed
+	totals := r.sumOrders()
 	r.reconcileCoupons()
 	r.reconcileFunds()
 	r.reconcileLimits()
-	if err := r.reconcileBalances(ctx, spent); err != nil {
+	if err := r.checkAfterExpiries(ctx, func(found *violations) error { return r.reconcileBalances(ctx, totals.spent, found) }); err != nil {
 		return nil, fmt.Errorf("reading balances: %w", err)
 	}
-	if err := r.reconcileSample(ctx); err != nil {
+	if err := r.checkAfterExpiries(ctx, func(found *violations) error { return r.reconcileSample(ctx, found) }); err != nil {
 		return nil, fmt.Errorf("reading orders: %w", err)
 	}
-	if err := r.readFinalStock(ctx, sold, &report.Stock); err != nil {
+	if report.Stock, err = r.buildStockReport(ctx, totals); err != nil {
 		return nil, fmt.Errorf("reading stock: %w", err)
 	}
 	report.ViolationCount, report.Violations = r.violations.count, r.violations.messages
-	if r.WorkerCount == 1 {
-		report.reconcileStock()
+	if report.IsComplete() {
+		report.reconcileWorkers()
 	}
 	report.summarize()
 	return report, nil
@@ -68,6 +75,7 @@ func (r *run) resolveUnknowns(ctx context.Context) error {
 		return r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
 			response, err := gateway.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: r.getOrderID(unknown[offset])})
 			if err == nil {
+				r.ledger.checkCommitTS(response.Outcome.GetCommitTs(), 0)
 				status := r.getFinalStatus(unknown[offset])
 				status.setResult(toResult(response.Outcome))
 				if *status&flagRefused == 0 {
@@ -79,23 +87,36 @@ func (r *run) resolveUnknowns(ctx context.Context) error {
 	})
 }
 
-// sumActiveOrders returns the units sold per item and the amount spent per reconciled account.
-func (r *run) sumActiveOrders() (sold, spent []int64) {
-	sold, spent = make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))
+// orderTotals are sums over a worker's committed orders.
+type orderTotals struct {
+	sold   []int64 // Units by item.
+	active []int64 // Those of them that have not returned.
+	spent  []int64 // By reconciled account.
+}
+
+// sumOrders also adds the sales to the history of each item that was answered "sold out".
+func (r *run) sumOrders() orderTotals {
+	totals := orderTotals{make([]int64, r.Spec.Items), make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))}
 	var o order
 	for index := range r.orderCount {
-		if !isActive(*r.getFinalStatus(index)) {
+		status := *r.getFinalStatus(index)
+		if status.getResult() != statusCommitted {
 			continue
 		}
 		r.generate(index, &o)
 		for _, line := range o.lines {
-			sold[line.item] += line.quantity
+			if totals.sold[line.item] += line.quantity; isActive(status) {
+				totals.active[line.item] += line.quantity
+			}
+			if history := &r.ledger.items[line.item].history; len(history.SoldOuts) > 0 {
+				history.Sales.addUnits(roundDown(o.due, r.ledger.tick), uint32(line.quantity))
+			}
 		}
-		if o.shopper < int64(len(spent)) {
-			spent[o.shopper] += o.amount
+		if o.shopper < int64(len(totals.spent)) && isActive(status) {
+			totals.spent[o.shopper] += o.amount
 		}
 	}
-	return sold, spent
+	return totals
 }
 
 // isActive reports whether an order holds stock and funds.
@@ -159,8 +180,7 @@ func (r *run) reconcileLimits() {
 	if limit == 0 {
 		return
 	}
-	type purchase struct{ shopper, item int32 }
-	type units struct{ active, ever int64 }
+	type units struct{ active, ever int32 }
 	purchased := map[purchase]units{}
 	var rejected []int64
 	var o order
@@ -176,10 +196,10 @@ func (r *run) reconcileLimits() {
 		for _, line := range o.lines {
 			key := purchase{int32(o.shopper), int32(line.item)}
 			total := purchased[key]
-			if total.ever += line.quantity; isActive(status) {
-				total.active += line.quantity
+			if total.ever += int32(line.quantity); isActive(status) {
+				total.active += int32(line.quantity)
 			}
-			if purchased[key] = total; total.active > limit {
+			if purchased[key] = total; int64(total.active) > limit {
 				r.violations.add("%s has %d units of %s, above the limit %d", r.getShopperID(o.shopper), total.active, r.itemIDs[line.item], limit)
 			}
 		}
@@ -187,7 +207,7 @@ func (r *run) reconcileLimits() {
 	for _, index := range rejected {
 		r.generate(index, &o)
 		if !slices.ContainsFunc(o.lines, func(line orderLine) bool {
-			return purchased[purchase{int32(o.shopper), int32(line.item)}].ever+line.quantity > limit
+			return int64(purchased[purchase{int32(o.shopper), int32(line.item)}].ever)+line.quantity > limit
 		}) {
 			r.violations.add("order %s was rejected for a limit that it does not exceed", r.getOrderID(index))
 		}
@@ -225,21 +245,21 @@ func (r *run) readBalances(ctx context.Context, count int64) ([]int64, error) {
 	})
 }
 
-func (r *run) reconcileBalances(ctx context.Context, spent []int64) error {
+func (r *run) reconcileBalances(ctx context.Context, spent []int64, found *violations) error {
 	balances, err := r.readBalances(ctx, int64(len(spent)))
 	if err != nil {
 		return err
 	}
 	for shopper, actual := range balances {
 		if expected := r.initialBalances[shopper] - spent[shopper]; actual != expected || actual < 0 {
-			r.violations.add("%s has balance %d, expected %d", r.getShopperID(int64(shopper)), actual, expected)
+			found.add("%s has balance %d, expected %d", r.getShopperID(int64(shopper)), actual, expected)
 		}
 	}
 	return nil
 }
 
 // reconcileSample checks that evenly spaced orders have all their effects or none.
-func (r *run) reconcileSample(ctx context.Context) error {
+func (r *run) reconcileSample(ctx context.Context, found *violations) error {
 	count := min(r.orderCount, sampledOrderCount)
 	return r.forEachChunk(ctx, count, 1, func(ctx context.Context, number, _ int64) error {
 		index := r.getOriginal(number * r.orderCount / count)
@@ -250,46 +270,16 @@ func (r *run) reconcileSample(ctx context.Context) error {
 		}
 		if status.getResult() == statusCommitted {
 			if !containsEffects(response, placed) || !r.isExpectedState(response.Orders[0].State, status) {
-				r.violations.add("order %s committed and is %s, but a read returned {%v}", placed.OrderId, status.getOrderState(), response)
+				found.add("order %s committed and is %s, but a read returned {%v}", placed.OrderId, status.getOrderState(), response)
 			}
 		} else if len(response.Orders)+len(response.Holds) > 0 || len(response.Coupons) != 1 || response.Coupons[0].RedeemedByOrderId == placed.OrderId {
-			r.violations.add("order %s did not commit, but a read returned {%v}", placed.OrderId, response)
+			found.add("order %s did not commit, but a read returned {%v}", placed.OrderId, response)
 		}
 		return nil
 	})
 }
 
-// isExpectedState takes an expiry for a cancellation, as reconcileFeed does after it has counted them.
+// isExpectedState takes an expiry for a cancellation, as finishFeed does after it has counted them.
 func (r *run) isExpectedState(actual jorvikv1.OrderState, status orderStatus) bool {
 	return actual == status.getOrderState() || actual.IsReleased() && status.getOrderState().IsReleased() && r.Spec.awaitsExpiry()
-}
-
-func (r *run) readFinalStock(ctx context.Context, sold []int64, stock *StockReport) error {
-	*stock = StockReport{ItemPrefix: r.saleID + "-item-", Initial: r.initialStock, Change: make([]int64, len(sold))}
-	for chunk := range slices.Chunk(r.itemIDs, maxRowsPerCall) {
-		response, err := r.gateways.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{SnapshotTs: stock.SnapshotTS, ItemIds: chunk})
-		if err != nil {
-			return err
-		}
-		stock.SnapshotTS = response.SnapshotTs
-		stockByID := map[string]int64{}
-		for _, item := range response.Items {
-			stockByID[item.ItemId] = item.Stock
-		}
-		for _, itemID := range chunk {
-			units, exists := stockByID[itemID]
-			if !exists || units < 0 {
-				r.violations.add("%s is missing or has negative stock %d", itemID, units)
-			}
-			stock.Final = append(stock.Final, units)
-		}
-	}
-	for item, units := range stock.Final {
-		totals := &r.ledger.items[item]
-		stock.Change[item] = totals.restocked.Load() - sold[item]
-		if limit := totals.stockLimit.Load(); units > limit {
-			r.violations.add("%s has stock %d, but an order for %d was answered sold out", r.itemIDs[item], units, limit+1)
-		}
-	}
-	return nil
 }

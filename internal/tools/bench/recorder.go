@@ -3,8 +3,6 @@ package bench
 import (
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/codes"
 )
 
 // sample is an order that received its outcome.
@@ -42,33 +40,40 @@ func (r *recorder) recordOrders(samples []sample, now time.Duration) {
 	}
 }
 
-func (r *recorder) recordError(code codes.Code, message string) {
+func (r *recorder) recordError(kind, message string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.errorExamples == nil {
 		r.errorExamples = map[string]string{}
 	}
-	if _, exists := r.errorExamples[code.String()]; !exists {
-		r.errorExamples[code.String()] = message
+	if _, exists := r.errorExamples[kind]; !exists {
+		r.errorExamples[kind] = message
 	}
-}
-
-func (r *recorder) recordFailure(name string, due time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.seconds.getSecond(due).getOperation(name).Count++
 }
 
 // interval is the time that an event took, between two offsets from the start.
 type interval struct{ start, end time.Duration }
 
+// The ends of the intervals of misses.
+const (
+	endMissed time.Duration = -1 - iota
+	endRefused
+)
+
 func (r *recorder) recordIntervals(name string, intervals []interval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var second *Second
+	var calls *Calls
 	for _, each := range intervals {
-		calls := r.seconds.getSecond(each.start).getOperation(name)
-		calls.Count++
-		calls.Latency.record(each.end - each.start)
+		if current := r.seconds.getSecond(each.start); current != second {
+			second, calls = current, current.getOperation(name)
+		}
+		if calls.Count++; each.end == endRefused {
+			calls.Refused++
+		} else if each.end != endMissed {
+			calls.Latency.record(each.end - each.start)
+		}
 	}
 }
 
@@ -82,12 +87,12 @@ type intervalBuffers struct {
 	}
 }
 
-func (b *intervalBuffers) add(number int64, added interval) {
+func (b *intervalBuffers) add(number int64, added []interval) {
 	const capacity = 256
 	buffer := &b.buffers[number%int64(len(b.buffers))]
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
-	if buffer.intervals = append(buffer.intervals, added); len(buffer.intervals) == capacity {
+	if buffer.intervals = append(buffer.intervals, added...); len(buffer.intervals) >= capacity {
 		b.recorder.recordIntervals(b.name, buffer.intervals)
 		buffer.intervals = buffer.intervals[:0]
 	}

@@ -19,7 +19,9 @@ type Report struct {
 
 	ViolationCount int64             `json:"violation_count"`
 	Violations     []string          `json:"violations"`               // The first ones.
-	ErrorExamples  map[string]string `json:"error_examples,omitempty"` // By gRPC code.
+	ErrorExamples  map[string]string `json:"error_examples,omitempty"` // By gRPC code for orders, and by operation for other calls.
+
+	Sales *Sales `json:"sales,omitempty"` // Nil if stock is unlimited, or a worker is missing.
 
 	StartTime time.Time `json:"start_time"`
 	// ElapsedSeconds runs to the end of the schedule or to the last answer, whichever is later.
@@ -28,6 +30,7 @@ type Report struct {
 
 	Seconds Series      `json:"seconds"`
 	Stock   StockReport `json:"stock"`
+	Feed    *FeedReport `json:"feed,omitempty"` // Nil if no stream was needed.
 
 	// Storms have no violations of their own: those are in the main report.
 	Storms []*Report `json:"storms,omitempty"`
@@ -41,15 +44,6 @@ type RunIdentity struct {
 	Seed        uint64    `json:"seed"`
 	FirstOrder  int64     `json:"first_order"`
 	WorkerCount int64     `json:"worker_count"`
-}
-
-// StockReport has what is needed to reconcile stock over all workers. Slices are indexed by item.
-type StockReport struct {
-	ItemPrefix string  `json:"item_prefix"`
-	Initial    int64   `json:"initial"`
-	Change     []int64 `json:"change"` // Expected from the answers.
-	Final      []int64 `json:"final"`  // Read at SnapshotTS, after the last answer.
-	SnapshotTS uint64  `json:"snapshot_ts"`
 }
 
 func (r *run) newReport() *Report {
@@ -74,16 +68,16 @@ func (r *Report) addStorm(storm *Report) {
 // IsComplete reports whether every worker is included, and therefore stock was reconciled.
 func (r *Report) IsComplete() bool { return int64(len(r.Workers)) == r.Run.WorkerCount }
 
-func (r *Report) reconcileStock() {
-	for item, actual := range r.Stock.Final {
-		expected := r.Stock.Initial + r.Stock.Change[item]
-		if actual == expected {
-			continue
-		}
-		if r.ViolationCount++; len(r.Violations) < maxReportedViolations {
-			r.Violations = append(r.Violations, fmt.Sprintf("%s%d has stock %d, expected %d", r.Stock.ItemPrefix, item, actual, expected))
-		}
+func (r *Report) addViolation(format string, args ...any) {
+	if r.ViolationCount++; len(r.Violations) < maxReportedViolations {
+		r.Violations = append(r.Violations, fmt.Sprintf(format, args...))
 	}
+}
+
+// reconcileWorkers makes the checks that need the answers of all workers.
+func (r *Report) reconcileWorkers() {
+	r.reconcileFeed()
+	r.reconcileStock()
 }
 
 // Merge combines the reports of different workers of one run.
@@ -92,8 +86,8 @@ func Merge(reports []*Report) (*Report, error) {
 		return nil, errors.New("no report to merge")
 	}
 	first := reports[0]
-	merged := &Report{Run: first.Run, StartTime: first.StartTime, NextFirstOrder: first.NextFirstOrder, Stock: first.Stock, ErrorExamples: map[string]string{}}
-	merged.Stock.Change = make([]int64, len(first.Stock.Change))
+	merged := &Report{Run: first.Run, StartTime: first.StartTime, NextFirstOrder: first.NextFirstOrder, Sales: first.Sales, ErrorExamples: map[string]string{}}
+	merged.Stock = StockReport{ItemPrefix: first.Stock.ItemPrefix, Initial: first.Stock.Initial}
 	for _, report := range reports {
 		if len(report.Storms) != len(first.Storms) {
 			return nil, fmt.Errorf("report of workers %v: it has %d storms, and the first report has %d", report.Workers, len(report.Storms), len(first.Storms))
@@ -104,7 +98,7 @@ func Merge(reports []*Report) (*Report, error) {
 	}
 	slices.Sort(merged.Workers)
 	if merged.IsComplete() && !first.IsComplete() {
-		merged.reconcileStock()
+		merged.reconcileWorkers()
 	}
 	merged.summarize()
 	for index := range first.Storms {
@@ -122,11 +116,10 @@ func Merge(reports []*Report) (*Report, error) {
 }
 
 func (r *Report) add(other *Report) error {
-	itemCount := len(r.Stock.Change)
 	switch {
-	case len(other.Workers) == 0 || other.ElapsedSeconds <= 0 || slices.Contains(other.Seconds, nil) || slices.Contains(other.Storms, nil):
+	case len(other.Workers) == 0 || other.ElapsedSeconds <= 0 || other.Run.Spec.validate() != nil || slices.Contains(other.Seconds, nil) || slices.Contains(other.Storms, nil):
 		return errors.New("it is not a report of jorvik bench --json")
-	case !reflect.DeepEqual(other.Run, r.Run) || len(other.Stock.Change) != itemCount || len(other.Stock.Final) != itemCount:
+	case !reflect.DeepEqual(other.Run, r.Run) || !other.Stock.isValid(r.Run.Spec.Items):
 		return errors.New("its workload, interface, prefix, seed, first order or worker count differs from the first report's")
 	case other.StartTime.Sub(r.StartTime).Abs() > time.Second:
 		return fmt.Errorf("its start time %v differs from the first report's %v", other.StartTime, r.StartTime)
@@ -141,12 +134,12 @@ func (r *Report) add(other *Report) error {
 	for index, second := range other.Seconds {
 		r.Seconds.getSecond(time.Duration(index) * time.Second).merge(second)
 	}
-	for item, change := range other.Stock.Change {
-		r.Stock.Change[item] += change
-	}
-	// Each worker reads after its own last answer, so the latest snapshot follows all answers.
-	if other.Stock.SnapshotTS > r.Stock.SnapshotTS {
-		r.Stock.SnapshotTS, r.Stock.Final = other.Stock.SnapshotTS, other.Stock.Final
+	r.Stock.merge(&other.Stock)
+	if other.Feed != nil {
+		if r.Feed == nil {
+			r.Feed = &FeedReport{ResolvedTS: other.Feed.ResolvedTS}
+		}
+		r.Feed.merge(other.Feed)
 	}
 	return nil
 }

@@ -31,7 +31,6 @@ const (
 // run is one worker's execution of a workload.
 type run struct {
 	*generator
-	parent     context.Context
 	ctx        context.Context // Cancelled when the measurement ends.
 	start      time.Time
 	gateways   *gatewaypool.Pool
@@ -42,13 +41,18 @@ type run struct {
 	ledger     *ledger
 	copies     *copyTable // Nil unless the workload repeats orders.
 	recorder   *recorder
-	feed       *feed  // Nil unless the workload has consumers, or reconciliation has begun.
-	startTS    uint64 // A snapshot before the first order.
+	feed       *feed         // Nil unless the workload has consumers, or reconciliation has begun.
+	startTS    uint64        // A snapshot before the first order.
+	payments   *paymentQueue // Nil unless the workload has payments.
 	violations *violations
 	background sync.WaitGroup // Goroutines that end once ctx is cancelled.
 
 	// initialBalances has the balances of the accounts to reconcile, which are this worker's first.
 	initialBalances []int64
+	stockAtEnd      []int64 // See StockReport.
+
+	openWritesMutex sync.Mutex
+	openWrites      []openWrites // They had no result when the measurement ended.
 }
 
 // Run loads the catalog, sends the orders, and checks the final state. Wrong answers are in the
@@ -60,9 +64,9 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	runs := []*run{newRun(ctx, config)}
+	runs := []*run{newRun(config)}
 	for index := range config.Storms {
-		runs = append(runs, newRun(ctx, config.getStormConfig(index)))
+		runs = append(runs, newRun(config.getStormConfig(index)))
 	}
 	for _, r := range runs {
 		defer r.close()
@@ -103,11 +107,14 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 	return reports[0], nil
 }
 
-func newRun(ctx context.Context, config Config) *run {
-	r := &run{generator: newGenerator(config), parent: ctx, violations: &violations{}, recorder: &recorder{}}
+func newRun(config Config) *run {
+	r := &run{generator: newGenerator(config), violations: &violations{}, recorder: &recorder{}}
 	r.ledger = newLedger(r.generator, r.violations)
 	if r.Spec.repeatsOrders() {
 		r.copies = &copyTable{groups: map[int64]copyGroup{}}
+	}
+	if r.Spec.hasPayments() {
+		r.payments = &paymentQueue{byTick: map[int64]*[settlementNone][]committedOrder{}}
 	}
 	senderCount := r.chooseSenderCount()
 	for number := range senderCount {
@@ -176,8 +183,12 @@ func (r *run) chooseSenderCount() int {
 		senderRate = streamSenderRate
 	}
 	senderRate /= max(1, float64(r.Spec.MinLines+max(r.Spec.MinLines, r.Spec.MaxLines))/2/linesPerOrderCost)
-	// A multiple of the number of gateways loads them equally.
-	return len(r.Connection.Addresses) * int(math.Ceil(r.getPeakRate()/senderRate/float64(len(r.Connection.Addresses))))
+	return r.countConnections(r.getPeakRate() / senderRate)
+}
+
+// countConnections rounds minimum up to a multiple of the number of gateways, which loads them equally.
+func (r *run) countConnections(minimum float64) int {
+	return len(r.Connection.Addresses) * int(math.Ceil(minimum/float64(len(r.Connection.Addresses))))
 }
 
 // getPeakRate returns this worker's highest rate of orders.
@@ -269,20 +280,25 @@ func (r *run) measure(ctx context.Context) {
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	// Unlike a context deadline, the timer is not sent to gateways.
-	defer time.AfterFunc(r.schedule.duration+r.limitTimeout(drainTimeout)-r.getElapsed(), cancel).Stop()
+	_, paymentDelay := r.Spec.getPaymentDelays()
+	defer time.AfterFunc(r.schedule.duration+paymentDelay+r.limitTimeout(drainTimeout)-r.getElapsed(), cancel).Stop()
 	if r.httpPool != nil {
 		context.AfterFunc(r.ctx, r.httpPool.close)
 	}
 	if r.Spec.FeedConsumers > 0 {
 		r.feed = r.startFeed(ctx, r.Spec.FeedConsumers, true)
 	}
-	var senders sync.WaitGroup
+	var senders, calls sync.WaitGroup
 	for _, s := range r.senders {
 		senders.Go(s.sendScheduled)
 		r.background.Go(s.sendRetries)
 	}
-	for _, op := range r.listOperations() {
-		senders.Go(func() { r.repeatOperation(op) })
+	r.startCalls(&calls)
+	if r.payments != nil {
+		calls.Go(r.sendPayments)
+	}
+	if r.WorkerIndex == 0 && r.initialStock != unlimitedStock {
+		calls.Go(r.readStockAtEnd)
 	}
 	senders.Wait()
 	for _, s := range r.senders {
@@ -290,6 +306,11 @@ func (r *run) measure(ctx context.Context) {
 			time.Sleep(retryInterval)
 		}
 	}
+	if r.payments != nil {
+		r.Logf("orders finished; payments continue for up to %v", paymentDelay)
+		r.payments.close()
+	}
+	calls.Wait()
 	cancel()
 	r.background.Wait()
 }

@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"encoding/json"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -221,26 +219,7 @@ func TestOneLoadServesSeveralRuns(t *testing.T) {
 }
 
 func TestMergeReconcilesWorkers(t *testing.T) {
-	config := newTestConfig(t, "stock_per_order: 0.5", nil)
-	config.WorkerCount = 3
-	reports := make([]*Report, config.WorkerCount)
-	var group sync.WaitGroup
-	for index := range reports {
-		worker := config
-		worker.WorkerIndex = int64(index)
-		group.Go(func() {
-			report, err := Run(t.Context(), worker, nil)
-			if assert.NoError(t, err) {
-				report.StartTime = time.Time{}
-				encoded, err := json.Marshal(report)
-				assert.NoError(t, err)
-				assert.NoError(t, json.Unmarshal(encoded, &reports[index]))
-			}
-		})
-	}
-	group.Wait()
-	require.False(t, t.Failed())
-
+	reports := runWorkers(t, newTestConfig(t, "stock_per_order: 0.5", nil), 3)
 	merged, err := Merge(reports)
 	require.NoError(t, err)
 	assert.Empty(t, merged.Violations)

@@ -49,6 +49,7 @@ type sender struct {
 	held             []committedOrder // A stack of recent orders to capture or cancel.
 	scratch          order
 	samples          []sample
+	newPayments      []payment
 }
 
 func (s *sender) getStatus(index int64) *orderStatus { return &s.statuses[index/int64(len(s.senders))] }
@@ -61,7 +62,7 @@ func (s *sender) newTransport(gatewayIndex int) transport {
 	case InterfaceClient:
 		return &clientTransport{sender: s}
 	case InterfaceUnary:
-		return &unaryTransport{sender: s, gatewayIndex: gatewayIndex}
+		return newUnaryTransport(s, gatewayIndex)
 	case InterfaceStub:
 		return newCallTransport(s, func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 			return s.gateways.FindReady(gatewayIndex).PlaceOrder(ctx, request)
@@ -191,6 +192,11 @@ func (s *sender) handleReplies(replies []reply) {
 		}
 	}
 	s.recorder.recordOrders(s.samples, now)
+	s.ledger.recordClock(now)
+	if len(s.newPayments) > 0 {
+		s.payments.add(s.newPayments)
+		s.newPayments = s.newPayments[:0]
+	}
 }
 
 func (s *sender) handleOutcome(r *reply, now time.Duration) {
@@ -212,7 +218,11 @@ func (s *sender) handleOutcome(r *reply, now time.Duration) {
 		return
 	}
 	s.latest = committedOrder{index: o.index, commitTS: r.outcome.CommitTs}
-	if len(s.held) < recentCapacity {
+	if s.payments != nil {
+		if kind, delay := s.getPayment(o.original); kind != settlementNone {
+			s.newPayments = append(s.newPayments, payment{s.latest, kind, now + delay})
+		}
+	} else if len(s.held) < recentCapacity {
 		s.held = append(s.held, s.latest)
 	}
 }
@@ -227,7 +237,7 @@ func (s *sender) handleError(r *reply, now time.Duration) {
 	}
 	status := s.getStatus(int64(r.index))
 	if r.retryCount == 0 {
-		s.recorder.recordError(r.code, r.message)
+		s.recorder.recordError(r.code.String(), r.message)
 		if r.code != codes.ResourceExhausted {
 			*status |= flagUnknown
 		} else if *status |= flagRefused; !s.Spec.RetryRefused && !s.scratch.duplicated {
@@ -264,8 +274,8 @@ func (s *sender) getLatest() (committedOrder, bool) {
 	return s.latest, s.latest.commitTS != 0
 }
 
-// takeHeld returns a committed order that no earlier call returned, and sets flag in its status.
-func (s *sender) takeHeld(flag orderStatus) (committedOrder, bool) {
+// takeHeld returns a committed order that no earlier call returned.
+func (s *sender) takeHeld() (committedOrder, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.held) == 0 {
@@ -273,6 +283,20 @@ func (s *sender) takeHeld(flag orderStatus) (committedOrder, bool) {
 	}
 	held := s.held[len(s.held)-1]
 	s.held = s.held[:len(s.held)-1]
-	*s.getStatus(held.index) |= flag
 	return held, true
+}
+
+func (s *sender) setFlag(index int64, flag orderStatus, isSet bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := s.getStatus(index)
+	if *status &^= flag; isSet {
+		*status |= flag
+	}
+}
+
+func (s *sender) isCommitted(index int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getStatus(index).getResult() == statusCommitted
 }

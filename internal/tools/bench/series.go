@@ -11,6 +11,7 @@ type Counts struct {
 	Scheduled      int64 `json:"scheduled"`
 	Committed      int64 `json:"committed"`
 	SoldOut        int64 `json:"sold_out"`
+	StockReserved  int64 `json:"stock_reserved"`
 	CouponRedeemed int64 `json:"coupon_redeemed"`
 	LimitExceeded  int64 `json:"limit_exceeded"`
 	OtherRejected  int64 `json:"other_rejected"`
@@ -37,6 +38,8 @@ func (c *Counts) addOrder(status orderStatus) {
 		c.Aborted++
 	case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
 		c.SoldOut++
+	case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED:
+		c.StockReserved++
 	case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:
 		c.CouponRedeemed++
 	case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED:
@@ -55,6 +58,7 @@ func (c *Counts) merge(other Counts) {
 	c.Scheduled += other.Scheduled
 	c.Committed += other.Committed
 	c.SoldOut += other.SoldOut
+	c.StockReserved += other.StockReserved
 	c.CouponRedeemed += other.CouponRedeemed
 	c.LimitExceeded += other.LimitExceeded
 	c.OtherRejected += other.OtherRejected
@@ -69,7 +73,10 @@ func (c *Counts) merge(other Counts) {
 type Calls struct {
 	Count   int64     `json:"count"`
 	Latency Histogram `json:"latency"` // Of the calls that succeeded.
+	Refused int64     `json:"refused,omitempty"`
 }
+
+func (c *Calls) summarize() Percentiles { return c.Latency.summarize(c.Count) }
 
 // Second describes the orders and operations that were scheduled in one second of a run.
 type Second struct {
@@ -102,6 +109,7 @@ func (s *Second) merge(other *Second) {
 		if calls != nil {
 			total := s.getOperation(name)
 			total.Count += calls.Count
+			total.Refused += calls.Refused
 			total.Latency.merge(calls.Latency)
 		}
 	}

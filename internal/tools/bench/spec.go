@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -64,6 +65,17 @@ type Spec struct {
 	RestockUnits  int64 `yaml:"restock_units" json:"restock_units"`
 	CaptureRate   int64 `yaml:"capture_rate" json:"capture_rate"`
 	CancelRate    int64 `yaml:"cancel_rate" json:"cancel_rate"`
+
+	CachedReadRate  int64  `yaml:"cached_read_rate" json:"cached_read_rate,omitempty"`
+	MaxStalenessMs  uint32 `yaml:"max_staleness_ms" json:"max_staleness_ms,omitempty"`
+	ListRate        int64  `yaml:"list_rate" json:"list_rate,omitempty"`
+	BatchStockReads bool   `yaml:"batch_stock_reads" json:"batch_stock_reads,omitempty"`
+	ScaleCallRates  bool   `yaml:"scale_call_rates" json:"scale_call_rates,omitempty"`
+
+	CaptureFraction   float64   `yaml:"capture_fraction" json:"capture_fraction,omitempty"`
+	CancelFraction    float64   `yaml:"cancel_fraction" json:"cancel_fraction,omitempty"`
+	PaymentDelayMs    [2]uint32 `yaml:"payment_delay_ms" json:"payment_delay_ms,omitzero"`
+	AbandonedFraction float64   `yaml:"abandoned_fraction" json:"abandoned_fraction,omitempty"`
 
 	HoldTimeoutMs  uint32  `yaml:"hold_timeout_ms" json:"hold_timeout_ms,omitempty"`
 	ExpireAtSecond float64 `yaml:"expire_at_second" json:"expire_at_second,omitempty"` // It overrides HoldTimeoutMs.
@@ -166,6 +178,19 @@ func (s Spec) validate() error {
 	checkRange("restock_units", float64(s.RestockUnits), 1, 1e6)
 	checkRange("capture_rate", float64(s.CaptureRate), 0, 1e7)
 	checkRange("cancel_rate", float64(s.CancelRate), 0, 1e7)
+	checkRange("cached_read_rate", float64(s.CachedReadRate), 0, 1e8)
+	checkRange("list_rate", float64(s.ListRate), 0, 1e7)
+	checkRange("capture_fraction", s.CaptureFraction, 0, 1)
+	checkRange("cancel_fraction", s.CancelFraction, 0, 1)
+	checkRange("capture_fraction plus cancel_fraction", s.CaptureFraction+s.CancelFraction, 0, 1)
+	checkRange("payment_delay_ms[1]", float64(s.PaymentDelayMs[1]), float64(s.PaymentDelayMs[0]), 86_400_000)
+	checkRange("abandoned_fraction", s.AbandonedFraction, 0, 1)
+	if s.CachedReadRate > 0 {
+		checkRange("max_staleness_ms", float64(s.MaxStalenessMs), 1, 86_400_000)
+	}
+	if s.hasPayments() && s.CaptureRate+s.CancelRate > 0 {
+		errs = append(errs, errors.New("capture_rate and cancel_rate cannot be combined with capture_fraction or cancel_fraction"))
+	}
 	checkRange("expire_at_second", s.ExpireAtSecond, 0, 86400)
 	checkRange("feed_consumers", float64(s.FeedConsumers), 0, jorvikv1.MaxPartitionCount)
 	if s.StockPerOrder != nil {
@@ -184,7 +209,7 @@ func (s Spec) validate() error {
 }
 
 // Scale returns s with its phases scaled in proportion, so that the highest rate is peakRate and
-// they last duration in all. A zero argument keeps that dimension.
+// they last duration in all. A zero argument keeps that dimension. With ScaleCallRates the rates of calls follow.
 func (s Spec) Scale(peakRate float64, duration time.Duration) Spec {
 	var currentPeak, currentSeconds float64
 	for _, phase := range s.Phases {
@@ -201,13 +226,42 @@ func (s Spec) Scale(peakRate float64, duration time.Duration) Spec {
 			phase.Seconds = phase.Seconds / currentSeconds * duration.Seconds()
 		}
 	}
+	for _, rate := range s.listCallRates() {
+		if s.ScaleCallRates && peakRate != 0 {
+			*rate = int64(math.Ceil(float64(*rate) * peakRate / currentPeak))
+		}
+	}
 	return s
+}
+
+// Adjust is Override followed by Scale, but a rate of calls in fields is not scaled.
+func (s Spec) Adjust(fields string, peakRate float64, duration time.Duration) (Spec, error) {
+	s, err := s.Override(fields)
+	if err != nil {
+		return s, err
+	}
+	scaled := s.Scale(peakRate, duration)
+	// Config.Validate reports a peakRate or a duration that is out of range.
+	s = scaled
+	err = decodeStrictly([]byte("{"+fields+"}"), &s)
+	s.Phases = scaled.Phases
+	return s, err
+}
+
+func (s *Spec) listCallRates() []*int64 {
+	return []*int64{&s.StockReadRate, &s.OrderReadRate, &s.CachedReadRate, &s.ListRate, &s.RestockRate, &s.CaptureRate, &s.CancelRate}
+}
+
+func (s *Spec) hasPayments() bool { return s.CaptureFraction+s.CancelFraction > 0 }
+
+func (s *Spec) getPaymentDelays() (low, high time.Duration) {
+	return time.Duration(s.PaymentDelayMs[0]) * time.Millisecond, time.Duration(s.PaymentDelayMs[1]) * time.Millisecond
 }
 
 func (s Spec) repeatsOrders() bool { return s.Copies > 1 || s.DistinctOrders > 0 }
 func (s Spec) sharesCoupons() bool { return s.SharedCouponFraction > 0 || s.Coupons > 0 }
 
 // returnsStock reports whether stock can rise during a run.
-func (s Spec) returnsStock() bool {
-	return s.RestockRate > 0 || s.CancelRate > 0 || s.HoldTimeoutMs > 0 || s.ExpireAtSecond > 0
+func (s *Spec) returnsStock() bool {
+	return s.RestockRate > 0 || s.CancelRate > 0 || s.CancelFraction > 0 || s.HoldTimeoutMs > 0 || s.ExpireAtSecond > 0
 }

@@ -46,7 +46,7 @@ func toResult(outcome *jorvikv1.Outcome) orderStatus {
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return statusCommitted
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED:
-		return statusRejected + orderStatus(outcome.RejectReason&7)
+		return statusRejected + orderStatus(min(uint32(outcome.RejectReason), uint32(resultMask-statusRejected)))
 	default:
 		return statusAborted
 	}

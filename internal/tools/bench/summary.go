@@ -27,6 +27,9 @@ type Summary struct {
 	WorstSecondOrders Percentiles `json:"worst_second_orders"`
 	// FewestCommits is the lowest number of commits acknowledged within one whole second.
 	FewestCommits int64 `json:"fewest_commits_in_a_second"`
+
+	Limits     []Limit `json:"limits"`
+	SalePassed bool    `json:"sale_passed"` // Every limit holds.
 }
 
 // Window is a set of seconds, written as half-open ranges such as "0-100,103-200".
@@ -73,11 +76,13 @@ func (r *Report) summarizeSeconds(isIncluded func(second int) bool) Summary {
 	scheduledSeconds := newSchedule(r.Run.Spec.Phases).duration.Seconds()
 	var total Second
 	var seconds float64
+	var included []*Second
 	for index, second := range r.Seconds {
 		if !isIncluded(index) {
 			continue
 		}
 		total.merge(second)
+		included = append(included, second)
 		seconds += max(0, min(1, r.ElapsedSeconds-float64(index)))
 		if second.Orders.P99 > summary.WorstSecondOrders.P99 {
 			summary.WorstSecond, summary.WorstSecondOrders = index, second.Orders
@@ -96,8 +101,10 @@ func (r *Report) summarizeSeconds(isIncluded func(second int) bool) Summary {
 	summary.WithoutUnknown = total.Latency.summarize(total.Counts.Scheduled - total.Counts.RetriedUnknown)
 	summary.Retried = total.RetriedLatency.summarize(total.Counts.RetriedUnknown + total.Counts.RetriedRefused)
 	for name, calls := range total.Operations {
-		summary.Operations[name] = calls.Latency.summarize(calls.Count)
+		summary.Operations[name] = calls.summarize()
 	}
+	summary.Limits = r.checkLimits(included)
+	summary.SalePassed = hasPassed(summary.Limits)
 	return summary
 }
 
@@ -118,9 +125,11 @@ func (r *Report) WriteText(writer io.Writer) error {
 	default:
 		fmt.Fprintf(table, "answers\tall correct; merge the reports of all %d workers to reconcile stock\n", r.Run.WorkerCount)
 	}
+	r.writeLimits(table, &r.Summary)
 	for _, window := range r.Windows {
 		fmt.Fprintf(table, "\nseconds\t%s\n", window.Window)
 		window.writeRows(table)
+		r.writeLimits(table, &window)
 	}
 	for index, storm := range r.Storms {
 		var rows strings.Builder
@@ -136,6 +145,14 @@ func (r *Report) WriteText(writer io.Writer) error {
 
 func (r *Report) writeTotals(table io.Writer) {
 	r.Summary.writeRows(table)
+	if r.Sales != nil && r.Sales.UnsoldUnits != nil {
+		fmt.Fprintf(table, "unsold\t%d units at the end, of items that rejected an order in the last second\n", *r.Sales.UnsoldUnits)
+	}
+	if r.Sales != nil && r.Sales.Ideal != nil {
+		ideal := r.Sales.Ideal
+		fmt.Fprintf(table, "ideal store\t%d orders; of %d sold-out items it sells %d units, and this run sold %d (%.2f%%)\n",
+			ideal.Committed, ideal.SoldOutItems, ideal.IdealUnits, ideal.ActualUnits, 100*ideal.Share)
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.ErrorExamples)) {
 		fmt.Fprintf(table, "first %s\t%q\n", code, r.ErrorExamples[code])
 	}
@@ -159,6 +176,9 @@ func (s *Summary) writeRows(table io.Writer) {
 	fmt.Fprintf(table, "worst second\t%d: %v\n", s.WorstSecond, s.WorstSecondOrders)
 	fmt.Fprintf(table, "outcomes\t%d committed, %d sold out, %d coupon redeemed, %d over limit, %d otherwise rejected, %d aborted\n",
 		c.Committed, c.SoldOut, c.CouponRedeemed, c.LimitExceeded, c.OtherRejected, c.Aborted)
+	if c.StockReserved > 0 {
+		fmt.Fprintf(table, "stock reserved\t%d further rejections\n", c.StockReserved)
+	}
 	fmt.Fprintf(table, "misses\t%d refused, %d unknown, %d unsent, %d late, of %d scheduled\n",
 		c.Refused+c.RetriedRefused, c.RetriedUnknown, c.Unsent, s.Orders.Answered-s.Orders.WithinLimit, c.Scheduled)
 	if s.Retried.Count > 0 {
@@ -169,11 +189,7 @@ func (s *Summary) writeRows(table io.Writer) {
 		calls := s.Operations[name]
 		fmt.Fprintf(table, "%s\t%d calls, %d failed: %v\n", strings.ReplaceAll(name, "_", " "), calls.Count, calls.Count-calls.Answered, calls)
 	}
-	verdict := "FAIL"
-	if s.Orders.Passed {
-		verdict = "PASS"
-	}
-	fmt.Fprintf(table, "p99 <= %d ms\t%s (%.3f%% within the limit)\n", LatencyLimit.Milliseconds(), verdict, 100*float64(s.Orders.WithinLimit)/float64(max(c.Scheduled, 1)))
+	fmt.Fprintf(table, "p99 <= %d ms\t%s (%.3f%% within the limit)\n", LatencyLimit.Milliseconds(), formatVerdict(s.Orders.Passed), 100*float64(s.Orders.WithinLimit)/float64(max(c.Scheduled, 1)))
 }
 
 func (p Percentiles) String() string {

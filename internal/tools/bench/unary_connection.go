@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"net"
 	"strconv"
@@ -16,19 +15,14 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
-type unaryCall struct {
-	send
-	response []byte
-}
-
 // unaryConnection is one HTTP/2 connection. Requests and responses are far smaller than a stream's
 // window, so it tracks only the connection's.
-type unaryConnection struct {
-	sender *sender
+type unaryConnection[Tag any] struct {
+	run    *run
+	handle func([]unaryResult[Tag])
 	socket net.Conn
 
 	// writeMutex guards the fields below it. The writer keeps its first error, for flush.
@@ -42,16 +36,16 @@ type unaryConnection struct {
 	// mutex guards the fields below it.
 	mutex        sync.Mutex
 	canStart     sync.Cond
-	calls        map[uint32]*unaryCall // By stream ID.
+	calls        map[uint32]*unaryResult[Tag] // By stream ID.
 	nextStreamID uint32
 	maxCallCount int
 	sendWindow   int
 	isRetired    bool
 }
 
-// startCall buffers a call. After an error, s has not been sent.
-func (c *unaryConnection) startCall(s send, message []byte) error {
-	streamID, err := c.registerCall(s, len(message))
+// startCall buffers a call. After an error, it has not been sent.
+func (c *unaryConnection[Tag]) startCall(tag Tag, message []byte) error {
+	streamID, err := c.registerCall(tag, len(message))
 	if err != nil {
 		return err
 	}
@@ -70,7 +64,7 @@ func (c *unaryConnection) startCall(s send, message []byte) error {
 }
 
 // registerCall blocks while the gateway's limits or maxCallsInFlight allow no call.
-func (c *unaryConnection) registerCall(s send, size int) (streamID uint32, err error) {
+func (c *unaryConnection[Tag]) registerCall(tag Tag, size int) (streamID uint32, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for isFlushed := false; !c.isRetired && (len(c.calls) >= c.maxCallCount || c.sendWindow < size); isFlushed = true {
@@ -86,14 +80,14 @@ func (c *unaryConnection) registerCall(s send, size int) (streamID uint32, err e
 		return 0, errConnectionRetired
 	}
 	streamID = c.nextStreamID
-	c.calls[streamID] = &unaryCall{send: s}
+	c.calls[streamID] = &unaryResult[Tag]{tag: tag}
 	c.nextStreamID += 2
 	c.sendWindow -= size
 	return streamID, nil
 }
 
 // flush also restarts the timeout after which a paused gateway is abandoned.
-func (c *unaryConnection) flush() {
+func (c *unaryConnection[Tag]) flush() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if cmp.Or(c.socket.SetDeadline(time.Now().Add(gatewaypool.CallTimeout)), c.writer.Flush()) != nil {
@@ -102,31 +96,37 @@ func (c *unaryConnection) flush() {
 }
 
 // sendControlFrame keeps the receiver from waiting for a sender that waits for the gateway.
-func (c *unaryConnection) sendControlFrame(writeFrame func() error) {
-	c.sender.background.Go(func() {
+func (c *unaryConnection[Tag]) sendControlFrame(writeFrame func() error) {
+	c.run.background.Go(func() {
 		c.writeMutex.Lock()
 		defer c.writeMutex.Unlock()
 		_ = cmp.Or(writeFrame(), c.writer.Flush()) // The receiver notices a broken connection.
 	})
 }
 
-func (c *unaryConnection) receive() {
-	defer context.AfterFunc(c.sender.ctx, func() { _ = c.socket.Close() })()
+func (c *unaryConnection[Tag]) deliver(results []unaryResult[Tag]) {
+	if len(results) > 0 {
+		c.handle(results)
+	}
+}
+
+func (c *unaryConnection[Tag]) receive() {
+	defer context.AfterFunc(c.run.ctx, func() { _ = c.socket.Close() })()
 	err := c.receiveFrames()
 	_ = c.socket.Close()
 	c.mutex.Lock()
 	replies := c.retire(nil, 0, err.Error())
 	c.mutex.Unlock()
-	c.sender.handleReplies(replies)
+	c.deliver(replies)
 }
 
-func (c *unaryConnection) receiveFrames() error {
+func (c *unaryConnection[Tag]) receiveFrames() error {
 	reader := bufio.NewReaderSize(c.socket, socketBufferSize)
 	framer := http2.NewFramer(nil, reader)
 	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	framer.SetReuseFrames()
-	var replies []reply
-	defer func() { c.sender.handleReplies(replies) }()
+	var replies []unaryResult[Tag]
+	defer func() { c.deliver(replies) }()
 	for receivedBytes := uint32(0); ; {
 		frame, err := framer.ReadFrame()
 		if err != nil {
@@ -144,14 +144,14 @@ func (c *unaryConnection) receiveFrames() error {
 		c.canStart.Signal()
 		c.mutex.Unlock()
 		if reader.Buffered() == 0 || len(replies) >= maxBatchSize {
-			c.sender.handleReplies(replies)
+			c.deliver(replies)
 			replies = replies[:0]
 		}
 	}
 }
 
 // handleFrame appends the replies that frame completes. The caller holds c.mutex.
-func (c *unaryConnection) handleFrame(frame http2.Frame, replies []reply) []reply {
+func (c *unaryConnection[Tag]) handleFrame(frame http2.Frame, replies []unaryResult[Tag]) []unaryResult[Tag] {
 	streamID := frame.Header().StreamID
 	call := c.calls[streamID]
 	switch frame := frame.(type) {
@@ -162,12 +162,13 @@ func (c *unaryConnection) handleFrame(frame http2.Frame, replies []reply) []repl
 	case *http2.MetaHeadersFrame:
 		if call != nil && frame.StreamEnded() {
 			delete(c.calls, streamID)
-			return append(replies, call.buildReply(frame.Fields))
+			call.setStatus(frame.Fields)
+			return append(replies, *call)
 		}
 	case *http2.RSTStreamFrame:
 		if call != nil {
 			delete(c.calls, streamID)
-			return append(replies, reply{send: call.send, code: codes.Unavailable, message: "stream reset: " + frame.ErrCode.String()})
+			return append(replies, unaryResult[Tag]{tag: call.tag, code: codes.Unavailable, message: "stream reset: " + frame.ErrCode.String()})
 		}
 	case *http2.WindowUpdateFrame:
 		if streamID == 0 {
@@ -191,37 +192,28 @@ func (c *unaryConnection) handleFrame(frame http2.Frame, replies []reply) []repl
 }
 
 // retire stops new calls, and fails those above lastStreamID. The caller holds c.mutex.
-func (c *unaryConnection) retire(replies []reply, lastStreamID uint32, message string) []reply {
+func (c *unaryConnection[Tag]) retire(replies []unaryResult[Tag], lastStreamID uint32, message string) []unaryResult[Tag] {
 	c.isRetired = true
 	c.canStart.Signal()
 	for streamID, call := range c.calls {
 		if streamID > lastStreamID {
 			delete(c.calls, streamID)
-			replies = append(replies, reply{send: call.send, code: codes.Unavailable, message: message})
+			replies = append(replies, unaryResult[Tag]{tag: call.tag, code: codes.Unavailable, message: message})
 		}
 	}
 	return replies
 }
 
-func (c *unaryCall) buildReply(trailers []hpack.HeaderField) reply {
-	result := reply{send: c.send, code: codes.Unknown}
+func (r *unaryResult[Tag]) setStatus(trailers []hpack.HeaderField) {
+	r.code = codes.Unknown
 	for _, field := range trailers {
 		switch field.Name {
 		case "grpc-status":
 			if code, err := strconv.ParseUint(field.Value, 10, 32); err == nil {
-				result.code = codes.Code(code)
+				r.code = codes.Code(code)
 			}
 		case "grpc-message":
-			result.message = field.Value
+			r.message = field.Value
 		}
 	}
-	if result.code != codes.OK {
-		return result
-	}
-	var response jorvikv1.PlaceOrderResponse
-	if len(c.response) < messagePrefixSize || response.UnmarshalVT(c.response[messagePrefixSize:]) != nil {
-		result.code, result.message = codes.Internal, fmt.Sprintf("malformed response %x", c.response)
-	}
-	result.outcome = response.Outcome
-	return result
 }

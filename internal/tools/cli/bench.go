@@ -112,13 +112,12 @@ func (o *benchOptions) buildConfig(cmd *cobra.Command) (config bench.Config, err
 	if config.Spec, err = bench.LoadSpec(o.workloadName); err != nil {
 		return config, err
 	}
-	if config.Spec, err = config.Spec.Override(o.overrides); err != nil {
+	if config.Spec, err = config.Spec.Adjust(o.overrides, o.rate, o.duration); err != nil {
 		return config, fmt.Errorf("--set %q: %w", o.overrides, err)
 	}
 	if config.StartAt, err = parseStartTime(o.startAt); err != nil {
 		return config, err
 	}
-	config.Spec = config.Spec.Scale(o.rate, o.duration)
 	config.Spec.Accounts = cmp.Or(o.accountCount, config.Spec.Accounts)
 	for _, fields := range o.storms {
 		storm, err := bench.ParseStorm(fields, config.Spec)
