@@ -31,7 +31,7 @@ func (s *Spec) getHoldTimeoutMs(due time.Duration) uint32 {
 type feedCounts struct {
 	Placed  int64 `json:"placed"`
 	Expired int64 `json:"expired"`
-	Ended   int64 `json:"-"` // Captured, cancelled or expired.
+	Ended   int64 `json:"ended"` // Captured, cancelled or expired.
 }
 
 func (c *feedCounts) add(other feedCounts) {
@@ -39,7 +39,7 @@ func (c *feedCounts) add(other feedCounts) {
 }
 
 func (c feedCounts) exceeds(other feedCounts) bool {
-	return c.Placed > other.Placed || c.Expired > other.Expired
+	return c.Placed > other.Placed || c.Expired > other.Expired || c.Ended > other.Ended
 }
 
 // feedPass is what a stream has delivered since its last resolved_ts.

@@ -42,7 +42,8 @@ func (r *Report) reconcileFeed() {
 	actual, expected := r.Feed.Actual, r.Feed.Expected
 	isClosedEarly := r.Run.WorkerCount > 1 && r.Feed.ResolvedTS < r.Feed.LastCommitTS
 	if actual.exceeds(expected) || expected.exceeds(actual) && !isClosedEarly {
-		r.addViolation("the feed has %d placements and %d expiries, expected %d and %d", actual.Placed, actual.Expired, expected.Placed, expected.Expired)
+		r.addViolation("the feed has %d placements, %d ended holds and %d expiries, expected %d, %d and %d",
+			actual.Placed, actual.Ended, actual.Expired, expected.Placed, expected.Ended, expected.Expired)
 	}
 }
 
@@ -58,6 +59,9 @@ func (r *run) finishFeed(ctx context.Context) (*FeedReport, error) {
 			if report.Expected.Placed++; awaitsExpiry && *status&(flagCaptured|flagCancelled) == 0 {
 				*status |= flagCancelled
 				report.Expected.Expired++
+			}
+			if *status&(flagCaptured|flagCancelled) != 0 {
+				report.Expected.Ended++
 			}
 		}
 	}
