@@ -176,3 +176,29 @@ func TestReadinessReportsAnExpiredCertificate(t *testing.T) {
 		p.waitForResponse("/readyz", `(?s)^503 .*--cert-dir expired`)
 	})
 }
+
+func TestHangupReloadsCertificates(t *testing.T) {
+	forEachRole(t, func(t *testing.T, p *testProcess) {
+		directory := filepath.Join(t.TempDir(), "certs")
+		installCertificate := func() { // Each has its own CA.
+			require.NoError(t, os.RemoveAll(directory))
+			require.NoError(t, security.CreateCertificate(security.CertificateRequest{CADirectory: t.TempDir(), Directory: directory, Lifetime: time.Hour}))
+			var err error
+			p.tlsConfig, err = security.LoadClientTLS(filepath.Join(directory, security.CACertificateFile))
+			require.NoError(t, err)
+		}
+		installCertificate()
+		p.startWithFlags("--cert-dir", directory)
+		p.waitForResponse("/healthz", "^200")
+
+		require.NoError(t, os.Remove(filepath.Join(directory, security.NodeKeyFile)))
+		require.NoError(t, p.Process.Signal(syscall.SIGHUP))
+		p.waitForResponse("/metrics", `\njorvik_certificate_reload_errors_total 1`)
+
+		installCertificate()
+		require.NoError(t, p.Process.Signal(syscall.SIGHUP))
+		p.waitForResponse("/healthz", "^200")
+		require.NoError(t, p.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, p.Wait())
+	})
+}

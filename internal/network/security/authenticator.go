@@ -54,6 +54,15 @@ func (a *Authenticator) PollFile(ctx context.Context) {
 	}
 }
 
+// ReloadTokens reads the token file now. It logs and counts an invalid one, as a periodic reload does.
+func (a *Authenticator) ReloadTokens() {
+	if a.IsEnabled() {
+		a.source.reloadMutex.Lock()
+		defer a.source.reloadMutex.Unlock()
+		a.source.current.Store(a.source.reloadFile(a.source.current.Load()))
+	}
+}
+
 // Authorize checks that an Authorization header carries a token with at least
 // the required role. For browsers, the token may be the password of the Basic scheme.
 func (a *Authenticator) Authorize(header string, required Role) error {

@@ -14,3 +14,8 @@ var tokenReloadErrors = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_token_reload_errors_total",
 	Help: "Reloads that found the token file unreadable, or with an invalid line.",
 })
+
+var certificateReloadErrors = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_certificate_reload_errors_total",
+	Help: "SIGHUP signals after which the certificate directory was invalid, so that the previous certificates stayed in use.",
+})

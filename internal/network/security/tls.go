@@ -6,6 +6,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -54,13 +56,65 @@ type Credentials struct {
 	// Public serves gRPC and HTTP, and asks for no client certificate.
 	Public *tls.Config
 	// ExpiresAt is when the certificate, or one that its chain needs, expires. It is zero without TLS.
+	// A reload does not change it.
 	ExpiresAt time.Time
+
+	directory string
+	// reloaded holds the credentials that Reload has read last, or nil. The field is nil without TLS.
+	reloaded *atomic.Pointer[Credentials]
+}
+
+// Reload reads the certificate directory again, for every later handshake of Member and Public. Open connections
+// stay. After an error the previous certificates remain in use.
+func (c Credentials) Reload() error {
+	if c.reloaded == nil {
+		return nil
+	}
+	next, err := loadCredentials(c.directory)
+	if err != nil {
+		certificateReloadErrors.Inc()
+		return fmt.Errorf("--cert-dir %s: %w", c.directory, err)
+	}
+	c.reloaded.Store(&next)
+	return nil
+}
+
+// enableReload makes c's configurations, and their clones, follow Reload.
+func (c *Credentials) enableReload(directory string) {
+	reloaded, initial := new(atomic.Pointer[Credentials]), c.Public.Certificates
+	c.directory, c.reloaded = directory, reloaded
+	c.Member.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if latest := reloaded.Load(); latest != nil {
+			return latest.Member, nil
+		}
+		return nil, nil
+	}
+	// GetConfigForClient would discard the NextProtos that gRPC and net/http set on their clones.
+	c.Public.Certificates, c.Public.GetCertificate = nil, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if latest := reloaded.Load(); latest != nil {
+			return &latest.Public.Certificates[0], nil
+		}
+		return &initial[0], nil
+	}
+}
+
+// GetDialerConfig returns the current configuration of member for a dialer. crypto/tls follows a reload only for an acceptor.
+func GetDialerConfig(member *tls.Config) *tls.Config {
+	if member.GetConfigForClient != nil {
+		if latest, _ := member.GetConfigForClient(nil); latest != nil {
+			return latest
+		}
+	}
+	return member
 }
 
 // CheckExpiry returns an error once no peer or caller can open a connection with these credentials.
 func (c Credentials) CheckExpiry() error {
+	if c.reloaded != nil {
+		c = *cmp.Or(c.reloaded.Load(), &c)
+	}
 	if !c.ExpiresAt.IsZero() && time.Now().After(c.ExpiresAt) {
-		return fmt.Errorf("the certificate chain in --cert-dir expired at %s; renew it and restart the process", c.ExpiresAt.Format(time.RFC3339))
+		return fmt.Errorf("the certificate chain in --cert-dir expired at %s; renew it, and send the process SIGHUP", c.ExpiresAt.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -75,6 +129,7 @@ func (o Options) Load(listenAddresses ...string) (Credentials, error) {
 	if err != nil {
 		return Credentials{}, fmt.Errorf("--cert-dir %s: %w", o.CertDirectory, err)
 	}
+	credentials.enableReload(o.CertDirectory)
 	return credentials, nil
 }
 

@@ -29,7 +29,7 @@ func (t *TCP) acceptConnections() {
 
 func (t *TCP) serveConnection(socket net.Conn, handshakes *connlimit.Pool) {
 	c := t.newConnection(socket)
-	dialer, isBulk, err := c.greetDialerWithin(handshakes)
+	dialer, isBulk, err := c.runServerHandshakeWithin(handshakes)
 	if err == nil && hasListener(dialer.address) {
 		err = t.verifyDialer(c, dialer)
 	}

@@ -11,15 +11,17 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/network/security"
 )
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// acknowledgmentTimeout ends a connection whose data the peer's kernel does not
-	// acknowledge. Redialing finds a healed network sooner than TCP's backoff does.
+	// acknowledgmentTimeout is TCP_USER_TIMEOUT. It ends a connection whose data the peer's kernel does not acknowledge,
+	// or whose peer has stopped reading, as when it is paused. Redialing finds a healed network sooner than TCP's backoff does.
 	acknowledgmentTimeout = 3 * time.Second
 )
 
+// keepAlive detects a dead peer of an idle connection. On Linux acknowledgmentTimeout takes the place of Count.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 3}
 
 // endpoint is the process at the other end of a connection, by its own account.
@@ -28,9 +30,9 @@ type endpoint struct {
 	incarnation incarnation
 }
 
-// greetAcceptor runs the dialer's handshake up to its incarnation. Until the caller
+// runClientHandshake runs the dialer's handshake up to its incarnation. Until the caller
 // sends that, closing the connection has no effect on the acceptor.
-func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
+func (c *connection) runClientHandshake(own Hello) (acceptor endpoint, err error) {
 	var hello Hello
 	if err = c.prepareStream(true); err == nil {
 		_, err = c.stream.Write(own.encode())
@@ -45,15 +47,15 @@ func (c *connection) greetAcceptor(own Hello) (acceptor endpoint, err error) {
 	return acceptor, c.finishHandshake(err)
 }
 
-// greetDialer runs the acceptor's handshake.
-func (c *connection) greetDialer() (dialer endpoint, isBulk bool, err error) {
+// runServerHandshake runs the acceptor's handshake.
+func (c *connection) runServerHandshake() (dialer endpoint, isBulk bool, err error) {
 	if err := c.prepareStream(false); err != nil {
 		return endpoint{}, false, c.finishHandshake(err)
 	}
 	hello, err := ReadHello(c.reader)
 	dialer.address = hello.Address
 	// A dialer whose hello is invalid gets the greeting too, so that it can log the mismatch.
-	_, writeErr := c.stream.Write(encodeAcceptorGreeting(c.network.address, c.network.incarnation))
+	_, writeErr := c.stream.Write(encodeAcceptorHello(c.network.address, c.network.incarnation))
 	if err = cmp.Or(err, writeErr); err == nil {
 		dialer.incarnation, err = readIncarnation(c.reader)
 	}
@@ -99,11 +101,11 @@ func isTLSAlert(err error) bool {
 }
 
 func (c *connection) startTLS(isDialer bool) error {
-	wrap := tls.Server
+	wrap, config := tls.Server, c.network.config.TLS
 	if isDialer {
-		wrap = tls.Client
+		wrap, config = tls.Client, security.GetDialerConfig(config)
 	}
-	stream := wrap(c.stream, c.network.config.TLS)
+	stream := wrap(c.stream, config)
 	c.stream = stream
 	err := stream.Handshake()
 	if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {

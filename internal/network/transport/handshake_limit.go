@@ -30,12 +30,12 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// greetDialerWithin is greetDialer, which handshakes may end to make room for a newer one.
-func (c *connection) greetDialerWithin(handshakes *connlimit.Pool) (dialer endpoint, isBulk bool, err error) {
+// runServerHandshakeWithin is runServerHandshake, which handshakes may end to make room for a newer one.
+func (c *connection) runServerHandshakeWithin(handshakes *connlimit.Pool) (dialer endpoint, isBulk bool, err error) {
 	entry := handshakes.Add(c.socket.RemoteAddr(), handshakeCost, func() { _ = c.socket.Close() })
 	socket := &handshakeSocket{Conn: c.socket, entry: entry}
 	c.stream = socket
-	dialer, isBulk, err = c.greetDialer()
+	dialer, isBulk, err = c.runServerHandshake()
 	socket.entry = nil
 	if !entry.Remove() {
 		err = errTooManyHandshakes

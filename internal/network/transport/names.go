@@ -195,6 +195,6 @@ func (t *TCP) dialCandidate(ctx context.Context, candidate string, own Hello) di
 		return dialAttempt{err: fmt.Errorf("%w: %w", errNotConnected, err)}
 	}
 	c := t.newConnection(socket)
-	acceptor, err := c.greetAcceptor(own)
+	acceptor, err := c.runClientHandshake(own)
 	return dialAttempt{c, acceptor, err}
 }

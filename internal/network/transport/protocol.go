@@ -63,7 +63,7 @@ type Hello struct {
 	IsBulk bool
 }
 
-func encodeAcceptorGreeting(address keyspace.Address, own incarnation) []byte {
+func encodeAcceptorHello(address keyspace.Address, own incarnation) []byte {
 	greeting := bytes.NewBuffer(Hello{Address: address}.encode())
 	writer := bufio.NewWriterSize(greeting, 2*frameHeaderSize)
 	writeFrame(writer, 0, own.newFrame())

@@ -25,7 +25,7 @@ func TestEveryOtherReleaseIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		greeting, err := io.ReadAll(socket)
 		require.NoError(t, err, "the server closes the connection")
-		require.Equal(t, encodeAcceptorGreeting(server.address, server.incarnation), greeting, "the peer learns the version")
+		require.Equal(t, encodeAcceptorHello(server.address, server.incarnation), greeting, "the peer learns the version")
 		require.NoError(t, socket.Close())
 	}
 }

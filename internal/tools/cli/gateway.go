@@ -42,7 +42,7 @@ Then it closes its listeners, answers the calls in progress, and exits.`,
 			if err != nil {
 				return err
 			}
-			config.Logger = startProcess(cmd, flags.process, config.Authenticator)
+			config.Logger = startProcess(cmd, flags.process, config.Credentials, config.Authenticator)
 			if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
 				return err
 			}

@@ -46,7 +46,7 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 			if err != nil {
 				return err
 			}
-			config.Logger = startProcess(cmd, flags.process, config.Authenticator)
+			config.Logger = startProcess(cmd, flags.process, config.Credentials, config.Authenticator)
 			if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
 				return err
 			}
