@@ -22,17 +22,22 @@ import (
 
 const callScript = `
 import sys, time, jorvik_client
-start = time.monotonic()
+import concurrent.futures
+timeouts = []
+def record_timeouts(wait):
+    return lambda *arguments: (timeouts.append(arguments[-1]), wait(*arguments))[1]
+time.sleep, concurrent.futures.wait = record_timeouts(time.sleep), record_timeouts(concurrent.futures.wait)
 try:
     getattr(jorvik_client.Client(sys.argv[3:], timeout_seconds=float(sys.argv[2])), sys.argv[1])("order", *(["alice", {}, 0] if sys.argv[1] == "place_order" else []))
     result = "answered"
 except Exception as error:
     result = type(error).__name__
-print(result, time.monotonic() - start)
+print(result, sum(timeouts))
 `
 
 // callMethod returns "answered" or the type of the exception, with one gateway for each handler.
-func callMethod(t *testing.T, method string, timeout time.Duration, handlers ...http.HandlerFunc) (result string, elapsedSeconds float64) {
+// It also returns the sum of the timeouts of the client's waits, which a slow machine cannot raise.
+func callMethod(t *testing.T, method string, timeout time.Duration, handlers ...http.HandlerFunc) (result string, waitSeconds float64) {
 	args := []string{method, fmt.Sprint(timeout.Seconds())}
 	for _, handler := range handlers {
 		server := httptest.NewServer(handler)
@@ -40,9 +45,9 @@ func callMethod(t *testing.T, method string, timeout time.Duration, handlers ...
 		args = append(args, server.URL)
 	}
 	output := runScript(t, callScript, args...)
-	_, err := fmt.Sscan(output, &result, &elapsedSeconds)
+	_, err := fmt.Sscan(output, &result, &waitSeconds)
 	require.NoError(t, err, output)
-	return result, elapsedSeconds
+	return result, waitSeconds
 }
 
 func runScript(t *testing.T, script string, args ...string) string {
@@ -182,9 +187,11 @@ func TestTimeoutBoundsTheWholeCall(t *testing.T) {
 		<-r.Context().Done()
 	}
 	for _, handler := range []http.HandlerFunc{sendNothing, sendEndlessReply} {
-		result, elapsedSeconds := callMethod(t, "resolve_order", time.Second, handler)
+		result, waitSeconds := callMethod(t, "resolve_order", time.Second, handler)
 		require.Equal(t, "OutcomeUnknownError", result)
-		require.Less(t, elapsedSeconds, 8.0)
+		// The survey of the gateways has a quarter of the timeout, and may return before its end.
+		require.Positive(t, waitSeconds)
+		require.LessOrEqual(t, waitSeconds, 1.25)
 	}
 	result, _ := callMethod(t, "resolve_order", 10*time.Second, sendNothing, newHandler(success))
 	require.Equal(t, "answered", result)

@@ -26,11 +26,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
-const (
-	logBlockSize = 4096
-	// idleCheckpointDelay exceeds the 10 s without writes after which every replica checkpoints.
-	idleCheckpointDelay = 13 * time.Second
-)
+const logBlockSize = 4096
 
 // storedOrders is a cluster of three servers whose orders are all in checkpoints.
 type storedOrders struct {
@@ -43,8 +39,26 @@ func startWithStoredOrders(t *testing.T, orderCount int) *storedOrders {
 	c.createCatalog("stored", int64(orderCount)+100)
 	outcomes := c.placeConcurrently(orderCount, func(index int) *jorvikv1.PlaceOrderRequest { return newOrder("stored", index) })
 	require.Equal(t, map[string]int{"committed": orderCount}, countOutcomes(outcomes))
-	time.Sleep(idleCheckpointDelay)
+	c.waitUntilCheckpointed()
 	return &storedOrders{c, outcomes}
+}
+
+// waitUntilCheckpointed waits until every server has checkpointed the orders that the caller has just placed.
+// A server refreshes the size of its buffers before each checkpoint, so the size after one includes those orders.
+func (c *testCluster) waitUntilCheckpointed() {
+	const checkpointCount, bufferedBytes = "jorvik_replica_checkpoint_duration_seconds_count", "jorvik_replica_write_buffer_bytes"
+	const maxIdleSize = 1 << 10 // The oracle of an idle cluster adds about 400 bytes between its checkpoints.
+	c.waitUntilUnlocked()
+	initialCounts := map[string]int64{}
+	for _, server := range c.Servers() {
+		initialCounts[server.Name] = c.sumMetric(checkpointCount, server)
+	}
+	for _, server := range c.Servers() {
+		c.waitUntil(server.Name+" has checkpointed the orders", func() (bool, string) {
+			count, size := c.sumMetric(checkpointCount, server)-initialCounts[server.Name], c.sumMetric(bufferedBytes, server)
+			return count > 0 && size < maxIdleSize, fmt.Sprintf("%d bytes are buffered after %d checkpoints", size, count)
+		})
+	}
 }
 
 // compareOutcomes asks for each outcome and repeats each order, until timeout. Every answer must be the original one.
@@ -259,9 +273,14 @@ func TestDamagedLogAndManifestChangeNoOutcome(t *testing.T) {
 			hash := uint32(keyspace.GetPosition(keyspace.AppendPrefix(nil, 0, order.OrderId)))
 			shardID := shards[uint64(hash)*uint64(len(shards))>>32].Id
 			c.kill("server-3")
-			time.Sleep(2500 * time.Millisecond) // The metadata group records the new leaders meanwhile.
+			// Otherwise the records of the new leaders could follow the decision in the log.
+			c.waitForStatus("the metadata group has recorded the new leaders", "", func(status *jorvikv1.GetStatusResponse) bool {
+				return !slices.ContainsFunc(status.Shards, func(shard *jorvikv1.ShardStatus) bool {
+					return shard.Error != "" || !c.IsRunning(c.findName(shard.Leader))
+				})
+			})
 			expected := testCase.decide(c)
-			time.Sleep(20 * time.Millisecond)
+			c.waitUntilUnlocked()
 			running := []string{"server-1", "server-2", "gateway-1", "gateway-2"}
 			c.kill(running...)
 

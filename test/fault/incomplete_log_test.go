@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,6 +33,16 @@ func (c *testCluster) readSegments(name string) map[string][]byte {
 	return contents
 }
 
+// waitUntilLogEndAdvances waits until the server has recorded another frame as synced. The oracle
+// writes to the log also while the cluster is idle.
+func (c *testCluster) waitUntilLogEndAdvances(name string) {
+	path := c.findPaths(name, "log/END")[0]
+	initial := c.readFile(path)
+	c.waitUntil(name+" has extended its log", func() (bool, string) {
+		return !bytes.Equal(initial, c.readFile(path)), path + " is unchanged"
+	})
+}
+
 // Every disk loses its last writes, as after a power loss on disks that ignore fsync.
 func TestAcceptedLossContinuesAfterEveryLogHasLostItsEnd(t *testing.T) {
 	const orderCount = 50
@@ -51,7 +60,11 @@ func TestAcceptedLossContinuesAfterEveryLogHasLostItsEnd(t *testing.T) {
 	// These records come from the oracle and from an order that has no effect.
 	rejected := newOrder("absent", 0)
 	require.Equal(t, client.StatusRejected, c.placeOrder(rejected, recoveryTimeout).Status)
-	time.Sleep(time.Second)
+	for _, name := range c.listServers() {
+		// The first change may record a frame that readSegments has already seen.
+		c.waitUntilLogEndAdvances(name)
+		c.waitUntilLogEndAdvances(name)
+	}
 	c.kill(c.listProcesses()...)
 	for name, earlier := range segments {
 		c.zeroLogFrom(name, earlier)

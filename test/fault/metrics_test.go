@@ -13,8 +13,13 @@ import (
 )
 
 // sumPath returns how often processes have taken a path of package coverage since they started.
-func (c *testCluster) sumPath(path string, processes ...localcluster.Process) (total int64) {
-	pattern := regexp.MustCompile(`(?m)^jorvik_rare_path_total\{path="` + path + `"\} (.+)$`)
+func (c *testCluster) sumPath(path string, processes ...localcluster.Process) int64 {
+	return c.sumMetric(`jorvik_rare_path_total{path="`+path+`"}`, processes...)
+}
+
+// sumMetric adds up one series, given by its name and labels, over processes.
+func (c *testCluster) sumMetric(series string, processes ...localcluster.Process) (total int64) {
+	pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`)
 	for _, process := range processes {
 		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.GetURL(process, "/metrics"), nil)
 		require.NoError(c.t, err)
@@ -23,7 +28,7 @@ func (c *testCluster) sumPath(path string, processes ...localcluster.Process) (t
 		body, err := io.ReadAll(response.Body)
 		require.NoError(c.t, errors.Join(err, response.Body.Close()))
 		match := pattern.FindSubmatch(body)
-		require.NotNil(c.t, match, "%s does not export path %s", process.Name, path)
+		require.NotNil(c.t, match, "%s does not export %s", process.Name, series)
 		count, err := strconv.ParseFloat(string(match[1]), 64)
 		require.NoError(c.t, err)
 		total += int64(count)

@@ -77,6 +77,8 @@ func getSeedRange(defaultCount uint64) (firstSeed, seedCount uint64) {
 
 func TestSeeds(t *testing.T) {
 	firstSeed, seedCount := getSeedRange(quickSeedCount)
+	// The counts are process-wide. This test is not parallel, so no other adds to them while it runs.
+	earlierCounts := coverage.GetCounts()
 	var startedCount, passedCount, failedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -94,6 +96,9 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	counts := coverage.GetCounts()
+	for name, count := range earlierCounts {
+		counts[name] -= count
+	}
 	t.Logf("%d seeds passed and %d failed. Paths reached:\n%s", passedCount.Load(), failedCount.Load(), formatCounts(counts))
 	if passedCount.Load() >= coverageSeedCount {
 		requirePaths(t, counts, requiredPaths)

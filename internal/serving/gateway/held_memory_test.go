@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,18 +79,52 @@ func TestMessageInFramesOfOneByteIsNotKeptAsFrames(t *testing.T) {
 	require.Less(t, measureHeap()-before, int64(requestByteCost*size))
 }
 
+// readCountingListener counts the bytes that the server has read from all its connections.
+type readCountingListener struct {
+	net.Listener
+	readSize atomic.Int64
+}
+
+func (l *readCountingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return readCountingConnection{connection, &l.readSize}, err
+}
+
+type readCountingConnection struct {
+	net.Conn
+	readSize *atomic.Int64
+}
+
+func (c readCountingConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.readSize.Add(int64(size))
+	return size, err
+}
+
 func TestHTTP1RequestIsReservedWhileItsBodyIsDiscarded(t *testing.T) {
-	f := startSmallFixture(t)
+	t.Parallel()
+	var listener readCountingListener
+	f := startGateway(t, startCluster(t, 1), func(config *Config) {
+		listener.Listener = config.HTTPListener
+		config.HTTPListener, config.MemoryBudget = &listener, minScaledMemory
+	})
 	const padding = 50_000
 	// The handler refuses the query string without reading the body.
-	connection := f.sendRawHTTP("POST /v1/orders?a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\nPadding: " + strings.Repeat("a", padding) + "\r\n\r\n")
-	isReserved := func() bool {
-		size := f.gateway.memory.usedBytes.Load() - grpcConnectionCost - httpConnectionCost
-		return padding < size && size < 2*padding
+	header := "POST /v1/orders?a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\nPadding: " + strings.Repeat("a", padding) + "\r\n\r\n"
+	expectedReadSize := listener.readSize.Load()
+	connection := f.sendRawHTTP("")
+	// Only the discarding reads the first byte of the body, so the handler has returned by then.
+	for _, part := range []string{header, "{"} {
+		_, err := io.WriteString(connection, part)
+		require.NoError(t, err)
+		expectedReadSize += int64(len(part))
+		waitUntil(t, func() bool { return listener.readSize.Load() == expectedReadSize })
 	}
-	waitUntil(t, isReserved)
-	require.Never(t, func() bool { return !isReserved() }, 200*time.Millisecond, 10*time.Millisecond)
-	_, err := io.WriteString(connection, "{}")
+	waitUntil(t, func() bool {
+		size := f.gateway.memory.usedBytes.Load() - httpConnectionCost
+		return padding < size && size < 2*padding
+	})
+	_, err := io.WriteString(connection, "}")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, readStatusCode(t, connection))
 	f.waitUntilOnlyConnectionsAreReserved()
