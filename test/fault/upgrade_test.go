@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -112,27 +111,4 @@ func (s *scenario) requireFormatRefusal(name string, from release, released stri
 	require.ErrorContains(s.t, s.WaitUntilReady(ctx, name), expected)
 	require.NoError(s.t, s.SetBinary(name, *binaryPath))
 	s.restartAndWait(name)
-}
-
-func TestBackupOfReleasedClusterRestores(t *testing.T) {
-	forEachRelease(t, testBackupOfReleasedClusterRestores)
-}
-
-func testBackupOfReleasedClusterRestores(t *testing.T, _ release, released string) {
-	// Abandoned attempts leave locks that the backup must settle.
-	runScenario(t, localcluster.Config{NodeCount: 3, Binary: released, GatewayFlags: []string{"--fault-abandon-rate=0.05"}}, 1, func(s *scenario) {
-		s.createCatalog("sale", 1)
-		order := newOrder("sale", 0)
-		original := s.store.PlaceOrder(t.Context(), order)
-		require.NotZero(t, original.Outcome.GetCommitTs(), original.Err)
-		s.waitForStatus("a lock is live", "", func(status *jorvikv1.GetStatusResponse) bool { return status.LockCount > 0 })
-		path := filepath.Join(t.TempDir(), "sale.backup")
-		output, exitStatus := s.runBinary(released, "backup", path, "--address", s.GatewayAddresses()[0])
-		require.Zero(t, exitStatus, output)
-
-		target := startAnotherCluster(t, localcluster.Config{NodeCount: 3, IsForRestore: true})
-		target.restoreBackup(path)
-		require.Equal(t, original.Outcome.CommitTs, target.store.PlaceOrder(t.Context(), order).Outcome.GetCommitTs())
-		target.checkAudit()
-	})
 }

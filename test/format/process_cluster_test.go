@@ -1,9 +1,12 @@
 package format
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"iter"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -40,6 +43,11 @@ func buildBinary(t *testing.T) string {
 func startProcessCluster(t *testing.T, config localcluster.Config, options ...grpc.DialOption) *processCluster {
 	config.ServerFlags = append([]string{"--memory=128MiB"}, config.ServerFlags...)
 	config.GatewayFlags = append(config.GatewayFlags, "--drain-delay=0")
+	t.Cleanup(func() {
+		if t.Failed() {
+			printLogs(t, config.Directory)
+		}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, config)
@@ -54,6 +62,19 @@ func startProcessCluster(t *testing.T, config localcluster.Config, options ...gr
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.connection.Close()) })
 	return c
+}
+
+// printLogs prints the end of each process's log, without the stack traces of a crash.
+func printLogs(t *testing.T, directory string) {
+	const maxSize = 4 << 10
+	paths, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		log, err := os.ReadFile(path)
+		require.NoError(t, err)
+		log, _, _ = bytes.Cut(log, []byte("\ngoroutine "))
+		t.Logf("%s ends with:\n%s", filepath.Base(path), log[max(0, len(log)-maxSize):])
+	}
 }
 
 func (c *processCluster) getClientConfig() client.Config {
