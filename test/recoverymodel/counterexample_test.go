@@ -92,6 +92,10 @@ var weakenedCases = []weakenedCase{
 	{"declares_half_of_two", declaresHalfOfTwo, mutualDeclarations, propertyR1},
 	{"declares_half_of_four", declaresHalfOfFour, newDeclarationWalks(3), propertyR1},
 	{"forgets_declared_nodes", forgetsDeclaredNodes, newDeclarationWalks(3), propertyR1},
+	{"ignores_recorded_floor", ignoresRecordedFloor, recordedOldLeader, propertyRecordedCommit},
+	{"ignores_recorded_term", ignoresRecordedTerm, recordedOldDisks, propertyRecordedCommit},
+	{"plans_without_record", plansWithoutRecord, recordedDeclaration, propertyRecordedCommit},
+	{"ignores_record_of_child", ignoresRecordOfChild, recordedChild, propertyRecordedCommit},
 	{"ignores_reclaimed_range", ignoresReclaimedRange, givenUpChildWalks, propertyOneOwner},
 }
 

@@ -72,10 +72,10 @@ func (m *model) createAbsentReplica(g *group, i int, membership entryID) bool {
 	switch {
 	case absence == recovery.AbsenceNamed:
 		m.createReplica(g, i, membership, recovery.Rejoin{Stage: recovery.StageRejoined})
-	case absence == recovery.AbsenceInitial && !m.servers[i].isReleased:
+	case absence == recovery.AbsenceInitial:
 		m.createReplica(g, i, membership, m.weakening.filterStart(skipsRejoinOfInitial, recovery.Rejoin{}))
 		m.createStore(g, i, membership)
-	case absence != recovery.AbsenceBeforeSplit && (m.servers[i].isReleased || m.weakening == createsLostReplica):
+	case absence != recovery.AbsenceBeforeSplit && m.weakening == createsLostReplica:
 		m.createReplica(g, i, membership, recovery.Rejoin{})
 	default:
 		return false
@@ -101,7 +101,11 @@ func (m *model) announceChild(i, j int) bool {
 }
 
 func (m *model) createChild(i int, root entryID) {
-	rejoin := m.weakening.filterStart(skipsRejoinOfChild, m.rejoins[parentGroup][i].StartChild(m.get(root).id))
+	childRecord := m.get(m.servers[i].fetchedRecords[childGroup]).id
+	if m.weakening == ignoresRecordOfChild {
+		childRecord = recovery.EntryID{}
+	}
+	rejoin := m.weakening.filterStart(skipsRejoinOfChild, m.rejoins[parentGroup][i].StartChild(m.get(root).id, childRecord))
 	m.createReplica(&m.groups[childGroup], i, root, rejoin)
 }
 
@@ -136,7 +140,7 @@ func (m *model) applySplit(i int) bool {
 func (m *model) awaitsChild(g *group, leader int) bool {
 	child := &m.groups[childGroup].replicas[leader]
 	return g.id == parentGroup && g.replicas[leader].disk.hasSplit && m.get(child.disk.registered).origin != 0 && !m.hasProposedEntry(child.commit) &&
-		!m.servers[leader].isReleased && m.weakening != neverAwaitsChild
+		m.weakening != neverAwaitsChild
 }
 
 // hasProposedEntry reports whether log has an entry of a leader. A forced entry commits on one disk.

@@ -11,6 +11,7 @@ import (
 func (m *model) restartServer(i int) {
 	m.servers[i].restartCount++
 	m.servers[i].isUnsplit = false
+	m.fetchRecords(i)
 	for _, g := range m.getGroups() {
 		r := &g.replicas[i]
 		r.replicaProcess = replicaProcess{last: r.disk.last, commit: r.disk.commit, known: r.disk.registered}
@@ -43,12 +44,6 @@ func (m *model) restartProcess(i int, forgetsDamage bool) bool {
 		disk.isDamaged = false
 	}
 	m.used.restarts++
-	m.restartServer(i)
-	return true
-}
-
-func (m *model) upgradeServer(i int) bool {
-	m.servers[i].isReleased = false
 	m.restartServer(i)
 	return true
 }

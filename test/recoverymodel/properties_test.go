@@ -46,18 +46,18 @@ const (
 	propertyNoCopiedEntry
 	// propertyOneOwner: once an accepted loss has given the child's keys to the parent, no command recovers the child beside it.
 	propertyOneOwner
+	// propertyRecordedCommit is propertyR1 for the commits that the metadata group has recorded, with any number of faulty disks.
+	propertyRecordedCommit
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
 	damageSafety = propertyNoPanic | propertyR1 | propertyR2 | propertyR3 | propertyR4
-	// upgradeSafety is what a cluster without a disk fault keeps during an upgrade.
-	upgradeSafety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyR2
-	reachability  = propertyR5 | propertyAutomatic | propertyTarget
+	reachability = propertyR5 | propertyAutomatic | propertyTarget
 )
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "one owner"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "one owner", "recorded commit"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
@@ -130,6 +130,9 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 			m.violated |= propertyR4
 		}
 	}
+	if !r.acceptsLoss && !m.hasEntry(kept, g.protected) {
+		m.violated |= propertyRecordedCommit
+	}
 	common := m.findCommonPrefix(survivor.last, log.last)
 	if log != survivor && (m.get(common).id.Index != plan.Force.CommonIndex || common < log.truncated || common < survivor.commit) {
 		m.violated |= propertyNoPanic
@@ -179,8 +182,14 @@ func (m *model) checkLeader(g *group, leader int) (violated property) {
 			violated |= propertyNoPanic
 		}
 	}
-	if isQuorum(acceptors, m.get(l.applied).voters) && !m.hasEntry(l.last, g.acknowledged) {
+	if !isQuorum(acceptors, m.get(l.applied).voters) {
+		return violated
+	}
+	if !m.hasEntry(l.last, g.acknowledged) {
 		violated |= propertyR1
+	}
+	if !m.hasEntry(l.last, g.protected) {
+		violated |= propertyRecordedCommit
 	}
 	return violated
 }

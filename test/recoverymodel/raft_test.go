@@ -160,14 +160,14 @@ func (m *model) allowsDeparture(g *group, leader int, next configuration) bool {
 	return m.weakening.filterDeparture(err) == nil
 }
 
-// isMuted reports whether a leader or candidate sends the member nothing. Release 71cff9e lacks that rule.
+// isMuted reports whether a leader or candidate sends the member nothing.
 func (m *model) isMuted(g *group, sender, member int) bool {
 	r := &g.replicas[sender]
 	applied := r.applied
 	if r.role != roleLeader {
 		applied = m.get(r.commit).membership
 	}
-	return applied != m.get(r.last).membership && !m.servers[sender].isReleased && m.weakening != neverMutes &&
+	return applied != m.get(r.last).membership && m.weakening != neverMutes &&
 		recovery.IsMuted(m.getMembership(applied).Descriptor, m.getMembership(r.last).Descriptor, keyspace.ReplicaID(m.get(applied).replicaIDs[member]))
 }
 

@@ -35,15 +35,6 @@ func TestUncopyableLogAwaitsACommandThatKeepsEveryCommit(t *testing.T) {
 	require.True(t, m.commitAll(m.getServers(), m.recoverByCommand))
 }
 
-// A, of release 71cff9e, commits the demotion of B without C. The learner D will never exist, and A answers no survey.
-func TestUpgradedVoterAwaitsNoLearnerBesideAReleasedServer(t *testing.T) {
-	c := weakenedCase{"demotion_by_released_leader", noWeakening, upgradeWalks, upgradeSafety | propertyAutomatic}
-	trace := c.loadTrace(t)
-	taken, violated := c.replayTrace(noWeakening, trace)
-	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
-	require.Zero(t, violated)
-}
-
 // B has replaced A and C, and its disk is erased. Only A, which has not heard of that, has a store.
 func TestCommandContinuesFromARemovedReplica(t *testing.T) {
 	c := weakenedCase{"only_removed_replica_remains", noWeakening, removedSurvivor, damageSafety}

@@ -2,7 +2,6 @@ package recoverymodel
 
 import (
 	"hash/maphash"
-	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -70,8 +69,9 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 // evaluateResponses is what a replica does after any news.
 func (m *model) evaluateResponses(g *group, i int) {
 	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined && (m.getUnwitnessedTerm(g, i) == 0 || m.weakening == rejoinsWithoutWitness) {
-		own := m.weakening.filterOwnState(m.buildState(m.getView(g, i)), r.disk.id)
-		own.IsVersion1 = slices.ContainsFunc(m.servers[:], func(s server) bool { return s.isReleased })
+		own := m.buildState(m.getView(g, i))
+		own.RecordedCommit = m.get(m.servers[i].fetchedRecords[g.id]).id
+		own = m.weakening.filterOwnState(own, r.disk.id)
 		m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.Evaluate(keyspace.ReplicaID(r.disk.id), own) })
 	}
 }
@@ -165,12 +165,7 @@ func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 		Sequence: sequence, Term: peer.Term, LastEntry: peer.Log.GetLast(), Commit: peer.Commit,
 		MatchEntry: m.get(message.match).id, Membership: peer.Membership, Pending: peer.Pending,
 	}
-	hasCommit := !m.servers[i].isReleased && !m.servers[j].isReleased
-	if !hasCommit {
-		response.Commit = recovery.EntryID{}
-	}
-	// Release 71cff9e counts a response under an older membership.
-	if m.servers[i].isReleased || m.weakening == countsOutdatedResponse || m.weakening == ignoresNewerMembership {
+	if m.weakening == countsOutdatedResponse || m.weakening == ignoresNewerMembership {
 		response.Membership = own.Membership
 	}
 	m.weakening.filterResponse(&response)
@@ -178,9 +173,7 @@ func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 		if !rejoin.Receive(keyspace.ReplicaID(message.view.id), response, own) || m.get(r.known).replicaIDs[j] != message.view.id {
 			return
 		}
-		if hasCommit {
-			m.recordReportedCommit(r, message.view.commit)
-		}
+		m.recordReportedCommit(r, message.view.commit)
 		if !message.isSuperseded {
 			r.responders, r.responses[j] = r.responders|makeSet(j), message.view.last
 		}
@@ -210,17 +203,15 @@ func (m *model) askPeer(g *group, i, j int, isAcknowledgementLost bool) bool {
 	return true
 }
 
-// askAbsentPeer is a request for a replica that server j lacks. Only release 71cff9e responds.
+// askAbsentPeer is a request for a replica that server j lacks. Only a weakening counts that as a response.
 func (m *model) askAbsentPeer(g *group, i, j int) bool {
 	r := &g.replicas[i]
-	isCounted := m.servers[i].isReleased || m.weakening == countsAbsentAsResponse
-	if !m.needsResponses(g, i) || g.replicas[j].known != 0 || !m.servers[j].isReleased && m.weakening != countsAbsentAsResponse {
+	if !m.needsResponses(g, i) || g.replicas[j].known != 0 || m.weakening != countsAbsentAsResponse {
 		return false
 	}
-	own, response := m.buildState(m.getView(g, i)), recovery.RejoinResponse{Sequence: m.drawSequence(g, i)}
-	if isCounted {
-		response.Membership, r.responders = own.Membership, r.responders|makeSet(j)
-	}
+	own := m.buildState(m.getView(g, i))
+	response := recovery.RejoinResponse{Sequence: m.drawSequence(g, i), Membership: own.Membership}
+	r.responders |= makeSet(j)
 	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) {
 		rejoin.Receive(keyspace.ReplicaID(m.get(r.known).replicaIDs[j]), response, own)
 	})

@@ -48,8 +48,8 @@ const (
 	withMetadataGroup
 	// withFirstEpoch starts in epoch 1, before the last member has created its replica.
 	withFirstEpoch
-	// withReleasedServers starts every server on release 71cff9e.
-	withReleasedServers
+	// withCommitRecords lets leaders report their commits to the metadata group (S37).
+	withCommitRecords
 	// withPhases reaches long histories. A copy comes first, then the first leader's changes,
 	// then erasures, damage and a restore. Elections and recoveries follow the last two.
 	withPhases
@@ -160,7 +160,6 @@ var (
 	silentLearner        = newScenario("silent_learner", 2, 1, 3, 3, counts{entries: 3, changes: 2, restores: 1, erasures: 1, runs: 1}, withRemoval|withPromotion|withPhases|withDecommission|withAtomicRuns)
 	overlappingCommands  = newScenario("overlapping_commands", 2, 1, 4, 3, counts{entries: 3, erasures: 1, runs: 2}, withOperator|withOverlappingRuns|withSlowSurveys)
 	firstEpoch           = newScenario("first_epoch", 3, 0, 3, 2, counts{entries: 2, changes: 1, restores: 1, runs: 1}, withFirstEpoch|withDemotion|withAtomicRuns)
-	upgrade              = newScenario("upgrade", 3, 0, 3, 2, counts{entries: 2, changes: 1}, withReleasedServers|withUnsyncedWrites|withDemotion)
 
 	// These exceed the limit of R1.
 	twoOldDisks       = newScenario("two_old_disks", 3, 0, 3, 2, counts{entries: 2, restores: 2}, withTwoFaults|withCommitIndexes)
@@ -216,5 +215,4 @@ var (
 	fourSplitWalks    = newWalks("walks_4_servers_split", 3, 4, walkLimits, withSplit)
 	splitDamageWalks  = newWalks("walks_3_servers_split_damage", 3, 3, damageLimits, withSplit|withUncountedDamage)
 	givenUpChildWalks = newWalks("walks_5_servers_given_up_child", 3, 5, walkLimits, withSplit)
-	upgradeWalks      = newWalks("walks_4_servers_upgrade", 3, 4, counts{entries: 22, changes: 12, restarts: 6, delays: 4}, withReleasedServers)
 )

@@ -111,9 +111,9 @@ func (w *walker) getWeight(candidate step) float64 {
 			return 0.03 * factor * factor
 		}
 		return 0.002 * factor * factor
-	case stepRestart, stepUpgrade, stepDamage:
+	case stepRestart, stepDamage:
 		return 0.01 * factor * factor
-	case stepCopy, stepRestore, stepErase, stepStartRun:
+	case stepCopy, stepRestore, stepErase, stepStartRun, stepFetchRecords:
 		return 0.03 * factor * factor
 	case stepStop, stepSurvey:
 		// The second survey is useless before the stops, and a stop is rarely repeated.

@@ -90,6 +90,8 @@ type group struct {
 	faults   [maxServerCount]replicaFault
 	// acknowledged is ghost state: the newest entry that a leader has committed.
 	acknowledged entryID
+	// recorded is the metadata group's record. protected is ghost state: the part of it that S37 promises to keep.
+	recorded, protected entryID
 }
 
 // serverDisk is what a disk holds beside its replicas.
@@ -101,8 +103,8 @@ type serverDisk struct {
 type server struct {
 	disk                        serverDisk
 	restartCount, identityCount uint8
-	// isReleased marks a process of release 71cff9e.
-	isReleased bool
+	// fetchedRecords holds each group's record as this process has last fetched it.
+	fetchedRecords [groupCount]entryID
 	// isUnsplit marks a process that is older than the split.
 	isUnsplit bool
 	// childRoot is ghost state: the first entry of the last child that any disk here has had.
@@ -179,7 +181,7 @@ func newModel(bounds scenario, w weakening, checked property) *model {
 	g := &m.groups[parentGroup]
 	g.acknowledged, m.groups[childGroup].id = root, childGroup
 	for i := range m.serverCount {
-		m.servers[i] = server{disk: serverDisk{hasJoined: true}, isReleased: m.includes(withReleasedServers)}
+		m.servers[i] = server{disk: serverDisk{hasJoined: true}}
 		// The last member of a new cluster may have crashed before it created its replica.
 		if i < memberCount-1 || i < memberCount && !m.includes(withFirstEpoch) {
 			m.createReplica(g, i, root, recovery.Rejoin{Stage: recovery.StageRejoined})

@@ -32,7 +32,8 @@ const (
 	stepCreate
 	stepAnnounce
 	stepRestart
-	stepUpgrade
+	stepReportCommit
+	stepFetchRecords
 	stepCopy
 	stepRestore
 	stepErase
@@ -95,7 +96,8 @@ func (s step) String() string {
 		stepCreate:          actor + " creates the replica that " + peer + " lists",
 		stepAnnounce:        actor + " creates the replica that " + peer + " announces",
 		stepRestart:         actor + " restarts" + [...]string{"", " and misses its damage"}[s.argument%2],
-		stepUpgrade:         actor + " is upgraded",
+		stepReportCommit:    actor + " reports its commit",
+		stepFetchRecords:    actor + " fetches the records",
 		stepCopy:            actor + " has its disk copied",
 		stepRestore:         actor + " restarts on the copy",
 		stepErase:           actor + " restarts on an empty disk",
@@ -161,7 +163,7 @@ func (l *stepList) addServerSteps() {
 	i := l.actor
 	l.addIf(l.used.restarts < l.limits.restarts, stepRestart, i, 0)
 	l.addIf(l.used.restarts < l.limits.restarts && l.used.damages > 0, stepRestart, i, 1)
-	l.addIf(l.servers[i].isReleased, stepUpgrade, i, 0)
+	l.addIf(l.includes(withCommitRecords), stepFetchRecords, i, 0)
 	canCopy := l.used.restores < l.limits.restores && l.findCopy(0) != nil
 	l.addIf(canCopy && (l.copiedServers == 0 || l.copiedServers.has(i)), stepCopy, i, 0)
 	l.addIf(l.used.restores < l.limits.restores && l.findCopy(makeSet(i)) != nil, stepRestore, i, 0)
@@ -212,6 +214,7 @@ func (l *stepList) addLeaderSteps(g *group) {
 	canAppend := l.used.entries < l.limits.entries
 	l.addIf(canAppend, stepPropose, i, 0)
 	l.addIf(l.includes(withApplyLag), stepApply, i, 0)
+	l.addIf(l.includes(withCommitRecords), stepReportCommit, i, 0)
 	for id := r.last; id > r.commit; id = l.get(id).parent {
 		l.addIf(true, stepCommit, i, uint32(l.get(id).id.Index))
 	}
@@ -370,8 +373,10 @@ func (m *model) executeStep(next step) bool {
 		return m.announceChild(i, j)
 	case stepRestart:
 		return m.restartProcess(i, next.argument == 1)
-	case stepUpgrade:
-		return m.upgradeServer(i)
+	case stepReportCommit:
+		return m.reportCommit(g, i)
+	case stepFetchRecords:
+		return m.fetchRecords(i)
 	case stepCopy:
 		return m.copyDisk(i)
 	case stepRestore:

@@ -38,6 +38,8 @@ type run struct {
 	members                 serverSet
 	excusedID, excusedEpoch uint8
 	force                   forceRequest
+	// recorded is the group's record in the directory, which the run has read before its first survey.
+	recorded entryID
 	// namedCounts holds the identities that the operator has named.
 	namedCounts             identityCounts
 	isOperator, acceptsLoss bool
@@ -98,6 +100,9 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 	}
 	if !m.includes(withMetadataGroup) {
 		survey.Directory = &recovery.Directory{Servers: make([]recovery.Identity, m.serverCount)}
+		if r.recorded != 0 {
+			survey.Directory.Commits = recovery.CommitRecords{m.getShard(r.group): m.get(r.recorded).id}
+		}
 		for i := range m.serverCount {
 			survey.Directory.Servers[i] = recovery.Identity{Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, m.servers[i].disk.identity))}
 		}
@@ -129,7 +134,7 @@ func encodeToken(server int, token uint8) uint64 {
 // newRun returns a run that will survey the servers in reachable. An operator names the
 // identities that the servers in named have had, except that of an empty disk that answers.
 func (m *model) newRun(g *group, reachable serverSet, isOperator bool, named serverSet) run {
-	created := run{expected: reachable, isOperator: isOperator, group: g.id, number: m.used.runs + 1, phase: phaseSurveying}
+	created := run{expected: reachable, isOperator: isOperator, group: g.id, number: m.used.runs + 1, phase: phaseSurveying, recorded: g.recorded}
 	for i := range named.all() {
 		if created.namedCounts[i] = m.servers[i].identityCount + 1; reachable.has(i) && g.replicas[i].disk.id == 0 {
 			created.namedCounts[i] = m.servers[i].disk.identity
@@ -138,9 +143,9 @@ func (m *model) newRun(g *group, reachable serverSet, isOperator bool, named ser
 	return created
 }
 
-// surveyServer is one response to either survey. Release 71cff9e gives none.
+// surveyServer is one response to either survey.
 func (m *model) surveyServer(r *run, i int) bool {
-	if !r.expected.has(i) || r.phase == phaseConfirming && r.surveyed.has(i) || m.servers[i].isReleased {
+	if !r.expected.has(i) || r.phase == phaseConfirming && r.surveyed.has(i) {
 		return false
 	}
 	if r.phase == phaseStopping {

@@ -93,6 +93,12 @@ const (
 	declaresHalfOfFour
 	forgetsDeclaredNodes
 
+	// S37.
+	ignoresRecordedFloor
+	ignoresRecordedTerm
+	plansWithoutRecord
+	ignoresRecordOfChild
+
 	// Accepted losses.
 	ignoresReclaimedRange
 
@@ -111,6 +117,8 @@ func (w weakening) filterOwnState(own recovery.State, id uint8) recovery.State {
 	switch w {
 	case ignoresPendingVoters:
 		own.Pending = nil
+	case ignoresRecordedFloor:
+		own.RecordedCommit.Index = 0
 	case skipsOneVoter:
 		index := slices.IndexFunc(own.Membership.Replicas, func(member keyspace.Replica) bool { return member.ID != keyspace.ReplicaID(id) })
 		own.Membership.Replicas = slices.Delete(slices.Clone(own.Membership.Replicas), index, index+1)
@@ -133,6 +141,8 @@ func (w weakening) filterRejoin(before, after *recovery.Rejoin, log recovery.Log
 	switch {
 	case w == ignoresReportedTerm:
 		after.Term = 0
+	case w == ignoresRecordedTerm && before.Stage == recovery.StageWaiting && after.Stage != recovery.StageWaiting:
+		after.Term = before.Term
 	case w == ignoresMissingCommit:
 		after.MissingCommit = recovery.EntryID{}
 	case w == ignoresInitialCommit:
@@ -189,6 +199,9 @@ func (w weakening) createPlan(create planFunc, shard keyspace.ShardID, survey *r
 func (w weakening) filterSurvey(survey *recovery.Survey) {
 	if w == surveysOnlyMembers {
 		survey.Directory.Servers = nil
+	}
+	if w == plansWithoutRecord {
+		survey.Directory.Commits = nil
 	}
 	for i := range survey.Servers {
 		server := &survey.Servers[i]

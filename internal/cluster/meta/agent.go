@@ -42,6 +42,7 @@ type agent struct {
 	answeredAt, nextHeartbeatAt        time.Duration
 	activeUntil                        time.Duration
 	timer                              loop.Timer
+	commitReporter                     commitReporter
 }
 
 // CheckReady returns nil once the node belongs to a cluster and holds the replicas
@@ -119,6 +120,7 @@ func (a *agent) poll() {
 		NodeID: s.config.NodeID, Zone: s.config.Zone, Incarnation: a.incarnation, Challenge: a.challenge,
 		ReportVersion: a.reportVersion, IsStarting: !a.isRecovered.Load(), IsUnanswered: a.isUnanswered,
 	}
+	beat.Commits = a.commitReporter.listNewCommits(s.host.GetReplicas())
 	if a.reportVersion != a.acknowledgedVersion {
 		report := a.report
 		beat.Report = &report
@@ -166,6 +168,7 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	if answer.Challenge == 0 {
 		s.client.observeReclaimVersion(answer.ReclaimVersion)
 	}
+	a.commitReporter.observeReply(beat.Commits, answer)
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
 	if a.acknowledgedVersion > a.reportVersion {
 		// The process has been resumed from a machine image (S29).

@@ -38,9 +38,10 @@ type leader struct {
 	// unlistedSince holds the ranges that had no shard at the last tick, and the first tick at which each had none.
 	unlistedSince map[keyspace.Range]time.Duration
 
-	executor    executor
-	collector   collector
-	batchExpiry batchExpiry
+	executor       executor
+	collector      collector
+	batchExpiry    batchExpiry
+	commitRecorder commitRecorder
 }
 
 func startLeader(m *machine) *leader {
@@ -53,6 +54,7 @@ func startLeader(m *machine) *leader {
 		collector: collector{safePoint: m.state.SafePoint},
 	}
 	l.pendingDecommissions = map[keyspace.Address]int{}
+	l.commitRecorder.reported = map[keyspace.ShardID]reportedCommit{}
 	if m.formerLeader != nil {
 		l.continueObservation(m.formerLeader)
 	}
@@ -129,6 +131,7 @@ func (l *leader) tick() {
 	l.contactSilentSeeds(dueAt)
 	l.clusterClaim = l.findClusterClaim()
 	l.observeUnlistedRanges()
+	l.proposeCommits()
 	l.updateZoneMetric()
 	l.requestPlan()
 }
@@ -159,6 +162,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		}
 	case r.Status:
 		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
+	case r.CommitRecords != nil:
+		l.group.Confirm(func() { respond(reply{CommitRecords: l.state.findCommitRecords(r.CommitRecords.Ranges)}) })
 	case r.Hold != nil:
 		respondConfirmed(l.collector.hold(*r.Hold))
 	case r.TimestampBand != 0:

@@ -44,15 +44,16 @@ type request struct {
 	Change    *replica.Change   `json:",omitzero"`
 
 	// Only the leader answers these.
-	Initialize    *initialization      `json:",omitzero"`
-	Heartbeat     *heartbeat           `json:",omitzero"`
-	Directory     *directoryRequest    `json:",omitzero"`
-	Status        bool                 `json:",omitzero"`
-	Hold          *keyspace.Timestamp  `json:",omitzero"`
-	AdvanceAbove  *keyspace.Timestamp  `json:",omitzero"`
-	TimestampBand keyspace.Band        `json:",omitzero"`
-	Decommission  *decommissionRequest `json:",omitzero"`
-	DeadNodes     []recovery.Identity  `json:",omitzero"`
+	Initialize    *initialization       `json:",omitzero"`
+	Heartbeat     *heartbeat            `json:",omitzero"`
+	Directory     *directoryRequest     `json:",omitzero"`
+	Status        bool                  `json:",omitzero"`
+	Hold          *keyspace.Timestamp   `json:",omitzero"`
+	AdvanceAbove  *keyspace.Timestamp   `json:",omitzero"`
+	TimestampBand keyspace.Band         `json:",omitzero"`
+	Decommission  *decommissionRequest  `json:",omitzero"`
+	DeadNodes     []recovery.Identity   `json:",omitzero"`
+	CommitRecords *commitRecordsRequest `json:",omitzero"`
 }
 
 // isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
@@ -68,13 +69,14 @@ type reply struct {
 	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
 	AnnouncedTo keyspace.NodeID `json:",omitzero"`
 
-	Probe              probeReply        `json:",omitzero"`
-	Inspection         inspection        `json:",omitzero"`
-	Heartbeat          heartbeatReply    `json:",omitzero"`
-	Directory          directoryReply    `json:",omitzero"`
-	Status             Status            `json:",omitzero"`
-	Recovery           recovery.Response `json:",omitzero"`
-	AlreadyInitialized bool              `json:",omitzero"`
+	Probe              probeReply             `json:",omitzero"`
+	Inspection         inspection             `json:",omitzero"`
+	Heartbeat          heartbeatReply         `json:",omitzero"`
+	Directory          directoryReply         `json:",omitzero"`
+	Status             Status                 `json:",omitzero"`
+	Recovery           recovery.Response      `json:",omitzero"`
+	CommitRecords      recovery.CommitRecords `json:",omitempty"`
+	AlreadyInitialized bool                   `json:",omitzero"`
 }
 
 // leaderHint is what a process knows of the metadata group.
@@ -114,6 +116,8 @@ type heartbeat struct {
 	// Report is omitted once the leader has acknowledged ReportVersion.
 	ReportVersion uint64
 	Report        *nodeReport `json:",omitzero"`
+	// Commits holds the last commits of the node's leaders that earlier heartbeats have not delivered.
+	Commits recovery.CommitRecords `json:",omitempty"`
 	// IsStarting asks for heartbeatReply.Recovering.
 	IsStarting bool `json:",omitzero"`
 	// IsUnanswered reports that the last heartbeat got no reply, so the node may accept no connections.

@@ -51,7 +51,9 @@ func newDirectory(status Status) recovery.Directory {
 			directory.Decommissioning = append(directory.Decommissioning, node.ID)
 		}
 	}
+	directory.Commits = recovery.CommitRecords{}
 	for _, shard := range status.Shards {
+		directory.Commits[shard.ID] = shard.RecordedCommit
 		directory.Shards = append(directory.Shards, shard.Descriptor)
 		// A split keeps the parent's start, so the directory always lists the first shard of each table.
 		if table := shard.Range.Start.Table().Range(); shard.Range.Start == table.Start {

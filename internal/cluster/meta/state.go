@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // directoryPageSize bounds the routes in one reply, and with that the time for
@@ -60,6 +61,8 @@ type shardRecord struct {
 	keyspace.Route
 	// Term is that of Leader, or zero if no leader has reported yet.
 	Term uint64
+	// Commit is the newest commit that a listed leader has reported, or zero.
+	Commit recovery.EntryID `json:",omitzero"`
 	// Version is unique, and higher for a later change.
 	Version uint64 `json:",omitzero"`
 	// Reclaimed is that of the shard's last accepted loss, or of its first report if an ancestor may have had one.
@@ -70,14 +73,15 @@ type shardRecord struct {
 type command struct {
 	Initialize *initialization `json:",omitzero"`
 	// Register sets the identity, zone and version at an address.
-	Register       *nodeRecord          `json:",omitzero"`
-	Decommission   *decommissionRequest `json:",omitzero"`
-	Shards         []shardRecord        `json:",omitzero"`
-	NextShardID    keyspace.ShardID     `json:",omitzero"`
-	TimestampBound keyspace.Timestamp   `json:",omitzero"`
-	TimestampBand  keyspace.Band        `json:",omitzero"`
-	SafePoint      keyspace.Timestamp   `json:",omitzero"`
-	Versions       storedVersion        `json:",omitzero"`
+	Register       *nodeRecord            `json:",omitzero"`
+	Decommission   *decommissionRequest   `json:",omitzero"`
+	Shards         []shardRecord          `json:",omitzero"`
+	Commits        recovery.CommitRecords `json:",omitzero"`
+	NextShardID    keyspace.ShardID       `json:",omitzero"`
+	TimestampBound keyspace.Timestamp     `json:",omitzero"`
+	TimestampBand  keyspace.Band          `json:",omitzero"`
+	SafePoint      keyspace.Timestamp     `json:",omitzero"`
+	Versions       storedVersion          `json:",omitzero"`
 }
 
 type initialization struct {
@@ -105,6 +109,7 @@ func (s *state) apply(c command) {
 	for _, reported := range c.Shards {
 		s.mergeShard(reported)
 	}
+	s.recordCommits(c.Commits)
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
 	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // Status is the metadata leader's view of the cluster.
@@ -55,6 +56,8 @@ type ShardStatus struct {
 	keyspace.Route
 	// SizeBytes is the leader's size, rounded down by at most an eighth.
 	SizeBytes int64
+	// RecordedCommit is the newest commit that the metadata group has recorded, or zero.
+	RecordedCommit recovery.EntryID `json:",omitzero"`
 	// Obstacle says why a shard without a leader cannot recover by itself, and what helps.
 	Obstacle string `json:",omitzero"`
 }
@@ -83,7 +86,7 @@ func (l *leader) getStatus() Status {
 		if record.ID == keyspace.MetaShardID {
 			continue
 		}
-		shard := ShardStatus{Route: record.Route}
+		shard := ShardStatus{Route: record.Route, RecordedCommit: record.Commit}
 		if record.Term == 0 || !l.isLive(l.sessions[record.Leader]) {
 			shard.Leader = ""
 		}

@@ -64,9 +64,6 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 		}
 		return keys, nil, err
 	}
-	if g.survey.Directory == nil {
-		return keys, nil, ErrNeedsDirectory
-	}
 	// Any server may have a child. The directory lags, and this command may have made it give up commits too.
 	if addresses := g.listUnsurveyedServers(); len(addresses) > 0 {
 		return keys, nil, g.newSilenceError(addresses)

@@ -54,7 +54,7 @@ func TestPlanChoosesNoLogAmongTwoHistories(t *testing.T) {
 	voters := []keyspace.Replica{{ID: 1, NodeID: 1, Address: "a"}, {ID: 2, NodeID: 2, Address: "b"}, {ID: 3, NodeID: 3, Address: "c"}}
 	known := Membership{Descriptor: keyspace.Descriptor{ID: 2, Epoch: 1, Replicas: voters, NextReplicaID: 4}, Entry: EntryID{Index: 1, Term: 1}}
 	planRecovery := func(histories ...History) error {
-		survey := &Survey{}
+		survey := &Survey{Directory: &Directory{}}
 		for i, history := range histories {
 			survey.Servers = append(survey.Servers, ServerReport{Address: voters[i].Address, NodeID: voters[i].NodeID, Replicas: []ReplicaReport{{
 				ID: voters[i].ID, Condition: ConditionIntact, History: history,

@@ -21,8 +21,8 @@ var (
 	ErrNotNeeded = errors.New("every voter answers, but none leads yet")
 	// ErrSilentServers reports servers that must answer first, or be declared lost.
 	ErrSilentServers = errors.New("servers do not answer")
-	// ErrNeedsDirectory reports a survey that must cover the directory's servers.
-	ErrNeedsDirectory = errors.New("the metadata group must confirm the shard's members")
+	// ErrNeedsDirectory reports a survey without the directory, which every recovery of a data shard needs.
+	ErrNeedsDirectory = errors.New("the metadata group must confirm the shard's members and last commit")
 	// ErrNeedsOperator reports more lost voters than a server may replace by itself.
 	ErrNeedsOperator = errors.New("more than one voter is lost")
 	// ErrCommitsMissing reports a recovery that only Authority.AcceptsLoss allows.
@@ -83,9 +83,12 @@ func (g *group) plan() (Plan, error) {
 	if !isFound {
 		survivor, source, isFound = g.chooseSurvivor(candidates)
 	}
-	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: !isFound || !g.isComplete(survivor, source, candidates)}
-	lossErr := g.explainPossibleLoss(survivor, plan.LacksKnownCommits)
-	plan.LosesCommits = lossErr != nil
+	missingErr := g.checkRecordedCommit(source)
+	if !isFound || !g.isComplete(survivor, source, candidates) {
+		missingErr = ErrCommitsMissing
+	}
+	lossErr := g.explainPossibleLoss(survivor, missingErr)
+	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: missingErr != nil, LosesCommits: lossErr != nil}
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
 		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
@@ -110,6 +113,9 @@ func (g *group) plan() (Plan, error) {
 		return plan, lossErr
 	case !plan.LosesCommits && !g.isRecoveryNeeded():
 		return Plan{}, ErrNotNeeded
+	case g.shard != keyspace.MetaShardID && g.survey.Directory == nil:
+		// Its record of the shard's last commit may be newer than the log of source.
+		return Plan{}, ErrNeedsDirectory
 	}
 	if len(g.missing) == 1 && !g.authority.AcceptsLoss {
 		plan.Excused = Excuse{g.missing[0].ID, g.known.Epoch}
@@ -120,9 +126,10 @@ func (g *group) plan() (Plan, error) {
 }
 
 // explainPossibleLoss returns why a plan that continues from survivor needs Authority.AcceptsLoss, or nil.
-func (g *group) explainPossibleLoss(survivor Member, lacksKnownCommits bool) error {
-	if lacksKnownCommits {
-		return g.explainIncompleteLogs(ErrCommitsMissing)
+// missingErr is nil unless the plan lacks a commit that is known to exist.
+func (g *group) explainPossibleLoss(survivor Member, missingErr error) error {
+	if missingErr != nil {
+		return g.explainIncompleteLogs(missingErr)
 	}
 	if g.isMajorityMissing() {
 		return fmt.Errorf("%w: the missing voters are at %v", ErrMajorityMissing, keyspace.ListAddresses(g.missing))
@@ -334,7 +341,10 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	next.Entry = EntryID{Index: next.Entry.Index + 1, Term: max(next.Entry.Term, g.known.Entry.Term)}
 	if losesCommits {
 		// The survivor may be from before an earlier accepted loss.
-		next.Entry.Term = max(next.Entry.Term, g.getMinLeaderTerm())
+		next.Entry.Term = max(next.Entry.Term, g.getMinLeaderTerm(), g.survey.findRecordedCommit(g.shard).Term)
+		for _, child := range lostChildren {
+			next.Entry.Term = max(next.Entry.Term, g.survey.findRecordedCommit(child.ID).Term)
+		}
 	}
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
 		next.Entry.Term += UnseenTermCount

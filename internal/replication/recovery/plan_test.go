@@ -43,11 +43,14 @@ func newErasedReport(member keyspace.Replica) ServerReport {
 }
 
 // The survivor may be an old copy from before the lost voter's replacement, whoever starts the run.
-func TestOperatorNeedsTheDirectoryForALostVoterThatIsNotNamed(t *testing.T) {
+func TestOperatorNeedsEveryServerForALostVoterThatIsNotNamed(t *testing.T) {
 	state := newState(dataShardID, replicaA, replicaB, replicaC)
 	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), newErasedReport(replicaB), newServerReport(replicaC, ConditionIntact, state)}}
 	_, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{9}})
 	require.ErrorIs(t, err, ErrNeedsDirectory)
+	survey.Directory = &Directory{Servers: []Identity{{Address: "silent", NodeID: 8}}}
+	_, err = NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{9}})
+	require.ErrorIs(t, err, ErrSilentServers)
 	_, err = NewPlan(dataShardID, survey, Authority{IsOperator: true, Named: []keyspace.NodeID{replicaB.NodeID}})
 	require.NoError(t, err)
 }

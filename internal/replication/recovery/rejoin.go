@@ -12,8 +12,7 @@ type RejoinResponse struct {
 	Sequence  uint64
 	Term      uint64
 	LastEntry EntryID
-	// Commit is zero from a peer of release 71cff9e.
-	Commit EntryID
+	Commit    EntryID
 	// MatchEntry is what a leader believes the requester to have. Its term is
 	// zero if the leader has truncated it.
 	MatchEntry EntryID
@@ -149,8 +148,7 @@ func NeedsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
 func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, awaited []keyspace.Replica) {
 	getPending := func(id keyspace.ReplicaID) []keyspace.Descriptor { return r.findResponse(id, state).Pending }
 	voters := listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending)
-	// A leader of release 71cff9e counts the voter that it demotes, and no recovery can end a wait beside that release.
-	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && !state.IsVersion1 && NeedsLearners(self, state.Log, state.Membership) {
+	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && NeedsLearners(self, state.Log, state.Membership) {
 		for _, member := range state.Membership.Replicas {
 			if !slices.ContainsFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == member.ID }) {
 				voters = append(voters, member)
@@ -168,16 +166,19 @@ func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, a
 	return required, awaited
 }
 
-// Evaluate sets or lowers the floor once every required voter has responded.
+// Evaluate sets or lowers the floor once every required voter has responded. The caller must have fetched
+// state.RecordedCommit, below which the floor never falls (S37).
 func (r *Rejoin) Evaluate(self keyspace.ReplicaID, state State) {
 	if _, awaited := r.ListRequired(self, state); r.Stage != StageRejoined && len(awaited) == 0 {
 		// A voter whose promotion is pending cannot campaign, so an entry that only it has would block every election.
-		var floor EntryID
+		floor := state.RecordedCommit
 		for _, voter := range state.Membership.ListVoters() {
 			floor = chooseNewer(floor, r.findResponse(voter.ID, state).LastEntry)
 		}
 		if r.Stage == StageWaiting {
 			r.InitialCommit = chooseNewer(r.InitialCommit, state.Membership.Entry)
+			// A leader of an earlier term may lack the recorded commit, and must get no acknowledgement.
+			r.Term = max(r.Term, state.RecordedCommit.Term)
 		}
 		// Each floor is valid by itself, so a busy leader's later entries need not raise it.
 		if r.Stage == StageWaiting || CompareEntries(floor, r.Floor) < 0 {
@@ -214,9 +215,11 @@ func (r *Rejoin) MayVoteFor(lastEntry EntryID) bool {
 // StartChild returns the state in which this replica's child of the split at
 // splitEntry starts. If no voter had that entry when this replica rejoined, no
 // earlier process can have had the child (S14). The floor alone does not show that,
-// because a voter that a recovery has added may have had an empty log.
-func (r *Rejoin) StartChild(splitEntry EntryID) Rejoin {
-	if r.Stage != StageWaiting && CompareEntries(splitEntry, chooseNewer(r.Floor, r.InitialCommit)) > 0 {
+// because a voter that a recovery has added may have had an empty log. A child with a
+// recorded commit has run before, even if every voter of the parent is an old copy or lags (S37).
+func (r *Rejoin) StartChild(splitEntry, childRecord EntryID) Rejoin {
+	isNewSplit := CompareEntries(splitEntry, chooseNewer(r.Floor, r.InitialCommit)) > 0
+	if r.Stage != StageWaiting && isNewSplit && childRecord == (EntryID{}) {
 		return Rejoin{Stage: StageRejoined}
 	}
 	return Rejoin{}

@@ -16,6 +16,6 @@ func TestChildOfASplitBeforeTheMembershipRejoins(t *testing.T) {
 	rejoin.Evaluate(replicaA.ID, state)
 	require.Equal(t, StageRejoined, rejoin.Stage)
 
-	assert.Equal(t, StageWaiting, rejoin.StartChild(EntryID{Index: 4, Term: 1}).Stage)
-	assert.Equal(t, StageRejoined, rejoin.StartChild(EntryID{Index: 6, Term: 1}).Stage)
+	assert.Equal(t, StageWaiting, rejoin.StartChild(EntryID{Index: 4, Term: 1}, EntryID{}).Stage)
+	assert.Equal(t, StageRejoined, rejoin.StartChild(EntryID{Index: 6, Term: 1}, EntryID{}).Stage)
 }

@@ -93,8 +93,8 @@ type State struct {
 	Membership Membership
 	// Pending holds the descriptors of the entries after Commit, in order.
 	Pending []keyspace.Descriptor
-	// IsVersion1 reports that servers of release 71cff9e may remain. Only S15 reads it.
-	IsVersion1 bool `json:"-"`
+	// RecordedCommit is the shard's entry of CommitRecords, as the replica has fetched it in this process, or zero.
+	RecordedCommit EntryID `json:",omitzero"`
 }
 
 // listRequiredVoters returns the voters of known and, transitively, those of the

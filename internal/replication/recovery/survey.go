@@ -142,8 +142,7 @@ type ServerReport struct {
 	Address keyspace.Address
 	NodeID  keyspace.NodeID
 	Process ProcessID
-	// HasJoined is false for an empty disk that cannot be in the directory yet. Only release 838b2c3
-	// reads it: without it, that release would recover a group without asking the directory.
+	// HasJoined is false for an empty disk that cannot be in the directory yet.
 	HasJoined bool
 	// Seeds is the --join list of a server that has not joined. It is all that such a server knows of the cluster.
 	Seeds []keyspace.Address `json:",omitzero"`
@@ -188,6 +187,7 @@ type Directory struct {
 	Shards  []keyspace.Descriptor
 	// Decommissioning holds the servers whose disks an operator may erase once they have no replica.
 	Decommissioning []keyspace.NodeID
+	Commits         CommitRecords
 	// TableRanges holds the range of each table, which the shards must cover.
 	TableRanges []keyspace.Range
 	// ReclaimedTerm is the highest term that the directory has recorded for an accepted loss.

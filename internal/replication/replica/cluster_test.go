@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -49,6 +50,9 @@ type cluster struct {
 	// directory holds the newest descriptor of each shard that has been reported to it.
 	directory    map[keyspace.ShardID]keyspace.Descriptor
 	commandCount int
+	// commitRecords is nil until startCommitRecords. isMetadataDown fails each fetch of them.
+	commitRecords  recovery.CommitRecords
+	isMetadataDown bool
 }
 
 type testNode struct {
@@ -112,6 +116,9 @@ func (n *testNode) newConfig(process *simenv.Process) Config {
 		OpenMachine: func(group Group, state []byte, view storage.View) (StateMachine, error) {
 			return n.openMachine(process, group, state, view)
 		},
+	}
+	if n.cluster.commitRecords != nil {
+		config.FetchCommitRecords = n.cluster.fetchCommitRecords
 	}
 	if n.cluster.tune != nil {
 		n.cluster.tune(&config)

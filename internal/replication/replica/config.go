@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // Config configures a Host. A zero limit or duration selects its default.
@@ -33,6 +34,9 @@ type Config struct {
 	OpenMachine MachineFactory
 	// WatchPeers, if not nil, is told the servers whose health matters now; see Host.SetHealthView.
 	WatchPeers func([]keyspace.Address)
+	// FetchCommitRecords asks the metadata group for the records of the shards that overlap ranges. It calls done once,
+	// on any goroutine. If it is nil, a data shard's replica rejoins without a record.
+	FetchCommitRecords func(ranges []keyspace.Range, done func(recovery.CommitRecords, error))
 	// HasJoined, if not nil, reports whether the node belongs to a cluster. Until then it hands over its leaderships.
 	HasJoined func() bool
 	// GetClusterVersion returns a version that every server supports. Default keyspace.LatestClusterVersion.

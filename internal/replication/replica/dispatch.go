@@ -129,7 +129,7 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindSplitChild:
 		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
 			if child.ID != r.shard {
-				r.createChildWithoutStore(child, attached, r.startChildRejoin(child.Entry))
+				r.createChildWithoutStore(child, attached, r.startChildRejoin(child))
 			}
 		})
 	case kindMembershipRequest:

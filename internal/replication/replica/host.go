@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // ErrClosed reports a call after Host.Close.
@@ -49,6 +50,7 @@ type Host struct {
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor
 	unsplit         unsplitRanges
+	commitRecords   commitRecordCache
 	healthView      atomic.Pointer[health.View]
 
 	// mutex guards the fields below. No message is sent while it is held.
@@ -82,6 +84,7 @@ func Open(config Config) (*Host, error) {
 		processRecords: map[keyspace.Address]*processRecord{},
 	}
 	h.healthView.Store(&health.View{})
+	h.commitRecords.records = recovery.CommitRecords{}
 	if err := h.registerStores(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -222,6 +225,7 @@ func (h *Host) tick() {
 	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
+	h.fetchCommitRecords()
 	h.superviseGroups()
 	h.superviseRetainedLogs()
 	h.scheduleCheckpoints()

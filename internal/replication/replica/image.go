@@ -142,6 +142,7 @@ func (h *Host) restartRejoinsLocked() {
 	}
 	h.unstoppedCount.Add(int64(len(h.sortedReplicas)))
 	h.notifyReplicasLocked(func(r *replica) {
+		r.rejoin.recordRequest = nil
 		r.restartRejoin()
 		h.unstoppedCount.Add(-1)
 	})

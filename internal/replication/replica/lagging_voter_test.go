@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // startCopyBesideLaggingNode runs node 0 on a copy in which change was applied to node 1, and node 2 on its own disk, which has
@@ -84,18 +82,4 @@ func TestRunningVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c.nodes[0].isStray = true
 	c.nodes[0].restartOn(copied)
 	c.requireNoNewValue(15 * time.Second)
-}
-
-// A leader of release 71cff9e commits a demotion with the demoted voter, so the other voter may lack that entry without
-// any fault. No recovery could end a wait for the learner, because that release answers no survey.
-func TestVoterAwaitsNoLearnerAtClusterVersion1(t *testing.T) {
-	c := newCluster(t, clusterOptions{tune: func(config *Config) {
-		config.GetClusterVersion = func() keyspace.ClusterVersion { return keyspace.ClusterVersion1 }
-	}})
-	c.writeMany(positionCount)
-	lagging := c.nodes[2].copyDisk()
-	c.changeMember(Demote, c.nodes[1])
-	c.nodes[1].Kill()
-	c.nodes[2].restartOn(lagging)
-	c.writeMany(positionCount)
 }

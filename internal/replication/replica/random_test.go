@@ -80,6 +80,7 @@ func runFaults(t *testing.T, seed uint64) (fingerprint uint64) {
 			config.Log.SizeBudget, config.Log.CacheSize = 256<<10<<(seed%4), 1000<<(seed%13)
 		},
 	})
+	c.startCommitRecords()
 	run := &faultRun{
 		cluster: c, voterCount: voterCount, lastShardID: firstShard,
 		images: map[*testNode][]diskImage{}, openedReplicas: openedReplicas,

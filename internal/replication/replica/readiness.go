@@ -24,7 +24,12 @@ func (h *Host) CheckReadiness() error {
 		if state.divergence != nil {
 			return fmt.Errorf("shard %d waits: %w; %s", r.shard, state.divergence, recovery.GetRemedy(state.divergence))
 		}
-		if obstacle := r.getObstacle(state); obstacle != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
+		obstacle := r.getObstacle(state)
+		if errors.Is(obstacle, recovery.ErrNeedsDirectory) && firstErr != nil {
+			// firstErr may say what the metadata group waits for.
+			continue
+		}
+		if obstacle != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
 			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, obstacle, recovery.GetRemedy(obstacle))
 		}
 		if firstErr == nil {
@@ -57,6 +62,8 @@ func (r *replica) checkReadiness(state publishedState) error {
 			return fmt.Errorf("%w, for which the servers at %v must answer or be named too", err, others)
 		}
 		return err
+	case state.awaitsCommitRecord:
+		return fmt.Errorf("shard %d waits for the metadata group, which knows its last commit", r.shard)
 	case !state.hasRejoined:
 		return fmt.Errorf("shard %d is loading or catching up", r.shard)
 	case r.isStalled(state):

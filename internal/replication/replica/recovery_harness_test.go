@@ -77,7 +77,7 @@ func (r *recoveryClient) Call(address keyspace.Address, request recovery.Request
 }
 
 func (r *recoveryClient) GetDirectory(done func(recovery.Directory, error)) {
-	var directory recovery.Directory
+	directory := recovery.Directory{Commits: maps.Clone(r.cluster.commitRecords)}
 	for _, n := range r.cluster.nodes {
 		directory.Servers = append(directory.Servers, recovery.Identity{Address: n.Address(), NodeID: n.id})
 	}

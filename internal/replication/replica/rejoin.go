@@ -18,6 +18,8 @@ type rejoinState struct {
 	// required holds the voters that receive requests, and awaited those that have
 	// not responded. Both are replaced, never modified.
 	required, awaited []keyspace.Replica
+	// recordRequest is nil until requestCommitRecord.
+	recordRequest *commitRecordRequest
 }
 
 func (r *replica) needsRejoinResponses() bool {
@@ -130,11 +132,12 @@ func (r *replica) evaluateRejoin() {
 	}
 	former := r.rejoin.Rejoin
 	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
+	r.requestCommitRecord()
 	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
 	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
 		return
 	}
-	if r.getUnwitnessedTerm() != 0 {
+	if r.getUnwitnessedTerm() != 0 || r.awaitsCommitRecord() {
 		return
 	}
 	r.rejoin.Evaluate(r.id, state)

@@ -91,14 +91,14 @@ func (r *replica) createChild(split command, machineState []byte, done func(erro
 	store, owner := r.store, r.host.getStoreOwner(split.child.ID, id)
 	r.host.initializeReplica(initialization{
 		registration: registration{parent: r.shard, membership: record.membership},
-		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(entry),
+		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(record.membership),
 		createStore: func(directory string) error { return store.Clone(directory, owner, split.child.Range, record.encode()) },
 		done:        func(err error) { r.loop.Post(func() { done(err) }) },
 	})
 }
 
-func (r *replica) startChildRejoin(splitEntry entryID) recovery.Rejoin {
-	rejoin := r.rejoin.StartChild(splitEntry)
+func (r *replica) startChildRejoin(child membership) recovery.Rejoin {
+	rejoin := r.rejoin.StartChild(child.Entry, r.host.getCommitRecord(child.ID))
 	if rejoin.Stage == recovery.StageWaiting {
 		pathSplitChildAsks.Record()
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -40,7 +39,7 @@ func (r *replica) readState() (recovery.State, error) {
 		}
 	}
 	state.Term, state.Membership = max(r.log.HardState().GetTerm(), state.Log.GetLast().Term), r.membership
-	state.IsVersion1 = r.config.GetClusterVersion() < keyspace.ClusterVersion2
+	state.RecordedCommit = r.host.getCommitRecord(r.shard)
 	return state, nil
 }
 

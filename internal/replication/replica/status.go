@@ -21,6 +21,8 @@ type Status struct {
 	Term     uint64
 
 	CommitIndex, AppliedIndex uint64
+	// HasCommittedInTerm reports a leader whose entry at CommitIndex is from Term.
+	HasCommittedInTerm bool
 	// SizeBytes is the store's size on disk plus the write buffer.
 	SizeBytes int64
 	// ProposalCount and ProposalBytes count the proposals that this process has
@@ -78,6 +80,8 @@ type publishedState struct {
 	isGivenUp bool
 	// hasMissedColdStart reports a replica outside Raft for which getMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
+	// awaitsCommitRecord is the result of that method.
+	awaitsCommitRecord bool
 	// isOpening holds until the first attempt to open the store has ended.
 	isOpening       bool
 	unverifiedPeers []keyspace.Address
@@ -135,7 +139,7 @@ func (r *replica) publishState() {
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
 		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(), hasMissedColdStart: r.node == nil && r.getMissedColdStartTerm() != 0,
-		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(),
+		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		descriptorTerm: r.getHeldTerm(), parent: r.registration.parent, firstMembership: r.registration.membership, checkpointHistory: r.checkpoint.history,
@@ -204,6 +208,7 @@ func (h *Host) GetReplicas() []Status {
 		}
 		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
 		if status.IsLeader {
+			status.HasCommittedInTerm = state.hasLeader
 			status.Child = h.findAdjacentChild(state)
 		}
 		for _, f := range followers {

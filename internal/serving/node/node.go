@@ -169,6 +169,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
 		Log: memory.Log, WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
+		FetchCommitRecords: n.metaClient.FetchCommitRecords,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {
