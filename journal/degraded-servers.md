@@ -113,3 +113,8 @@ is now sent once (`TestProbedFollowerBehindALateLinkIsSentItsBacklogOnce`). The 
 
 `--max-connection-age` is off by default. gRPC's own option only sends `GOAWAY`, which a stream outlives, so the stream gets the drain notice once gRPC's jitter
 has passed. The Go client used to wait for a draining stream's slowest order before it opened the next; with one address that stalled every order, so it now opens it at once.
+
+## Renamed terms
+
+In the code, a complaint is now a `Suspicion`, the judge a `Classifier`, a verdict a `Degradation`, probation `Backoff`, and a
+detour a `relayRoute`. The tests with those words in their names changed only their names.

@@ -71,3 +71,13 @@ iterators and write stalls do not apply.
 | The client's pings are allowed. | Every 10 s, against a minimum of 1 s. |
 | The tap handler refuses a call before its message is read. | True, with the handler's status. |
 | `Stop` ends a `GracefulStop` that is waiting for connections. | True. |
+
+## `os.Root` for the pinned data directory
+
+`durable.PinnedFS` reaches files through `/proc/self/fd`, and `os.Root` offers the same operations relative to a
+descriptor. It was not adopted, for two reasons:
+
+- It refuses a symbolic link that leaves the root ("path escapes from parent"). A directory whose `store` is a link to
+  another volume opens today, and would no longer. `TestSymbolicLinkToAnotherVolumeIsFollowed` keeps that case.
+- `vfs` cannot wrap an `*os.File`. The adapter would repeat its `fdatasync`, `readahead`, `sync_file_range` and `statfs`
+  for each system, which is more code than the rewriting of paths that it replaces.

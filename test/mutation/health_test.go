@@ -14,15 +14,15 @@ const (
 )
 
 var healthRules = []weakenedRule{
-	{"verdicts", degradedTrace, []edit{{"network/health/judge.go", "gatewayMargin > 0 || peerComplaintCount > max(len(working), 1)", "gatewayMargin > 9 || peerComplaintCount > 9"}}},
+	{"degradations", degradedTrace, []edit{{"network/health/classifier.go", "gatewayMargin > 0 || peerSuspicionCount > max(len(working), 1)", "gatewayMargin > 9 || peerSuspicionCount > 9"}}},
 	{"disk delay", degradedTrace, []edit{{"network/health/path.go", " + reply.DiskDelay", ""}}},
 	{"baseline", controlTrace, []edit{{"network/health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
-	{"one gateway is no majority", relayTrace, []edit{{"network/health/judge.go", "gatewayMargin--", ""}}},
+	{"one gateway is no majority", relayTrace, []edit{{"network/health/classifier.go", "gatewayMargin--", ""}}},
 	{"relay for gateways", relayTrace, []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
 	{"relay for locks", "test/sim/TestLocksSettleAcrossABrokenLink", []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
-	{"eviction", "test/sim/TestFollowersEvictALeaderThatHearsNoComplaint", []edit{{"replication/replica/eviction.go", "r.campaign(r.node.campaignWithoutPreVote)", ""}}},
+	{"eviction", "test/sim/TestFollowersEvictALeaderThatHearsNoSuspicion", []edit{{"replication/replica/eviction.go", "r.campaign(r.node.campaignWithoutPreVote)", ""}}},
 	{"leader reaches both", "test/sim/TestServerThatReachesBothEndsOfABrokenLinkLeads", []edit{{"network/health/view.go", "broken.From == address &&", "false &&"}}},
-	{"probation", "test/sim/TestLeadershipReturnsAfterProbation", []edit{{"network/health/probation.go", " || now < p.endsAt }", " }"}}},
+	{"backoff", "test/sim/TestLeadershipReturnsAfterBackoff", []edit{{"network/health/backoff.go", " || now < p.endsAt }", " }"}}},
 	{"unanswered heartbeats", "test/sim/TestServerThatAcceptsNoConnectionIsNotLive", []edit{{"cluster/meta/session.go", "if !beat.IsUnanswered {", "if true {"}}},
 	{"snapshot outlasts silence", "internal/replication/replica/TestSnapshotCrossesASlowLinkOnce", []edit{{"replication/replica/snapshot_send.go", "case r.isLost(f.Replica) ||", "case !r.isAwaited(f) ||"}}},
 }

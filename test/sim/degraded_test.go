@@ -141,7 +141,7 @@ func TestDegradedServerLosesItsLeaderships(t *testing.T) {
 	}
 }
 
-func TestFollowersEvictALeaderThatHearsNoComplaint(t *testing.T) {
+func TestFollowersEvictALeaderThatHearsNoSuspicion(t *testing.T) {
 	runSale(t, func(s *sale) {
 		s.oracle.Degrade(simenv.Degradation{Delay: 30 * time.Millisecond})
 		s.Intercept(func(message simenv.Message) bool {
@@ -152,7 +152,7 @@ func TestFollowersEvictALeaderThatHearsNoComplaint(t *testing.T) {
 	})
 }
 
-func TestLeadershipReturnsAfterProbation(t *testing.T) {
+func TestLeadershipReturnsAfterBackoff(t *testing.T) {
 	runSale(t, func(s *sale) {
 		var returnTimes []time.Duration
 		for range 2 {

@@ -6,8 +6,8 @@ import (
 )
 
 func (s *Server) buildHealthReport() healthReport {
-	view, isOnProbation := s.config.Monitor.GetView()
-	report := healthReport{IsDegraded: view.IsDegraded(s.config.Network.LocalAddress()), IsOnProbation: isOnProbation}
+	view, isInBackoff := s.config.Monitor.GetView()
+	report := healthReport{IsDegraded: view.IsDegraded(s.config.Network.LocalAddress()), IsInBackoff: isInBackoff}
 	for _, suspect := range s.config.Monitor.ListSuspects() {
 		report.Suspects = append(report.Suspects, suspect.Address)
 	}
@@ -20,9 +20,9 @@ func (l *leader) isDegraded(address keyspace.Address) bool {
 	return view.IsDegraded(address) || l.getSession(address).report.Health.IsDegraded
 }
 
-func (l *leader) isOnProbation(address keyspace.Address) bool {
+func (l *leader) isInBackoff(address keyspace.Address) bool {
 	s := l.getSession(address)
-	return l.isLive(s) && (s.report.Health.IsOnProbation || l.isDegraded(address))
+	return l.isLive(s) && (s.report.Health.IsInBackoff || l.isDegraded(address))
 }
 
 // FindMajorityZone returns the zone that holds most of the shard's voters, if there is one. A

@@ -141,8 +141,8 @@ type nodeReport struct {
 
 // healthReport is a node's part of its health.View.
 type healthReport struct {
-	IsDegraded    bool `json:",omitzero"`
-	IsOnProbation bool `json:",omitzero"`
+	IsDegraded  bool `json:",omitzero"`
+	IsInBackoff bool `json:",omitzero"`
 	// Suspects are the servers whose direct paths from the node are late or silent.
 	Suspects []keyspace.Address `json:",omitzero"`
 }

@@ -45,7 +45,7 @@ func (l *leader) describeNodes() []placement.Node {
 	nodes := make([]placement.Node, len(l.state.Nodes))
 	for i, record := range l.state.Nodes {
 		node, s := record.toPlacement(), l.getSession(record.Address)
-		node.Health, node.IsOnProbation, node.IsRateLimited = l.getHealth(record), l.isOnProbation(record.Address), now < s.nextBalancingAt
+		node.Health, node.IsInBackoff, node.IsRateLimited = l.getHealth(record), l.isInBackoff(record.Address), now < s.nextBalancingAt
 		node.HasDiskFault, node.SilentPeers = s.report.HasDiskFault, slices.DeleteFunc(slices.Clone(s.report.SilentPeers), isRecent)
 		nodes[i] = node
 	}

@@ -104,11 +104,11 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 // stays, because a new one postpones garbage collection.
 func (p *planner) planTransfer(shard *shardState) {
 	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
-	if shard.ID == keyspace.MetaShardID || index < 0 || shard.voters[index].node.IsOnProbation {
+	if shard.ID == keyspace.MetaShardID || index < 0 || shard.voters[index].node.IsInBackoff {
 		return
 	}
 	// The other voters share the leaderships that a degraded one has lost.
-	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsOnProbation })
+	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsInBackoff })
 	if !canBalanceOn(candidates) {
 		return
 	}

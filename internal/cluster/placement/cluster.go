@@ -79,9 +79,9 @@ type Node struct {
 	IsDecommissioning bool
 	// IsRateLimited excludes a node from balancing because it recently took part.
 	IsRateLimited bool
-	// IsOnProbation excludes a node from balancing because it is degraded, or recently was.
-	IsOnProbation bool
-	HasDiskFault  bool
+	// IsInBackoff excludes a node from balancing because it is degraded, or recently was.
+	IsInBackoff  bool
+	HasDiskFault bool
 	// SilentPeers share a shard with the node, and their heartbeats do not reach it.
 	SilentPeers []keyspace.Address
 	// StalledAt is when a new replica on the node last made no progress, or zero if that was not recently.

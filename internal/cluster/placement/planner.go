@@ -103,7 +103,7 @@ func (s *shardState) hasMemberOn(node *nodeState) bool {
 func (n *nodeState) mustBeReplaced() bool { return n.Health == Dead || n.IsDecommissioning }
 
 func (n *nodeState) canBalance() bool {
-	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.IsOnProbation && !n.isBusy
+	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.IsInBackoff && !n.isBusy
 }
 
 func newPlanner(cluster Cluster) *planner {

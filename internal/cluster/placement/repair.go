@@ -66,7 +66,7 @@ func (s *shardState) chooseRepairLeader(spare *nodeState) (successor member, isN
 		return member{}, false
 	}
 	return slices.MinFunc(candidates, func(a, b member) int {
-		return cmp.Or(compareBools(a.node.IsOnProbation, b.node.IsOnProbation), compareBools(a.ID < leaderID, b.ID < leaderID), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(compareBools(a.node.IsInBackoff, b.node.IsInBackoff), compareBools(a.ID < leaderID, b.ID < leaderID), cmp.Compare(a.ID, b.ID))
 	}), true
 }
 

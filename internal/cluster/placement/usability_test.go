@@ -66,7 +66,7 @@ func TestMetadataGroupReturnsToAZoneBesideADegradedVoter(t *testing.T) {
 	setZoneHealth(Dead)
 	require.True(t, cluster.converge(testMaxRounds))
 	setZoneHealth(Stable)
-	cluster.Nodes[cluster.Shards[0].Replicas[0].NodeID-1].IsOnProbation = true
+	cluster.Nodes[cluster.Shards[0].Replicas[0].NodeID-1].IsInBackoff = true
 	step := Plan(*cluster)[0]
 	require.Equal(t, keyspace.MetaShardID, step.ShardID)
 	require.Equal(t, replica.AddLearner, step.Kind)

@@ -72,3 +72,17 @@ func TestDirectoryIsCreatedBelowAncestorWithoutSync(t *testing.T) {
 	require.NoError(t, durable.CreateDirectory(vfs.Default, filepath.Join("/proc/self/root", t.TempDir(), "data")))
 	require.Error(t, durable.CreateDirectory(vfs.Default, "/proc/self"))
 }
+
+// os.Root refuses such a link, so PinnedFS cannot be built on it (journal/library-review.md).
+func TestSymbolicLinkToAnotherVolumeIsFollowed(t *testing.T) {
+	volume := t.TempDir()
+	t.Chdir(t.TempDir())
+	pinned, err := durable.PinDirectory("data", []string{"data/store/log"}, func(error) {})
+	require.NoError(t, err)
+	defer pinned.Close()
+	require.NoError(t, os.Symlink(volume, "data/store"))
+	require.NoError(t, durable.CreateDirectory(pinned, "data/store/log"))
+	require.NoError(t, durable.ReplaceFile(pinned, "data/store/log/file", []byte("own")))
+	require.FileExists(t, filepath.Join(volume, "log", "file"))
+	require.NoError(t, pinned.CheckAttached())
+}

@@ -3,8 +3,8 @@
 //
 // An Observer times probes on one process's connections, suspects the servers that
 // answer much later than the others, and finds relays to them. Its Report travels in
-// every probe. Each server's Judge combines the reports into a View, so no verdict has
+// every probe. Each server's Classifier combines the reports into a View, so no classification has
 // to pass through the degraded machine or the metadata leader.
 //
-// A verdict selects only a leader or a path. A wrong one costs time, never an answer (S5).
+// A classification selects only a leader or a path. A wrong one costs time, never an answer (S5).
 package health

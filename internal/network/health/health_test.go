@@ -142,7 +142,7 @@ func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
 	require.Len(t, o.ListSuspects(), 1, "after the overload")
 }
 
-func TestComplaintsNameAtMostAThird(t *testing.T) {
+func TestSuspicionsNameAtMostAThird(t *testing.T) {
 	for seed := range uint64(20) {
 		random, o := rand.New(rand.NewPCG(seed, 1)), newObservation(3+int(seed))
 		for range 10 {
@@ -151,7 +151,7 @@ func TestComplaintsNameAtMostAThird(t *testing.T) {
 				delays[server] = []time.Duration{usualDelay, usualDelay, lateDelay, noReply}[random.IntN(4)]
 			}
 			o.run(2*time.Second, func(probe Probe) time.Duration { return delays[probe.To] })
-			require.LessOrEqual(t, len(o.BuildReport(o.now).Complaints), len(o.servers)/3)
+			require.LessOrEqual(t, len(o.BuildReport(o.now).Suspicions), len(o.servers)/3)
 		}
 	}
 }
@@ -180,10 +180,10 @@ func TestRestartEndsASuspicion(t *testing.T) {
 	require.Empty(t, o.ListSuspects())
 }
 
-func TestVerdictNeedsAMajorityOfObservers(t *testing.T) {
-	complaints := []Complaint{{Address: "x", Incarnation: 7}}
-	gatewayAgainst, gatewayFor := Report{IsFromGateway: true, Complaints: complaints}, Report{IsFromGateway: true}
-	peerAgainst, peerFor := Report{Complaints: complaints}, Report{Timely: []keyspace.Address{"x"}}
+func TestDegradationNeedsAMajorityOfObservers(t *testing.T) {
+	suspicions := []Suspicion{{Address: "x", Incarnation: 7}}
+	gatewayAgainst, gatewayFor := Report{IsFromGateway: true, Suspicions: suspicions}, Report{IsFromGateway: true}
+	peerAgainst, peerFor := Report{Suspicions: suspicions}, Report{Timely: []keyspace.Address{"x"}}
 	for i, test := range []struct {
 		reports  []Report
 		expected bool
@@ -194,58 +194,58 @@ func TestVerdictNeedsAMajorityOfObservers(t *testing.T) {
 		{[]Report{peerAgainst, peerAgainst, gatewayFor, {}, {}}, true},
 		{[]Report{peerAgainst, peerAgainst, peerFor, peerFor}, false},
 	} {
-		judge, restarted := NewJudge("x", 7), NewJudge("x", 8)
+		classifier, restarted := NewClassifier("x", 7), NewClassifier("x", 8)
 		for observer, report := range test.reports {
 			report.Lifetime = time.Second
-			judge.RecordReport(0, keyspace.Address(fmt.Sprint(observer)), report)
+			classifier.RecordReport(0, keyspace.Address(fmt.Sprint(observer)), report)
 			restarted.RecordReport(0, keyspace.Address(fmt.Sprint(observer)), report)
 		}
-		view, hasChanged := judge.Update(0)
+		view, hasChanged := classifier.Update(0)
 		require.Equal(t, [2]bool{test.expected, test.expected}, [2]bool{view.IsDegraded("x"), hasChanged}, "case %d", i)
 		view, _ = restarted.Update(0)
 		require.False(t, view.HasFaults(), "case %d after a restart", i)
-		view, _ = judge.Update(time.Second)
-		require.True(t, !view.HasFaults() && judge.IsIdle(), "case %d after the reports' lifetime", i)
+		view, _ = classifier.Update(time.Second)
+		require.True(t, !view.HasFaults() && classifier.IsIdle(), "case %d after the reports' lifetime", i)
 	}
 }
 
-func TestVerdictOutlastsAlternatingReports(t *testing.T) {
-	judge, now := NewJudge("y", 1), time.Duration(0)
-	reports := []Report{{IsFromGateway: true, Lifetime: time.Second, Complaints: []Complaint{{Address: "x"}}}, {IsFromGateway: true, Lifetime: time.Second}}
+func TestDegradationOutlastsAlternatingReports(t *testing.T) {
+	classifier, now := NewClassifier("y", 1), time.Duration(0)
+	reports := []Report{{IsFromGateway: true, Lifetime: time.Second, Suspicions: []Suspicion{{Address: "x"}}}, {IsFromGateway: true, Lifetime: time.Second}}
 	for i := range 20 {
 		now += TickInterval / 2
-		judge.RecordReport(now, "gateway", reports[i%2])
-		_, hasChanged := judge.Update(now)
+		classifier.RecordReport(now, "gateway", reports[i%2])
+		_, hasChanged := classifier.Update(now)
 		require.Equal(t, i == 0, hasChanged, "report %d", i)
 	}
-	view, _ := judge.Update(now + verdictHold)
+	view, _ := classifier.Update(now + minDegradationTime)
 	require.False(t, view.HasFaults())
 }
 
-func TestLeaderIsPoorOnlyIfAnotherMemberReachesMore(t *testing.T) {
+func TestLeaderIsDegradedOnlyIfAnotherMemberReachesMore(t *testing.T) {
 	members := []keyspace.Replica{{Address: "x"}, {Address: "y"}, {Address: "z"}}
 	view := View{BrokenLinks: []Link{{"x", "y"}}, WorkingLinks: []Link{{"outsider", "y"}}}
-	require.False(t, view.IsPoorLeader("x", members))
+	require.False(t, view.IsDegradedLeader("x", members))
 	view.WorkingLinks = []Link{{"z", "y"}}
-	require.True(t, view.IsPoorLeader("x", members))
-	require.False(t, view.IsPoorLeader("z", members))
+	require.True(t, view.IsDegradedLeader("x", members))
+	require.False(t, view.IsDegradedLeader("z", members))
 }
 
-func TestProbationDoublesWithEachRelapse(t *testing.T) {
-	var p Probation
+func TestBackoffDoublesWithEachRelapse(t *testing.T) {
+	var p Backoff
 	now := time.Duration(0)
-	measureProbation := func() (duration time.Duration) {
+	measureBackoff := func() (duration time.Duration) {
 		p.Update(now, true)
 		for p.Update(now, false); p.IsActive(now); duration += time.Second {
 			now += time.Second
 		}
 		return duration
 	}
-	for expected := minProbation; expected < 4*maxProbation; expected *= 2 {
-		require.Equal(t, min(expected, maxProbation), measureProbation())
+	for expected := minBackoff; expected < 4*maxBackoff; expected *= 2 {
+		require.Equal(t, min(expected, maxBackoff), measureBackoff())
 	}
-	now += 2 * maxProbation
-	require.Equal(t, minProbation, measureProbation())
+	now += 2 * maxBackoff
+	require.Equal(t, minBackoff, measureBackoff())
 }
 
 func TestOnlyAGatewayThatDiffersIsSlow(t *testing.T) {

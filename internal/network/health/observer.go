@@ -73,9 +73,9 @@ type Observer struct {
 	// links is sorted by address.
 	links                    []*link
 	tickCount, broadcastTick int
-	// complaints is immutable, and hasNewComplaints is set until all servers have been sent it.
-	complaints       []Complaint
-	hasNewComplaints bool
+	// suspicions is immutable, and hasNewSuspicions is set until all servers have been sent it.
+	suspicions       []Suspicion
+	hasNewSuspicions bool
 	// relayCount rotates the choice of relays.
 	relayCount uint64
 	// baselineScore is a link's score for the baseline.
@@ -90,7 +90,7 @@ type link struct {
 	score, timelyTicks                int
 	// suspectTick is the tick at which the suspicion began, or zero.
 	suspectTick int
-	detour      detour
+	relayRoute  relayRoute
 	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
 	// it would otherwise make the others' links, which are about to work, look broken.
 	reconnectingUntil time.Duration
@@ -136,7 +136,7 @@ func (o *Observer) RecordReply(now time.Duration, probe Probe, reply Reply) {
 	switch {
 	case l == nil:
 	case probe.Relay != "":
-		if probe.Relay == l.detour.relay && l.detour.recordReply(now, reply) && l.incarnation == 0 {
+		if probe.Relay == l.relayRoute.relay && l.relayRoute.recordReply(now, reply) && l.incarnation == 0 {
 			l.incarnation = reply.Incarnation
 		}
 	case !l.direct.recordReply(now, reply):
@@ -157,15 +157,15 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
 		o.updateScores(now, baseline)
 		for _, l := range o.links {
-			o.updateDetour(now, l, baseline, &actions)
+			o.updateRelayRoute(now, l, baseline, &actions)
 		}
 	}
-	if complaints := o.listComplaints(now); !slices.Equal(complaints, o.complaints) {
-		o.complaints, o.hasNewComplaints = complaints, true
+	if suspicions := o.listSuspicions(now); !slices.Equal(suspicions, o.suspicions) {
+		o.suspicions, o.hasNewSuspicions = suspicions, true
 	}
-	isBroadcast := o.hasNewComplaints && o.tickCount-o.broadcastTick >= minBroadcastTicks
+	isBroadcast := o.hasNewSuspicions && o.tickCount-o.broadcastTick >= minBroadcastTicks
 	if isBroadcast {
-		o.hasNewComplaints, o.broadcastTick = false, o.tickCount
+		o.hasNewSuspicions, o.broadcastTick = false, o.tickCount
 	}
 	for i, l := range o.links {
 		if isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && l.score > 0 {
@@ -234,8 +234,8 @@ func (l *link) updateScore(tick int, isLate bool) {
 	}
 }
 
-// listComplaints names at most a minority of the servers, the oldest suspects first.
-func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
+// listSuspicions names at most a minority of the servers, the oldest suspects first.
+func (o *Observer) listSuspicions(now time.Duration) (suspicions []Suspicion) {
 	var suspects []*link
 	for _, l := range o.links {
 		if l.isSuspect() && now <= l.reportedUntil {
@@ -244,14 +244,14 @@ func (o *Observer) listComplaints(now time.Duration) (complaints []Complaint) {
 	}
 	slices.SortStableFunc(suspects, func(a, b *link) int { return cmp.Compare(a.suspectTick, b.suspectTick) })
 	for _, l := range suspects[:min(len(suspects), getMinority(len(o.links)))] {
-		complaints = append(complaints, Complaint{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.getWait(now) >= brokenTimeout})
+		suspicions = append(suspicions, Suspicion{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.getWait(now) >= brokenTimeout})
 	}
-	return complaints
+	return suspicions
 }
 
 // BuildReport returns what the probes of this tick carry.
 func (o *Observer) BuildReport(now time.Duration) Report {
-	report := Report{IsFromGateway: o.isGateway, Complaints: o.complaints, Lifetime: time.Second + 2*time.Duration(o.getProbeTicks())*TickInterval}
+	report := Report{IsFromGateway: o.isGateway, Suspicions: o.suspicions, Lifetime: time.Second + 2*time.Duration(o.getProbeTicks())*TickInterval}
 	for _, l := range o.links {
 		if !o.isGateway && l.isTimely(now) && now >= l.reconnectingUntil {
 			report.Timely = append(report.Timely, l.address)
@@ -275,7 +275,7 @@ type Suspect struct {
 func (o *Observer) ListSuspects() (suspects []Suspect) {
 	for _, l := range o.links {
 		if l.isSuspect() {
-			suspects = append(suspects, Suspect{Address: l.address, Relay: l.detour.getRelayInUse()})
+			suspects = append(suspects, Suspect{Address: l.address, Relay: l.relayRoute.getRelayInUse()})
 		}
 	}
 	return suspects

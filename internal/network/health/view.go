@@ -10,14 +10,14 @@ import (
 // View is one server's knowledge of the faults around it. It is immutable, and zero
 // in a healthy cluster.
 type View struct {
-	Degraded []Verdict
+	Degraded []Degradation
 	// BrokenLinks join two servers. WorkingLinks are the other servers' links to the
 	// destinations of BrokenLinks.
 	BrokenLinks, WorkingLinks []Link
 }
 
-// Verdict says that a server is degraded.
-type Verdict struct {
+// Degradation says that a server is degraded.
+type Degradation struct {
 	Address keyspace.Address
 	Since   time.Duration
 }
@@ -28,23 +28,23 @@ type Link struct{ From, To keyspace.Address }
 // HasFaults reports whether any server or link is degraded.
 func (v *View) HasFaults() bool { return len(v.Degraded) > 0 || len(v.BrokenLinks) > 0 }
 
-// FindVerdict returns the verdict on the server at address, if it is degraded.
-func (v *View) FindVerdict(address keyspace.Address) (verdict Verdict, isDegraded bool) {
-	if index := slices.IndexFunc(v.Degraded, func(each Verdict) bool { return each.Address == address }); index >= 0 {
+// FindDegradation returns the degradation of the server at address, if it is degraded.
+func (v *View) FindDegradation(address keyspace.Address) (degradation Degradation, isDegraded bool) {
+	if index := slices.IndexFunc(v.Degraded, func(each Degradation) bool { return each.Address == address }); index >= 0 {
 		return v.Degraded[index], true
 	}
-	return Verdict{}, false
+	return Degradation{}, false
 }
 
 // IsDegraded reports whether the server at address is degraded.
 func (v *View) IsDegraded(address keyspace.Address) bool {
-	_, isDegraded := v.FindVerdict(address)
+	_, isDegraded := v.FindDegradation(address)
 	return isDegraded
 }
 
-// IsPoorLeader reports whether the server at address is degraded, or cannot reach one of
+// IsDegradedLeader reports whether the server at address is degraded, or cannot reach one of
 // members that another of them reaches.
-func (v *View) IsPoorLeader(address keyspace.Address, members []keyspace.Replica) bool {
+func (v *View) IsDegradedLeader(address keyspace.Address, members []keyspace.Replica) bool {
 	isMember := func(address keyspace.Address) bool {
 		return slices.ContainsFunc(members, func(member keyspace.Replica) bool { return member.Address == address })
 	}

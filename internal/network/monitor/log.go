@@ -57,7 +57,7 @@ func (m *Monitor) logSuspects(former, current []health.Suspect) {
 	}
 }
 
-func (m *Monitor) logVerdicts(former, current health.View) {
+func (m *Monitor) logDegradations(former, current health.View) {
 	switch wasDegraded, isDegraded := former.IsDegraded(m.LocalAddress()), current.IsDegraded(m.LocalAddress()); {
 	case isDegraded && !wasDegraded:
 		pathDegraded.Record()

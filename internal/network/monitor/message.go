@@ -49,8 +49,8 @@ func encodeProbe(clusterID uint64, sentAt time.Duration, report *health.Report) 
 		return message
 	}
 	message = wire.AppendVarint(appendBool(message, report.IsFromGateway), int64(report.Lifetime))
-	message = wire.AppendUvarint(message, len(report.Complaints))
-	for _, c := range report.Complaints {
+	message = wire.AppendUvarint(message, len(report.Suspicions))
+	for _, c := range report.Suspicions {
 		message = appendBool(wire.AppendUint64(wire.AppendBytes(message, string(c.Address)), c.Incarnation), c.IsSilent)
 	}
 	for _, address := range report.Timely {
@@ -65,7 +65,7 @@ func readProbe(reader *wire.Reader) (sentAt time.Duration, report *health.Report
 	}
 	report = &health.Report{IsFromGateway: reader.Byte() != 0, Lifetime: time.Duration(reader.Varint())}
 	for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
-		report.Complaints = append(report.Complaints, health.Complaint{
+		report.Suspicions = append(report.Suspicions, health.Suspicion{
 			Address: keyspace.Address(reader.Bytes()), Incarnation: reader.Uint64(), IsSilent: reader.Byte() != 0,
 		})
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 )
 
-// A gateway that sends minActiveCount shard requests within a second watches and judges all
+// A gateway that sends minActiveCount shard requests within a second watches and classifies all
 // servers for activeDuration. Its own readiness checks send fewer.
 const (
 	minActiveCount = 10
@@ -71,8 +71,8 @@ type Monitor struct {
 	cluster             Cluster
 	server              Server
 	observer            *health.Observer
-	judge               *health.Judge
-	probation           health.Probation
+	classifier          *health.Classifier
+	backoff             health.Backoff
 	view                health.View
 	isTicking           bool
 	activeUntil         time.Duration
@@ -93,7 +93,7 @@ func New(config Config) *Monitor {
 		Network: config.Network, config: config, loop: config.Runtime.NewLoop("monitor"), incarnation: config.Runtime.Uint64() | 1,
 		unanswered: map[keyspace.Address]requestCount{}, returnPaths: map[keyspace.Address]returnPath{},
 	}
-	m.observer, m.judge = health.NewObserver(config.IsGateway, m.incarnation>>1), health.NewJudge(m.LocalAddress(), m.incarnation)
+	m.observer, m.classifier = health.NewObserver(config.IsGateway, m.incarnation>>1), health.NewClassifier(m.LocalAddress(), m.incarnation)
 	m.suspects.Store(new([]health.Suspect))
 	config.Network.OnDisconnect(m.handleDisconnect)
 	return m
@@ -162,11 +162,11 @@ func (m *Monitor) IsSuspect(address keyspace.Address) bool {
 	return isSuspect
 }
 
-// GetView returns a server's verdicts, and whether it is itself degraded or was so recently.
-func (m *Monitor) GetView() (view health.View, isOnProbation bool) {
+// GetView returns a server's degradations, and whether it is itself degraded or was so recently.
+func (m *Monitor) GetView() (view health.View, isInBackoff bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.view, m.probation.IsActive(m.config.Runtime.Now())
+	return m.view, m.backoff.IsActive(m.config.Runtime.Now())
 }
 
 func (m *Monitor) tick() {
@@ -179,13 +179,13 @@ func (m *Monitor) tick() {
 	actions := m.observer.Tick(now)
 	suspects, report := m.observer.ListSuspects(), new(m.observer.BuildReport(now))
 	if !m.config.IsGateway && !m.observer.IsIdle() {
-		m.judge.RecordReport(now, m.LocalAddress(), *report)
+		m.classifier.RecordReport(now, m.LocalAddress(), *report)
 	} else if !isActive {
 		report = nil // An idle gateway watches too few servers to vote.
 	}
 	maps.DeleteFunc(m.returnPaths, func(_ keyspace.Address, path returnPath) bool { return now >= path.expiresAt })
 	m.hasReturnPaths.Store(len(m.returnPaths) > 0)
-	if m.isTicking = false; isActive || !m.observer.IsIdle() || !m.judge.IsIdle() || len(m.returnPaths) > 0 {
+	if m.isTicking = false; isActive || !m.observer.IsIdle() || !m.classifier.IsIdle() || len(m.returnPaths) > 0 {
 		m.startTickingLocked()
 	}
 	m.mutex.Unlock()
@@ -226,12 +226,12 @@ func (m *Monitor) executeActions(actions health.Actions, probe []byte) {
 func (m *Monitor) updateView() {
 	m.mutex.Lock()
 	now, former := m.config.Runtime.Now(), m.view
-	view, hasChanged := m.judge.Update(now)
+	view, hasChanged := m.classifier.Update(now)
 	m.view = view
-	m.probation.Update(now, view.IsDegraded(m.LocalAddress()))
+	m.backoff.Update(now, view.IsDegraded(m.LocalAddress()))
 	m.mutex.Unlock()
 	if hasChanged {
-		m.logVerdicts(former, view)
+		m.logDegradations(former, view)
 		m.server.OnViewChange(view)
 	}
 }
@@ -278,7 +278,7 @@ func (m *Monitor) recordReport(from keyspace.Address, report *health.Report) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.judge.RecordReport(m.config.Runtime.Now(), from, *report) {
+	if m.classifier.RecordReport(m.config.Runtime.Now(), from, *report) {
 		m.loop.Post(m.updateView)
 		m.startTickingLocked()
 	}

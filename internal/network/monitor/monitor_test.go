@@ -66,7 +66,7 @@ func TestOnlyWellFormedEnvelopesOfTheOwnClusterAreDelivered(t *testing.T) {
 		monitors[0].Handle(channel, func(keyspace.Address, []byte) { deliveredCount++ })
 	}
 	valid := encodeEnvelope(kindForwarded, 1, envelope{"c", transport.ChannelShardRequest, nil})
-	probe := encodeProbe(1, 1, &health.Report{Complaints: []health.Complaint{{Address: "c"}}, Timely: []keyspace.Address{"b"}})
+	probe := encodeProbe(1, 1, &health.Report{Suspicions: []health.Suspicion{{Address: "c"}}, Timely: []keyspace.Address{"b"}})
 	for _, message := range [][]byte{valid, probe} {
 		for size := range message {
 			monitors[0].handleMessage("b", "", message[:size])

@@ -39,8 +39,8 @@ func (t *TimedFS) GetDelay() (delay time.Duration) {
 	return delay
 }
 
-// begin returns the slot to pass to end.
-func (t *TimedFS) begin(allowance time.Duration) *atomic.Int64 {
+// beginOperation returns the slot to pass to finishOperation.
+func (t *TimedFS) beginOperation(allowance time.Duration) *atomic.Int64 {
 	deadline := int64(t.now()+allowance) | 1
 	for i := range uint64(len(t.deadlines)) {
 		// The clock's low bits spread the threads over the slots.
@@ -51,7 +51,7 @@ func (t *TimedFS) begin(allowance time.Duration) *atomic.Int64 {
 	return nil
 }
 
-func end(slot *atomic.Int64) {
+func finishOperation(slot *atomic.Int64) {
 	if slot != nil {
 		slot.Store(0)
 	}
@@ -66,37 +66,37 @@ func (t *TimedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 
 // Create implements vfs.FS.
 func (t *TimedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.wrapFile(t.FS.Create(name, category))
 }
 
 // Open implements vfs.FS.
 func (t *TimedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.wrapFile(t.FS.Open(name, options...))
 }
 
 // OpenDir implements vfs.FS.
 func (t *TimedFS) OpenDir(name string) (vfs.File, error) {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.wrapFile(t.FS.OpenDir(name))
 }
 
 // Rename implements vfs.FS.
 func (t *TimedFS) Rename(oldName, newName string) error {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.FS.Rename(oldName, newName)
 }
 
 // Link implements vfs.FS.
 func (t *TimedFS) Link(oldName, newName string) error {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.FS.Link(oldName, newName)
 }
 
 // Remove implements vfs.FS.
 func (t *TimedFS) Remove(name string) error {
-	defer end(t.begin(writeAllowance))
+	defer finishOperation(t.beginOperation(writeAllowance))
 	return t.FS.Remove(name)
 }
 
@@ -110,31 +110,31 @@ func getReadAllowance(size int) time.Duration {
 }
 
 func (f *timedFile) Read(buffer []byte) (int, error) {
-	defer end(f.fileSystem.begin(getReadAllowance(len(buffer))))
+	defer finishOperation(f.fileSystem.beginOperation(getReadAllowance(len(buffer))))
 	return f.File.Read(buffer)
 }
 
 func (f *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer end(f.fileSystem.begin(getReadAllowance(len(buffer))))
+	defer finishOperation(f.fileSystem.beginOperation(getReadAllowance(len(buffer))))
 	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *timedFile) Write(data []byte) (int, error) {
-	defer end(f.fileSystem.begin(writeAllowance))
+	defer finishOperation(f.fileSystem.beginOperation(writeAllowance))
 	return f.File.Write(data)
 }
 
 func (f *timedFile) Sync() error {
-	defer end(f.fileSystem.begin(writeAllowance))
+	defer finishOperation(f.fileSystem.beginOperation(writeAllowance))
 	return f.File.Sync()
 }
 
 func (f *timedFile) SyncData() error {
-	defer end(f.fileSystem.begin(writeAllowance))
+	defer finishOperation(f.fileSystem.beginOperation(writeAllowance))
 	return f.File.SyncData()
 }
 
 func (f *timedFile) SyncTo(length int64) (bool, error) {
-	defer end(f.fileSystem.begin(writeAllowance))
+	defer finishOperation(f.fileSystem.beginOperation(writeAllowance))
 	return f.File.SyncTo(length)
 }

@@ -54,7 +54,7 @@ func (c *connection) runServerHandshake() (dialer endpoint, isBulk bool, err err
 	}
 	hello, err := ReadHello(c.reader)
 	dialer.address = hello.Address
-	// A dialer whose hello is invalid gets the greeting too, so that it can log the mismatch.
+	// A dialer whose hello is invalid gets the reply too, so that it can log the mismatch.
 	_, writeErr := c.stream.Write(encodeAcceptorHello(c.network.address, c.network.incarnation))
 	if err = cmp.Or(err, writeErr); err == nil {
 		dialer.incarnation, err = readIncarnation(c.reader)

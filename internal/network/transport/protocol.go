@@ -64,11 +64,11 @@ type Hello struct {
 }
 
 func encodeAcceptorHello(address keyspace.Address, own incarnation) []byte {
-	greeting := bytes.NewBuffer(Hello{Address: address}.encode())
-	writer := bufio.NewWriterSize(greeting, 2*frameHeaderSize)
+	reply := bytes.NewBuffer(Hello{Address: address}.encode())
+	writer := bufio.NewWriterSize(reply, 2*frameHeaderSize)
 	writeFrame(writer, 0, own.newFrame())
 	_ = writer.Flush()
-	return greeting.Bytes()
+	return reply.Bytes()
 }
 
 func (h Hello) encode() []byte {

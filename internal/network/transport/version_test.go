@@ -23,9 +23,9 @@ func TestEveryOtherReleaseIsRefused(t *testing.T) {
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		_, err = socket.Write(hello)
 		require.NoError(t, err)
-		greeting, err := io.ReadAll(socket)
+		reply, err := io.ReadAll(socket)
 		require.NoError(t, err, "the server closes the connection")
-		require.Equal(t, encodeAcceptorHello(server.address, server.incarnation), greeting, "the peer learns the version")
+		require.Equal(t, encodeAcceptorHello(server.address, server.incarnation), reply, "the peer learns the version")
 		require.NoError(t, socket.Close())
 	}
 }

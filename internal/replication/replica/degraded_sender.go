@@ -9,15 +9,15 @@ import (
 
 // A snapshot that saturates its sender's link or disk makes that server degraded, and starts again after
 // a change of leader. Replacing every degraded leader would therefore never let it finish. The first one is
-// replaced, since the fault may be its own. Its verdict lasts into the next term, whose leader finishes its snapshots.
+// replaced, since the fault may be its own. Its degradation lasts into the next term, whose leader finishes its snapshots.
 
-// degradationRecord is what a replica remembers of the verdicts on the present leader and its predecessor.
+// degradationRecord is what a replica remembers of the degradations of the present leader and its predecessor.
 type degradationRecord struct {
 	leaderID, predecessorID keyspace.ReplicaID
 	wasPredecessorDegraded  bool
-	// retainedIndex is replica.retainedIndex at the start of leaderVerdict.
-	leaderVerdict health.Verdict
-	retainedIndex uint64
+	// retainedIndex is replica.retainedIndex at the start of leaderDegradation.
+	leaderDegradation health.Degradation
+	retainedIndex     uint64
 }
 
 // withLeader returns the record to keep once the replica knows that leaderID leads.
@@ -43,12 +43,12 @@ func (r *replica) mustFinishSnapshot() bool {
 		slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return f.snapshot != nil })
 }
 
-// mayLeaderFinishSnapshot keeps a follower from evicting the leader that verdict names. A follower sees a snapshot
+// mayLeaderFinishSnapshot keeps a follower from evicting the leader that degradation names. A follower sees a snapshot
 // only in that the leader's retainedIndex stands still. It also does in an idle group, where an eviction gains nothing.
-func (r *replica) mayLeaderFinishSnapshot(verdict health.Verdict) bool {
+func (r *replica) mayLeaderFinishSnapshot(degradation health.Degradation) bool {
 	record, retainedIndex := &r.election.degradation, r.retainedIndex.Load()
-	if record.leaderVerdict != verdict {
-		record.leaderVerdict, record.retainedIndex = verdict, retainedIndex
+	if record.leaderDegradation != degradation {
+		record.leaderDegradation, record.retainedIndex = degradation, retainedIndex
 	}
 	return record.retainedIndex == retainedIndex && record.wasPredecessorDegraded
 }

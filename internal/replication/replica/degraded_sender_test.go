@@ -13,18 +13,18 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-// setDegraded gives each of judges a view in which only the server at address is degraded.
-func setDegraded(address keyspace.Address, judges []*testNode) {
-	for _, n := range judges {
-		n.host.SetHealthView(health.View{Degraded: []health.Verdict{{Address: address, Since: n.Process().Now()}}})
+// setDegraded gives each of observers a view in which only the server at address is degraded.
+func setDegraded(address keyspace.Address, observers []*testNode) {
+	for _, n := range observers {
+		n.host.SetHealthView(health.View{Degraded: []health.Degradation{{Address: address, Since: n.Process().Now()}}})
 	}
 }
 
 // degradeSnapshotSenders imitates package health: one server at a time is degraded, from 700 ms of sending chunks until 5 s after the last.
-func (c *cluster) degradeSnapshotSenders() (getVerdictCount func() int) {
+func (c *cluster) degradeSnapshotSenders() (getDegradationCount func() int) {
 	var suspect, sender keyspace.Address
 	var firstChunkAt, suspectChunkAt time.Duration
-	verdictCount := 0
+	degradationCount := 0
 	c.repeat(100*time.Millisecond, func() {
 		if suspect != "" && c.Now()-suspectChunkAt > 5*time.Second {
 			suspect = ""
@@ -44,12 +44,12 @@ func (c *cluster) degradeSnapshotSenders() (getVerdictCount func() int) {
 			suspectChunkAt = c.Now()
 		} else if suspect == "" && c.Now()-firstChunkAt > 700*time.Millisecond {
 			suspect, suspectChunkAt = sender, c.Now()
-			verdictCount++
+			degradationCount++
 			c.After(0, func() { setDegraded(suspect, c.nodes) })
 		}
 		return true
 	})
-	return func() int { return verdictCount }
+	return func() int { return degradationCount }
 }
 
 func TestSnapshotThatDegradesEachSenderFinishes(t *testing.T) {
@@ -67,35 +67,35 @@ func TestSnapshotThatDegradesEachSenderFinishes(t *testing.T) {
 				if hasLoad {
 					c.startLoad(150*time.Millisecond, 0)
 				}
-				getVerdictCount := c.degradeSnapshotSenders()
+				getDegradationCount := c.degradeSnapshotSenders()
 				c.changeMember(AddLearner, c.nodes[3])
 				c.RunFor(time.Minute)
 				require.Zero(t, c.nodes[3].getStatus(firstShard).AppliedIndex, "the snapshot must take over a minute")
 				c.RunFor(2 * time.Minute)
 				c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, c.nodes[3]).IsCaughtUp })
-				require.Equal(t, 2, getVerdictCount(), "the first sender must be replaced, and the second must outlast its verdict")
+				require.Equal(t, 2, getDegradationCount(), "the first sender must be replaced, and the second must outlast its degradation")
 			})
 		}
 	}
 }
 
 func TestSecondDegradedLeaderWithoutASnapshotIsReplaced(t *testing.T) {
-	for _, hearsVerdict := range []bool{true, false} {
+	for _, hearsDegradation := range []bool{true, false} {
 		c := newCluster(t, clusterOptions{})
 		c.startLoad(10*time.Millisecond, 0)
 		for range 2 {
 			c.RunFor(4 * time.Second)
 			leader := c.waitForLeader(0).node
-			var judges []*testNode
+			var observers []*testNode
 			for _, n := range c.nodes {
 				n.host.SetHealthView(health.View{})
-				if n != leader || hearsVerdict {
-					judges = append(judges, n)
+				if n != leader || hearsDegradation {
+					observers = append(observers, n)
 				}
 			}
-			setDegraded(leader.Address(), judges)
+			setDegraded(leader.Address(), observers)
 			c.RunFor(time.Second)
-			require.NotEqual(t, leader.Address(), c.waitForLeader(0).node.Address(), "hearsVerdict=%t", hearsVerdict)
+			require.NotEqual(t, leader.Address(), c.waitForLeader(0).node.Address(), "hearsDegradation=%t", hearsDegradation)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
-// A leader that package health finds poor hands over to a follower that is not. A degraded
+// A leader that package health finds degraded hands over to a follower that is not. A degraded
 // one may never learn of it, or its transfer may be stuck behind its other messages, so its
 // followers then replace it. Raft allows an election at any time, and no reply rests on a lease (S5).
 
@@ -65,19 +65,19 @@ func (h *Host) isDegraded() bool {
 // isUnjoined is true of a recovery's spare that cannot join. It reports no leadership, so placement would skip the shards that it leads.
 func (h *Host) isUnjoined() bool { return h.config.HasJoined != nil && !h.config.HasJoined() }
 
-func (r *replica) isPoorLeader(address keyspace.Address) bool {
+func (r *replica) isDegradedLeader(address keyspace.Address) bool {
 	view := r.host.healthView.Load()
-	return view.HasFaults() && view.IsPoorLeader(address, r.appliedMembership.Replicas)
+	return view.HasFaults() && view.IsDegradedLeader(address, r.appliedMembership.Replicas)
 }
 
 // shouldHandOver is false in a term's first second. Two servers' views may differ for
 // a while, and each would return the leadership at once.
 func (r *replica) shouldHandOver() bool {
-	return (r.isPoorLeader(r.config.Network.LocalAddress()) || r.host.isUnjoined()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
+	return (r.isDegradedLeader(r.config.Network.LocalAddress()) || r.host.isUnjoined()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
 }
 
 // defersCandidate lets the healthy voters campaign first. An evicted leader that has not heard
-// of its verdict has the newest log, and would win again whenever the evicting voter loses.
+// of its degradation has the newest log, and would win again whenever the evicting voter loses.
 func (r *replica) defersCandidate(id keyspace.ReplicaID) bool {
 	candidate, _ := r.findContact(id)
 	return r.election.attemptCount < preferredAttemptCount && !r.isReplaying() && r.host.healthView.Load().IsDegraded(candidate.Address)
@@ -91,9 +91,9 @@ func (r *replica) checkLeaderHealth() {
 		return
 	}
 	leader, _ := r.findContact(r.leaderID)
-	verdict, isDegraded := r.host.healthView.Load().FindVerdict(leader.Address)
+	degradation, isDegraded := r.host.healthView.Load().FindDegradation(leader.Address)
 	now := r.config.Runtime.Now()
-	if !isDegraded || r.mayLeaderFinishSnapshot(verdict) || r.node == nil || now < r.nextEvictionTime || !r.canCampaign() || r.isReplaying() {
+	if !isDegraded || r.mayLeaderFinishSnapshot(degradation) || r.node == nil || now < r.nextEvictionTime || !r.canCampaign() || r.isReplaying() {
 		return
 	}
 	voters := r.appliedMembership.ListVoters()
@@ -111,7 +111,7 @@ func (r *replica) checkLeaderHealth() {
 	}
 	// The candidates take turns, as in startElectionTimer.
 	rank := (uint64(index) + uint64(r.shard)) % uint64(len(candidates))
-	if now-verdict.Since >= handoverTimeout+time.Duration(rank)*2*r.config.HeartbeatInterval {
+	if now-degradation.Since >= handoverTimeout+time.Duration(rank)*2*r.config.HeartbeatInterval {
 		pathLeaderEvicted.Record()
 		r.logger.Warn("replacing a degraded leader", "leader", leader.Address, "term", r.term)
 		r.nextEvictionTime = now + minEvictionInterval

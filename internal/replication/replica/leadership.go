@@ -206,7 +206,7 @@ func (r *replica) advanceTransfer() {
 		l.transferTarget, l.nextTransferTime = 0, now+r.config.FailureTimeout
 		r.sendTransferRequest()
 	case l.transferTarget == 0 && now >= l.nextTransferTime:
-		if successor := r.chooseSuccessor(); successor != nil && (!canLead || !r.isPoorLeader(successor.Address)) {
+		if successor := r.chooseSuccessor(); successor != nil && (!canLead || !r.isDegradedLeader(successor.Address)) {
 			r.beginTransfer(successor.ID)
 		}
 	}
@@ -218,7 +218,7 @@ func (r *replica) chooseSuccessor() (successor *follower) {
 	followers := r.leadership.followers
 	for i := range followers {
 		if f := followers[(uint64(i)+uint64(r.shard))%uint64(len(followers))]; r.canSucceed(f) {
-			if successor = f; !r.isPoorLeader(f.Address) {
+			if successor = f; !r.isDegradedLeader(f.Address) {
 				break
 			}
 		}

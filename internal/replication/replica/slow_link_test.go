@@ -48,7 +48,7 @@ func TestServersThatEachFindThemselvesDegradedTradeLeadershipRarely(t *testing.T
 	c.write(0)
 	formerTerm := c.nodes[0].getStatus(firstShard).Term
 	for _, n := range c.nodes {
-		n.host.SetHealthView(health.View{Degraded: []health.Verdict{{Address: n.Address()}}})
+		n.host.SetHealthView(health.View{Degraded: []health.Degradation{{Address: n.Address()}}})
 	}
 	c.RunFor(5 * time.Second)
 	require.InDelta(t, 4, c.nodes[0].getStatus(firstShard).Term-formerTerm, 3)

@@ -151,7 +151,7 @@ func TestEvictedLeaderDoesNotWinAfterAFailedEviction(t *testing.T) {
 	c.write(0)
 	formerTerm := degraded.getStatus(firstShard).Term
 	for _, n := range []*testNode{lagging, current} {
-		n.host.SetHealthView(health.View{Degraded: []health.Verdict{{Address: degraded.Address(), Since: n.Process().Now()}}})
+		n.host.SetHealthView(health.View{Degraded: []health.Degradation{{Address: degraded.Address(), Since: n.Process().Now()}}})
 	}
 	c.waitUntil("a new term", func() bool { return degraded.getStatus(firstShard).Term > formerTerm })
 	require.Equal(t, current.Address(), c.waitForLeader(0).node.Address())

@@ -6,37 +6,37 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// A relay is used after detourTicks consecutive timely ticks, and replaced after as many late ones.
-// Beside a direct path that answers it needs slowDetourTicks, since a slow server is timely now and then.
+// A relay is used after relayRouteTicks consecutive timely ticks, and replaced after as many late ones.
+// Beside a direct path that answers it needs slowRelayRouteTicks, since a slow server is timely now and then.
 const (
-	detourTicks     = 3
-	slowDetourTicks = 10
+	relayRouteTicks     = 3
+	slowRelayRouteTicks = 10
 )
 
-// detour is the path to a suspect through another server. It is timely only if the
+// relayRoute is the path to a suspect through another server. It is timely only if the
 // fault is in the link, so probing it tells a bad link from a bad server.
-type detour struct {
+type relayRoute struct {
 	path
 	relay                  keyspace.Address
 	timelyTicks, lateTicks int
 	isInUse                bool
 }
 
-func (d *detour) getRelayInUse() keyspace.Address {
+func (d *relayRoute) getRelayInUse() keyspace.Address {
 	if !d.isInUse {
 		return ""
 	}
 	return d.relay
 }
 
-func (o *Observer) updateDetour(now time.Duration, l *link, baseline time.Duration, actions *Actions) {
-	d := &l.detour
+func (o *Observer) updateRelayRoute(now time.Duration, l *link, baseline time.Duration, actions *Actions) {
+	d := &l.relayRoute
 	switch {
 	case !l.isSuspect():
-		*d = detour{}
+		*d = relayRoute{}
 		return
 	case d.relay == "":
-	// The detour has one hop more than the direct path.
+	// The relay route has one hop more than the direct path.
 	case d.isAnswering(now) && d.getDelay(now) <= 3*baseline+lateMargin:
 		d.timelyTicks, d.lateTicks = d.timelyTicks+1, 0
 	default:
@@ -44,13 +44,13 @@ func (o *Observer) updateDetour(now time.Duration, l *link, baseline time.Durati
 	}
 	switch {
 	case d.isInUse:
-	case l.direct.isSilent(now) && d.timelyTicks >= detourTicks:
+	case l.direct.isSilent(now) && d.timelyTicks >= relayRouteTicks:
 		d.isInUse, actions.Reroutes = true, append(actions.Reroutes, l.address)
-	case l.timelyTicks == 0 && d.timelyTicks >= slowDetourTicks:
+	case l.timelyTicks == 0 && d.timelyTicks >= slowRelayRouteTicks:
 		d.isInUse = true
 	}
-	if d.relay == "" || d.lateTicks >= detourTicks {
-		*d = detour{relay: o.chooseRelay(now)}
+	if d.relay == "" || d.lateTicks >= relayRouteTicks {
+		*d = relayRoute{relay: o.chooseRelay(now)}
 	}
 	if d.relay != "" {
 		d.recordProbe(now)
