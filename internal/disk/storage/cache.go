@@ -32,30 +32,37 @@ type blockSlot struct {
 
 // partitionCache bounds the bytes in filled slots. A hit takes no lock and writes
 // nothing. Keys are hashed, so a store's partitions are equally popular, and random
-// eviction is as good as any other. Blocks get the space that index pages leave.
+// eviction is as good as any other. Key indexes come first, then index pages, then blocks.
 type partitionCache struct {
 	capacity int64
 	// pageBytes and blockBytes change under mutex.
 	pageBytes, blockBytes atomic.Int64
+	keyIndexBytes         atomic.Int64
 
 	mutex         sync.Mutex
 	pageSlots     map[*pageSlot]struct{}
 	blockSlots    map[*blockSlot]struct{}
 	pageMissCount int
+	// keyIndexes is in the order of opening, so that a simulation replays evictions.
+	keyIndexes []*keyIndex
 }
 
 func newPartitionCache(capacity int64) *partitionCache {
-	return &partitionCache{capacity: max(capacity, indexPageSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{}}
+	return &partitionCache{capacity: max(capacity, cachedPageSize+filterSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{}}
 }
 
 func (c *partitionCache) getFreeBytes() int64 {
-	return c.capacity - c.pageBytes.Load() - c.blockBytes.Load()
+	return c.getPageLimit() - c.pageBytes.Load() - c.blockBytes.Load()
 }
 
-// getPreloadLimit returns the number of pages that may be cached before a lookup needs
-// them. They get half of the cache, because a follower's pages may never be used.
+// getPageLimit returns the bytes that the key indexes leave for index pages and blocks.
+func (c *partitionCache) getPageLimit() int64 {
+	return c.capacity - min(c.keyIndexBytes.Load(), c.getKeyIndexLimit())
+}
+
+// getPreloadLimit returns the number of pages that may be cached before a lookup needs them.
 func (c *partitionCache) getPreloadLimit() int {
-	return int((c.capacity/2 - c.pageBytes.Load()) / indexPageSize)
+	return int((c.getPageLimit() - c.pageBytes.Load()) / cachedPageSize)
 }
 
 // offerPage may fill slot with a copy of page.
@@ -69,15 +76,21 @@ func (c *partitionCache) offerPage(slot *pageSlot, page *indexPage) {
 	if !slot.page.CompareAndSwap(nil, &copied) {
 		return
 	}
-	if !c.evictBlocks(indexPageSize) {
-		for victim := range c.pageSlots {
-			c.evictPageSlot(victim)
+	c.makeRoom(page.getSize())
+	c.pageSlots[slot] = struct{}{}
+	c.pageBytes.Add(page.getSize())
+	cachedPageBytes.Add(float64(page.getSize()))
+}
+
+// makeRoom evicts blocks, then index pages, until size bytes are free or none is left.
+func (c *partitionCache) makeRoom(size int64) {
+	c.evictBlocks(size)
+	for victim := range c.pageSlots {
+		if c.getFreeBytes() >= size {
 			break
 		}
+		c.evictPageSlot(victim)
 	}
-	c.pageSlots[slot] = struct{}{}
-	c.pageBytes.Add(indexPageSize)
-	cachedPageBytes.Add(indexPageSize)
 }
 
 // checkPageAdmission keeps a cache that is too small from allocating at every miss.
@@ -85,7 +98,7 @@ func (c *partitionCache) checkPageAdmission() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pageMissCount++
-	return c.pageBytes.Load()+indexPageSize <= c.capacity || c.pageMissCount%pageReplacementInterval == 0
+	return c.pageBytes.Load()+cachedPageSize <= c.getPageLimit() || c.pageMissCount%pageReplacementInterval == 0
 }
 
 // admitsBlocks reports whether size bytes of blocks are worth caching after missCount reads of them.
@@ -93,7 +106,7 @@ func (c *partitionCache) admitsBlocks(size int64, missCount uint32) bool {
 	if size <= c.getFreeBytes() {
 		return missCount >= blockAdmissionCount
 	}
-	return missCount%blockReplacementInterval == 0 && size <= c.capacity-c.pageBytes.Load()
+	return missCount%blockReplacementInterval == 0 && size <= c.getPageLimit()-c.pageBytes.Load()
 }
 
 // offerBlocks may fill slot with data.
@@ -129,10 +142,10 @@ func (c *partitionCache) evictSegment(closed *segment) {
 }
 
 func (c *partitionCache) evictPageSlot(slot *pageSlot) {
-	if slot.page.Swap(nil) != nil {
+	if page := slot.page.Swap(nil); page != nil {
 		delete(c.pageSlots, slot)
-		c.pageBytes.Add(-indexPageSize)
-		cachedPageBytes.Sub(indexPageSize)
+		c.pageBytes.Add(-page.getSize())
+		cachedPageBytes.Sub(float64(page.getSize()))
 	}
 }
 

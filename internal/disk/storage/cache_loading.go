@@ -2,7 +2,7 @@ package storage
 
 const (
 	// preloadPageCount is the number of index pages in one read.
-	preloadPageCount = 64
+	preloadPageCount = 256
 	// maxCachedPartitionSize leaves out the partitions that end with a huge cell.
 	maxCachedPartitionSize = 1 << 20
 )
@@ -12,6 +12,7 @@ const (
 // scattered over their files, and are read on demand.
 func (c *partitionCache) preloadIndexPages(loaded *run) error {
 	var buffer []byte
+	var page indexPage
 	for start, end := 0, 0; start < len(loaded.partitions); start = end {
 		first, limit := &loaded.partitions[start], min(start+c.getPreloadLimit(), start+preloadPageCount, len(loaded.partitions))
 		for end < limit && loaded.partitions[end].segment == first.segment {
@@ -20,16 +21,16 @@ func (c *partitionCache) preloadIndexPages(loaded *run) error {
 		if end == start || first.segment.format == 1 {
 			break
 		}
-		buffer = append(buffer[:0], make([]byte, (end-start)*indexPageSize)...)
+		pageSize := int(first.segment.getPageSize())
+		buffer = append(buffer[:0], make([]byte, (end-start)*pageSize)...)
 		if err := first.segment.readBytes(buffer, first.pageOffset); err != nil {
 			return err
 		}
 		for index := start; index < end; index++ {
-			page := (*indexPage)(buffer[(index-start)*indexPageSize:])
-			if err := loaded.partitions[index].verifyIndexPage(page); err != nil {
+			if err := loaded.partitions[index].decodeIndexPage(&page, buffer[(index-start)*pageSize:][:pageSize]); err != nil {
 				return err
 			}
-			c.offerPage(&loaded.slots[index], page)
+			c.offerPage(&loaded.slots[index], &page)
 		}
 	}
 	return nil

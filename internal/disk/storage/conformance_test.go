@@ -37,9 +37,10 @@ func newSynchronousEngine(fileSystem vfs.FS) Engine {
 // newSmallConfig makes a few cells fill blocks, partitions, segments, tiers and the cache.
 func newSmallConfig(fileSystem vfs.FS, isSynchronous bool) Config {
 	return Config{
-		FS: fileSystem, CacheBytes: 8 * indexPageSize, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
+		FS: fileSystem, CacheBytes: 48 << 10, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
 		tuning: tuning{
 			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, sampleCellCount: 100, writeSize: 8000,
+			peakRate: math.MaxFloat64, peakFanIn: 6, smallRunSize: 1,
 			mergeFanIn: 3, pieceSize: 15_000, minTierSize: 1, majorRunSize: 30_000, mergeRates: [mergeClassCount]float64{1e9, 1e9},
 		},
 	}
@@ -217,6 +218,11 @@ func checkView(t *testing.T, random *rand.Rand, view View, expected []Cell) {
 		return bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0
 	})
 	requireCells(t, cells[:min(limit, len(cells))], scanned)
+
+	position := keyspace.GetPosition(generateKey(random))
+	scanned, err := scanCells(view, position.Key(), (position + 1).Key())
+	require.NoError(t, err)
+	requireCells(t, selectCells(expected, func(cell Cell) bool { return keyspace.GetPosition(cell.Key) == position }), scanned)
 
 	afterTime := random.Uint64N(41)
 	scanned = nil

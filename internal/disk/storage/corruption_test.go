@@ -154,6 +154,6 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	encoded := encodeManifest(manifest{owner: &testOwner})
 	encoded[len(manifestMagic)]++
 	_, err := decodeManifest(appendChecksum(encoded[:len(encoded)-checksumSize], 0, 0))
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 	require.NotErrorIs(t, err, ErrCorrupt, "a corrupt store would be deleted and rebuilt")
 }

@@ -76,8 +76,7 @@ func (c *cursor) advance() bool { return c.advanceTo(0) }
 func (c *cursor) advanceTo(minPosition keyspace.Position) bool {
 	for !c.decodeCell(minPosition) {
 		if c.reader.Err() != nil {
-			partition := &c.run.partitions[c.partitionIndex]
-			c.err = partition.segment.newCorruptionError("malformed cell in the partition", partition.offset)
+			c.err = c.newMalformedCellError()
 			return false
 		}
 		if !c.loadSelectedBlock(c.blockIndex + 1) {
@@ -167,4 +166,30 @@ func (c *cursor) fillBuffer(partition *partition, blockIndex int) error {
 	c.buffer = slices.Grow(c.buffer[:0], end-start)[:end-start]
 	c.readCount++
 	return partition.segment.readBytes(c.buffer, partition.offset+int64(start))
+}
+
+func (c *cursor) newMalformedCellError() error {
+	partition := &c.run.partitions[c.partitionIndex]
+	return partition.segment.newCorruptionError("malformed cell in the partition", partition.offset)
+}
+
+// visitPartition visits all cells of a partition, including those outside the run's keys.
+func visitPartition(source *run, partitionIndex int, visit func(keyspace.Position, *Cell)) error {
+	blockCount := int(source.partitions[partitionIndex].blockCount)
+	c := cursor{run: source, readaheadCount: blockCount}
+	if !c.loadPartition(partitionIndex) {
+		return c.err
+	}
+	for blockIndex := range blockCount {
+		if !c.loadBlock(blockIndex) {
+			return c.err
+		}
+		for c.decodeCell(0) {
+			visit(c.position, &c.cell)
+		}
+		if c.reader.Err() != nil {
+			return c.newMalformedCellError()
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -15,7 +16,7 @@ import (
 type Config struct {
 	// FS holds the stores. The default is the operating system's file system.
 	FS vfs.FS
-	// CacheBytes bounds the index pages and blocks that all stores keep in memory.
+	// CacheBytes bounds the key indexes, index pages and blocks that all stores keep in memory.
 	// Memory is taken on demand. The default is 256 MiB.
 	CacheBytes int64
 	Logger     *slog.Logger
@@ -45,6 +46,11 @@ type tuning struct {
 	writeSize int
 	// mergeFanIn is the number of runs in one tier at which a merge is due.
 	mergeFanIn int
+	// While checkpoints write more than peakRate bytes a second, a merge is due only
+	// at peakFanIn runs, unless they are all smaller than smallRunSize.
+	peakRate     float64
+	peakFanIn    int
+	smallRunSize int64
 	// pieceSize is the output after which a merge commits, and frees the input that it has passed.
 	pieceSize int64
 	// minTierSize is the size that smaller runs count as.
@@ -55,7 +61,7 @@ type tuning struct {
 	mergeRates [mergeClassCount]float64
 }
 
-// defaultTuning comes from the measurements in journal/storage.md.
+// defaultTuning comes from the measurements in journal/storage.md and journal/storage-format-4.md.
 var defaultTuning = tuning{
 	blockSize:       4 << 10,
 	partitionSize:   256 << 10,
@@ -63,6 +69,9 @@ var defaultTuning = tuning{
 	sampleCellCount: 2048,
 	writeSize:       96 << 10,
 	mergeFanIn:      12,
+	peakRate:        4 << 20,
+	peakFanIn:       256,
+	smallRunSize:    1 << 20,
 	pieceSize:       256 << 20,
 	minTierSize:     64 << 10,
 	majorRunSize:    128 << 20,
@@ -75,6 +84,12 @@ type runEngine struct {
 	*directoryManager
 	cache     *partitionCache
 	scheduler *mergeScheduler
+	peaks     peakDetector
+	// indexLoadSlots bounds the indexLoaders that work at one time.
+	indexLoaders   sync.WaitGroup
+	indexLoadSlots chan struct{}
+	// inheritedIndexes maps the directory of a clone that has not opened yet to its *inheritedIndex.
+	inheritedIndexes sync.Map
 	// reservedBytes is the disk space that running merges have yet to fill.
 	reservedBytes atomic.Int64
 	// writebackMutex keeps one write of the process in the disk's queue, which
@@ -96,6 +111,8 @@ func NewEngine(config Config) Engine {
 		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
 		cache:            newPartitionCache(config.CacheBytes),
 		scheduler:        newMergeScheduler(config.tuning),
+		peaks:            peakDetector{threshold: config.tuning.peakRate},
+		indexLoadSlots:   make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
 	}
 }
 
@@ -123,6 +140,7 @@ func (e *runEngine) Import(directory string, owner Owner) (Importer, error) {
 // Close waits for the engine's goroutines. Every store must be closed.
 func (e *runEngine) Close() error {
 	e.scheduler.workers.Wait()
+	e.indexLoaders.Wait()
 	e.reclaimer.drainQueue()
 	return nil
 }

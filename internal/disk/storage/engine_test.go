@@ -257,7 +257,7 @@ func TestLookupReadsOnlyTheBlocksItNeeds(t *testing.T) {
 		return readCount.Load()
 	}
 	cache := engine.(*runEngine).cache
-	cache.capacity = cache.pageBytes.Load() // No block fits.
+	cache.pageBytes.Add(cache.capacity) // No block fits.
 	require.InEpsilon(t, keyCount, countReads(""), 0.05, "the newest cell costs one read")
 	require.Less(t, countReads("/absent"), int64(keyCount/20))
 }
@@ -351,8 +351,8 @@ func TestCommitWaitsForMergeBacklog(t *testing.T) {
 		}()
 		synctest.Wait()
 		// Each class may have taken runs out of the backlog before it blocked.
-		assert.GreaterOrEqual(t, commitCount.Load(), int64(stallFactor*3))
-		assert.LessOrEqual(t, commitCount.Load(), int64(2*stallFactor*3))
+		assert.GreaterOrEqual(t, commitCount.Load(), int64(stallFactor*6))
+		assert.LessOrEqual(t, commitCount.Load(), int64(2*stallFactor*6))
 		close(merge.released)
 		waitUntil(t, func() bool { return commitCount.Load() == checkpointCount })
 	})

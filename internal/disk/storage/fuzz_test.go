@@ -66,29 +66,35 @@ func FuzzSegment(f *testing.F) {
 	key := []byte("abcde")
 	cell, position := Cell{key, 1, []byte("value")}, keyspace.GetPosition(key)
 	blockEntry := binary.LittleEndian.AppendUint64(nil, uint64(position)<<blockOffsetBits)
-	encodeRecord := func(block []byte) []byte {
+	keyList := appendKeyList(nil, []keyDigest{digestCell(position, key, cell.Version)}, position)
+	// Each earlier format lacks the record's last two fields, which take a byte each here.
+	encodeRecord := func(block []byte, format int) []byte {
 		seed := partition{dataSize: uint32(len(block) + checksumSize), blockCount: 1, firstPosition: position, versionBounds: [2]uint64{1, 0}, lastKey: key}
-		return seed.appendRecord(nil)
+		seed.keyListSize, seed.keyCount = uint32(len(keyList)+checksumSize), 1
+		record := seed.appendRecord(nil)
+		return record[:len(record)-2*(formatVersion-format)]
 	}
 	block := s2.Encode(nil, appendCell(nil, cell))
-	record := encodeRecord(block)
-	f.Add(true, block, blockEntry, record[:len(record)-int(timeFieldCount)])
-	for _, sampleSize := range []int{0, minTemplateRecords} {
-		encoder := blockEncoder{templates: trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))}
-		block := encoder.appendCell(nil, &cell, 0, 0)
-		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, false, encoder.templates), encodeRecord(block)...))
-		block = s2.Encode(nil, block)
-		f.Add(false, block, blockEntry, append(appendFooterHeader(nil, true, encoder.templates), encodeRecord(block)...))
+	f.Add(byte(0), block, keyList, blockEntry, encodeRecord(block, 1))
+	for format := 2; format <= formatVersion; format++ {
+		for _, sampleSize := range []int{0, minTemplateRecords} {
+			encoder := blockEncoder{templates: trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))}
+			block := encoder.appendCell(nil, &cell, 0, 0)
+			f.Add(byte(format-1), block, keyList, blockEntry, append(appendFooterHeader(nil, false, encoder.templates), encodeRecord(block, format)...))
+			block = s2.Encode(nil, block)
+			f.Add(byte(format-1), block, keyList, blockEntry, append(appendFooterHeader(nil, true, encoder.templates), encodeRecord(block, format)...))
+		}
 	}
-	f.Fuzz(func(t *testing.T, isVersion1 bool, block, blockEntries, footer []byte) {
-		page := bytes.Repeat([]byte{255}, indexPageSize-checksumSize)
-		copy(page[filterSize:], blockEntries)
-		record := segmentRecord{number: 1, format: formatVersion}
-		if isVersion1 {
-			record.format = 1
+	f.Fuzz(func(t *testing.T, formatIndex byte, block, keyList, blockEntries, footer []byte) {
+		record := segmentRecord{number: 1, format: 1 + formatIndex%formatVersion}
+		page := bytes.Repeat([]byte{255}, int(record.getPageSize())-checksumSize)
+		copy(page[len(page)-blockIndexSize:], blockEntries)
+		units := [][]byte{block, keyList, page, footer}
+		if record.format < firstKeyListFormat {
+			units = slices.Delete(units, 1, 2)
 		}
 		var file []byte
-		for _, unit := range [][]byte{block, page, footer} {
+		for _, unit := range units {
 			record.footerOffset = int64(len(file))
 			file = appendChecksum(append(file, unit...), len(file), record.getChecksumSeed(record.footerOffset))
 		}

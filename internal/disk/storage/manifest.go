@@ -15,8 +15,10 @@ const (
 	manifestName  = "MANIFEST"
 	manifestMagic = "JORVIK STORE"
 	// formatVersion is that of new manifests and segments. A manifest may list older segments.
-	formatVersion = 2
-	maxFooterSize = 1 << 30
+	formatVersion = 3
+	// firstKeyListFormat replaced the Bloom filters with key lists.
+	firstKeyListFormat = 3
+	maxFooterSize      = 1 << 30
 )
 
 // manifest lists the contents of a store.

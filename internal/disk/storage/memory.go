@@ -202,6 +202,8 @@ func (v memoryView) MayContain(position keyspace.Position, hash uint64) bool {
 
 func (v memoryView) PrefetchKey(keyspace.Position, uint64) {}
 
+func (v memoryView) IsReady() bool { return true }
+
 func (v memoryView) Lookup(keys [][]byte, visit func(int, Cell) bool) error {
 	for keyIndex, key := range keys {
 		for _, cell := range v.seekKey(key) {

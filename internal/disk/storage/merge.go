@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// stallFactor times the fan-in is the tier length at which Commit waits for a merge.
-	stallFactor = 4
+	// stallFactor times peakFanIn is the tier length at which Commit waits for a merge.
+	stallFactor = 2
 	// maxMergeBackoff bounds the checkpoints between two attempts at a merge that fails.
 	maxMergeBackoff = 64
 )
@@ -47,25 +47,36 @@ func (s *runStore) planMerge(class mergeClass) mergeJob {
 		interrupted = append(interrupted, findInterruptedMerges(idle)...)
 	}
 	for _, progress := range interrupted {
-		if merging = append(merging, progress.listRuns()...); class != majorMerge {
+		if merging = append(merging, progress.listRuns()...); class != majorMerge || !s.mayContinueMerge(progress) {
 			continue
 		}
 		if size, _ := sumRunSizes(progress.inputs); size <= s.engine.getMergeLimit(s.path) {
-			job.mergeProgress, job.priority = progress, s.engine.tuning.mergeFanIn
+			job.mergeProgress, job.priority = progress, max(len(progress.inputs), s.engine.tuning.mergeFanIn)
 			return job
 		}
 		s.warnOfDeferredMerge()
 	}
-	if idle := splitIdleRuns(s.view.runs, merging); s.engine.tuning.findDueTier(idle, class, math.MaxInt64) != nil {
-		if job.inputs = s.engine.tuning.findDueTier(idle, class, s.engine.getMergeLimit(s.path)); job.inputs == nil {
+	if idle := splitIdleRuns(s.view.runs, merging); s.engine.tuning.findDueTier(idle, class, math.MaxInt64, s.mayMergeNow) != nil {
+		if job.inputs = s.engine.tuning.findDueTier(idle, class, s.engine.getMergeLimit(s.path), s.mayMergeNow); job.inputs == nil {
 			s.warnOfDeferredMerge()
 		}
 	}
 	job.priority = len(job.inputs)
-	if job.inputs == nil && class == majorMerge && s.mayHoldGarbage && len(merging) == 0 && len(s.view.runs) > 0 {
+	if job.inputs == nil && class == majorMerge && s.mayHoldGarbage && len(merging) == 0 && len(s.view.runs) > 0 &&
+		s.mayMergeNow(s.view.runs) {
 		job.inputs, job.isOptional, job.priority = s.view.runs, true, 1
 	}
 	return job
+}
+
+// mayMergeNow reports whether inputs are merged without waiting for the end of a peak.
+func (s *runStore) mayMergeNow(inputs []*run) bool {
+	return s.engine.tuning.isDueInPeak(inputs) || !s.engine.peaks.deferUntilPeakEnds(s)
+}
+
+// mayContinueMerge also counts the runs that have gathered behind the merge, so that a peak without end does not stop it for good.
+func (s *runStore) mayContinueMerge(progress mergeProgress) bool {
+	return len(s.view.runs) >= s.engine.tuning.peakFanIn || s.mayMergeNow(progress.inputs)
 }
 
 func (s *runStore) isMerging() bool {
@@ -92,7 +103,7 @@ func (s *runStore) runScheduledMerge(class mergeClass) {
 	if s.runMerge(class) {
 		s.scheduleMerges()
 	}
-	s.mergeFinished.Broadcast()
+	s.workFinished.Broadcast()
 }
 
 // runMerge runs the class's next job, and reports whether there was one and it did not fail.
@@ -104,7 +115,9 @@ func (s *runStore) runMerge(class mergeClass) bool {
 	s.mayHoldGarbage = s.mayHoldGarbage && !job.isOptional
 	var err error
 	for err == nil && !job.isFinished() {
-		err = s.runMergeStep(&job)
+		if err = s.runMergeStep(&job); len(job.pieces) > 0 && s.err == nil && !s.mayContinueMerge(job.mergeProgress) {
+			break
+		}
 	}
 	if errors.Is(err, errMergeAbandoned) {
 		pathMergeAbandoned.Record()
@@ -134,16 +147,16 @@ func (s *runStore) handleMergeFailure(err error) {
 }
 
 // waitForMergeBacklog delays a checkpoint by one merge if merges are far behind,
-// which bounds the runs that a lookup probes. It returns the store's error.
+// which bounds the runs that a scan reads. It returns the store's error.
 func (s *runStore) waitForMergeBacklog() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for class := range mergeClassCount {
-		if job := s.planMerge(class); job.priority >= stallFactor*s.engine.tuning.mergeFanIn && !s.engine.IsSynchronous {
+		if job := s.planMerge(class); job.priority >= stallFactor*s.engine.tuning.peakFanIn && !s.engine.IsSynchronous {
 			writeStalls.Inc()
 			// Planning again could find less free space and queue nothing, and no merge would end the wait.
 			s.engine.scheduler.setPriority(class, s, job.priority)
-			s.mergeFinished.Wait()
+			s.workFinished.Wait()
 		}
 	}
 	return s.err

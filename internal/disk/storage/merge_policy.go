@@ -55,16 +55,21 @@ func (t *tuning) cutTier(runs []*run) (tier, rest []*run, tierClass mergeClass) 
 	return runs[:end], runs[end:], tierClass
 }
 
-// findDueTier returns the longest tier of the class that has reached the fan-in,
-// or nil. Of each tier it counts the newest runs with at most maxSize bytes together.
-func (t *tuning) findDueTier(sequences [][]*run, class mergeClass, maxSize int64) (due []*run) {
+// isDueInPeak reports whether a merge of inputs cannot wait for a peak to end.
+func (t *tuning) isDueInPeak(inputs []*run) bool {
+	return len(inputs) >= t.peakFanIn || !slices.ContainsFunc(inputs, func(input *run) bool { return input.size >= t.smallRunSize })
+}
+
+// findDueTier returns the longest tier of the class that has reached the fan-in and that mayStart
+// accepts, or nil. Of each tier it counts the newest runs with at most maxSize bytes together.
+func (t *tuning) findDueTier(sequences [][]*run, class mergeClass, maxSize int64, mayStart func([]*run) bool) (due []*run) {
 	for _, runs := range sequences {
 		for len(runs) > 0 {
 			tier, rest, tierClass := t.cutTier(runs)
 			for size, _ := sumRunSizes(tier); size > maxSize && len(tier) > 0; {
 				size, tier = size-tier[0].size, tier[1:]
 			}
-			if tierClass == class && len(tier) >= max(t.mergeFanIn, len(due)+1) {
+			if tierClass == class && len(tier) >= max(t.mergeFanIn, len(due)+1) && mayStart(tier) {
 				due = tier
 			}
 			runs = rest

@@ -7,7 +7,7 @@ import (
 )
 
 // backlogExponent sets how fast the merge rate grows with the longest due tier:
-// at one and a half times the fan-in it is five times the class's base rate.
+// at one and a half times peakFanIn it is five times the class's base rate.
 const backlogExponent = 4
 
 // mergeScheduler runs at most one merge per class in the process, longest tier
@@ -72,7 +72,7 @@ func (m *mergeScheduler) newPacer(class mergeClass, priority int) func(byteCount
 		m.mutex.Lock()
 		_, waiting := m.findMostUrgent(class)
 		m.mutex.Unlock()
-		backlog := float64(max(priority, waiting, m.tuning.mergeFanIn)) / float64(m.tuning.mergeFanIn)
+		backlog := float64(max(priority, waiting, m.tuning.peakFanIn)) / float64(m.tuning.peakFanIn)
 		rate := m.tuning.mergeRates[class] * math.Pow(backlog, backlogExponent)
 		deadline = deadline.Add(time.Duration(byteCount / rate * float64(time.Second)))
 		if delay := time.Until(deadline); delay > 0 {

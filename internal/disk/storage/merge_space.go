@@ -48,7 +48,7 @@ func (r *spaceReservation) releaseBytes(byteCount int64) {
 func (s *runStore) warnOfDeferredMerge() {
 	if !s.hasDeferredMerge {
 		s.hasDeferredMerge = true
-		s.engine.Logger.Warn("a merge waits for free disk space; lookups slow down and garbage remains until there is more",
+		s.engine.Logger.Warn("a merge waits for free disk space; scans slow down and garbage remains until there is more",
 			"directory", s.path, "store_bytes", s.size.Load())
 	}
 }

@@ -116,7 +116,7 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 		return mergeProgress{}, err
 	}
 	if piece != nil {
-		piece.keys = keys
+		piece.keys, piece.firstSource = keys, job.inputs[0].firstSource
 	}
 	return mergeProgress{appendRun(job.pieces, piece), restrictRuns(job.inputs, keyspace.Range{Start: keys.End, End: allPositions.End})}, nil
 }
@@ -154,5 +154,8 @@ func (s *runStore) joinPieces(pieces []*run) (mergeProgress, error) {
 		record.segments = append(record.segments, piece.getRecord().segments...)
 	}
 	joined, err := openRun(&s.segmentDirectory, record)
+	if joined != nil {
+		joined.firstSource = pieces[0].firstSource
+	}
 	return mergeProgress{pieces: appendRun(nil, joined)}, err
 }

@@ -54,7 +54,7 @@ func requireContents(t *testing.T, disk vfs.FS, store Store, expected contents) 
 func TestMergeNeedsSpaceOnlyForAFewPieces(t *testing.T) {
 	disk := newLimitedDisk()
 	store := openTestStore(t, NewEngine(newPieceConfig(disk)), "/store")
-	_, expected, last := fillStoreUntilMerge(t, store, 3000)
+	_, expected, last := fillStoreUntilMerge(t, store, 6000)
 	const freeBytes = 8 * testPieceSize
 	disk.setFreeBytes(store.Size()/2 + freeBytes)
 	commitCells(t, store, nil, last)
@@ -75,7 +75,7 @@ func interruptMerge(t *testing.T, disk *limitedDisk, pieceCount int64) (Engine, 
 	}))))
 	store, err := engine.Open("/store", testOwner)
 	require.NoError(t, err)
-	_, expected, last := fillStoreUntilMerge(t, store, 3000)
+	_, expected, last := fillStoreUntilMerge(t, store, 6000)
 	countdown.Store(1 + pieceCount)
 	commitCells(t, store, nil, last)
 	require.EqualValues(t, pieceCount+3, countRuns(store))
@@ -126,7 +126,7 @@ func TestPowerLossAtEveryWriteOfAMergeInPieces(t *testing.T) {
 	newEngine := func(disk vfs.FS) Engine { return NewEngine(newPieceConfig(disk)) }
 	checker := &crashChecker{t: t, disk: vfs.NewCrashableMem(), newEngine: newEngine, random: rand.New(rand.NewPCG(1, 1)), allowed: map[string][]contents{}}
 	store := openTestStore(t, newEngine(errorfs.Wrap(checker.disk, errorfs.InjectorFunc(checker.interceptOperation))), "/store")
-	before, after, last := fillStoreUntilMerge(t, store, 500)
+	before, after, last := fillStoreUntilMerge(t, store, 1000)
 	checker.allowOutcomes("/store", before, after)
 	commitCells(t, store, nil, last)
 	require.Equal(t, 1, countRuns(store))

@@ -24,6 +24,12 @@ var (
 	runCount = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_runs", Help: "Sorted runs in all open stores. Steady growth means that merges are falling behind.",
 	})
+	keyIndexBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_storage_key_index_bytes", Help: "Bytes of the key indexes of all open stores.",
+	})
+	keyIndexEvictedBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_storage_key_index_evicted_bytes_total", Help: "Bytes evicted from key indexes for lack of memory.",
+	})
 	cachedPageBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_index_cache_bytes", Help: "Bytes of cached index pages.",
 	})

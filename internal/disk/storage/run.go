@@ -22,6 +22,10 @@ type run struct {
 	size, fileSize int64
 	density        density
 	timeBounds     timeBounds
+	// versionBounds holds, for each class, an upper bound on the versions of the keys in it or a lower one.
+	versionBounds [versionClassCount]uint64
+	// firstSource is the lowest source whose keys the run may hold. It never falls along a store's runs.
+	firstSource sourceID
 }
 
 // density predicts the index of a position among evenly filled intervals.
@@ -112,7 +116,7 @@ func (r *run) restrictKeys(keys keyspace.Range) *run {
 	if keys.Start >= keys.End || start >= end {
 		return nil
 	}
-	part := &run{keys: keys, slots: r.slots[start:end], partitions: r.partitions[start:end]}
+	part := &run{keys: keys, firstSource: r.firstSource, slots: r.slots[start:end], partitions: r.partitions[start:end]}
 	part.segments = r.segments[slices.Index(r.segments, r.partitions[start].segment) : slices.Index(r.segments, r.partitions[end-1].segment)+1]
 	part.density = newDensity(r.partitions[start].firstPosition, r.slots[end-1].lastPosition, end-start)
 	for _, segment := range part.segments {
@@ -125,6 +129,9 @@ func (r *run) restrictKeys(keys keyspace.Range) *run {
 		for field, bound := range part.partitions[index].timeBounds {
 			part.timeBounds[field] = max(part.timeBounds[field], bound)
 		}
+		bounds := part.partitions[index].versionBounds
+		part.versionBounds[0] = max(part.versionBounds[0], bounds[0])
+		part.versionBounds[1] = max(part.versionBounds[1], bounds[0], bounds[1])
 	}
 	return part
 }

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,11 +20,17 @@ type runStore struct {
 	size  atomic.Int64
 	// generation changes when running merges must be abandoned.
 	generation atomic.Uint64
+	index      *keyIndex
+	closed     chan struct{}
 
 	// mutex guards the fields below, and is held while the manifest is written.
 	mutex sync.Mutex
 	state []byte
 	view  *runView
+	// formerViews holds the earlier views that may be in use, oldest first.
+	formerViews    []*runView
+	nextSource     sourceID
+	isLoadingIndex bool
 	// err refuses all further changes: the store is closed, corrupt or unreadable,
 	// or it is unknown which manifest is durable.
 	err error
@@ -34,8 +42,9 @@ type runStore struct {
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
 	mayHoldGarbage bool
 	// mergingRuns holds the runs that each class is working on.
-	mergingRuns   [mergeClassCount][]*run
-	mergeFinished sync.Cond
+	mergingRuns [mergeClassCount][]*run
+	// workFinished is signaled after each merge, and when the key index has been loaded.
+	workFinished sync.Cond
 	// After a failed merge, none starts for mergeDelay checkpoints. mergeBackoff is
 	// the delay that the last of consecutive failures set.
 	mergeDelay, mergeBackoff int
@@ -48,7 +57,7 @@ func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
 		return nil, err
 	}
 	store := &runStore{segmentDirectory: segmentDirectory{engine: engine, path: path}, owner: owner, hasOwner: stored.owner != nil, mayHoldGarbage: true}
-	store.mergeFinished.L = &store.mutex
+	store.workFinished.L, store.closed = &store.mutex, make(chan struct{})
 	runs, err := store.openRuns(stored.runs)
 	if err != nil {
 		for _, run := range runs {
@@ -56,12 +65,29 @@ func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
 		}
 		return nil, err
 	}
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	store.view = newRunView(nil, engine)
-	store.replaceView(stored.state, runs)
-	store.scheduleMerges()
+	if err := store.start(stored.state, runs); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	return store, nil
+}
+
+// start takes ownership of runs, and starts to index and to merge them.
+func (s *runStore) start(state []byte, runs []*run) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.index, s.nextSource = s.engine.inheritKeyIndex(s.path, runs); s.index == nil {
+		s.index, s.nextSource = openKeyIndex(s.engine.cache, runs)
+	}
+	s.view = newRunView(nil, s.engine)
+	s.replaceView(state, runs)
+	if s.index.isIncomplete.Load() {
+		s.index.isLoading.Store(true)
+		if s.startIndexLoad(); s.err != nil {
+			return s.err
+		}
+	}
+	s.scheduleMerges()
+	return nil
 }
 
 // openRuns opens the manifest's runs, then deletes the files that a crash left beside them.
@@ -97,17 +123,51 @@ func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
 	if err != nil {
 		return nil, err
 	}
+	err = s.indexRun(written)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if written != nil {
+		s.nextSource++
+		if !s.engine.IsSynchronous {
+			s.engine.peaks.recordCheckpoint(written.size)
+		}
+	}
+	// After a failure the index has some of the run's keys, so the store must be reopened.
+	s.err = cmp.Or(s.err, err)
 	if err := s.installRuns(checkpoint.State, appendRun(s.view.runs, written)); err != nil {
 		return nil, err
 	}
+	s.reloadIndex()
 	if checkpoint.NewFilter != nil {
 		s.mayHoldGarbage = s.mayHoldGarbage || s.newFilter == nil || checkpoint.FilterVersion > s.filterVersion
 		s.newFilter, s.filterVersion = checkpoint.NewFilter, checkpoint.FilterVersion
 	}
 	s.mergeDelay = max(s.mergeDelay-1, 0)
 	return s.finishChange(), nil
+}
+
+// indexRun makes a checkpoint's run, which may be nil, the next source of the key index.
+func (s *runStore) indexRun(written *run) error {
+	if written == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	oldest := s.retainOldestView()
+	written.firstSource = s.nextSource
+	s.mutex.Unlock()
+	defer oldest.Release()
+	return s.index.addRun(written, oldest)
+}
+
+// retainOldestView returns the oldest view that is in use. The caller holds s.mutex.
+func (s *runStore) retainOldestView() *runView {
+	for _, view := range s.formerViews {
+		if view.tryRetain() {
+			return view
+		}
+	}
+	s.view.Retain()
+	return s.view
 }
 
 func (s *runStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
@@ -118,6 +178,7 @@ func (s *runStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
 	if err := s.installRuns(state, restrictRuns(s.view.runs, keys)); err != nil {
 		return nil, err
 	}
+	s.index.dropChunksOutside(keys)
 	return s.finishChange(), nil
 }
 
@@ -161,10 +222,14 @@ func (s *runStore) removeUnlistedSegments(runs, listed []*run) {
 func (s *runStore) replaceView(state []byte, runs []*run) {
 	previous := s.view
 	s.state, s.view = append([]byte(nil), state...), newRunView(runs, s.engine)
+	s.view.index, s.view.firstSources, s.view.nextSource = s.index, listFirstSources(runs), s.nextSource
 	size, _ := sumRunSizes(runs)
 	s.size.Store(size + int64(len(state)))
 	runCount.Add(float64(len(runs) - len(previous.runs)))
 	previous.Release()
+	s.formerViews = slices.DeleteFunc(append(s.formerViews, previous), func(view *runView) bool {
+		return view.referenceCount.Load() == 0
+	})
 }
 
 func (s *runStore) Load() ([]byte, View, error) {
@@ -185,6 +250,7 @@ func (s *runStore) Clone(directory string, owner Owner, keys keyspace.Range, sta
 		return s.err
 	}
 	fileSystem, runs := s.engine.FS, restrictRuns(s.view.runs, keys)
+	s.bequeathIndex(directory, keys, runs)
 	return s.engine.buildDirectory(directory, func(temporary string) error {
 		for segment := range iterateSegments(runs) {
 			source, target := s.getSegmentPath(segment.number), fileSystem.PathJoin(temporary, getSegmentName(segment.number))
@@ -212,12 +278,27 @@ func (s *runStore) Size() int64 { return s.size.Load() }
 func (s *runStore) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !s.isClosed() {
+		close(s.closed)
+	}
 	s.err = errStoreClosed
 	s.generation.Add(1)
 	s.scheduleMerges()
-	for s.isMerging() {
-		s.mergeFinished.Wait()
+	for s.isMerging() || s.isLoadingIndex {
+		s.workFinished.Wait()
 	}
 	s.replaceView(nil, nil)
+	s.engine.peaks.removeStore(s)
+	s.discardInheritedIndex()
+	s.engine.cache.closeKeyIndex(s.index)
 	return nil
+}
+
+func (s *runStore) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	checksumSize  = 4
 	segmentSuffix = ".segment"
+	// maxPartitionKeys keeps a malformed footer from causing a large allocation.
+	maxPartitionKeys = 1 << 20
 )
 
 // segmentDirectory names the segment files of one store.
@@ -71,7 +73,7 @@ func stripChecksum(data []byte, seed uint32) (payload []byte, isValid bool) {
 	return payload, crc32.Update(seed, crcTable, payload) == binary.LittleEndian.Uint32(data[len(payload):])
 }
 
-// segment is an open, immutable file: blocks, index pages, and a footer that lists the partitions.
+// segment is an open, immutable file: blocks, key lists, index pages, and a footer that lists the partitions.
 type segment struct {
 	segmentRecord
 	directory *segmentDirectory
@@ -86,13 +88,16 @@ type segment struct {
 	viewCount atomic.Int64
 }
 
-// partition is a sequence of blocks, and their index page.
+// partition is a sequence of blocks, their key list and their index page.
 type partition struct {
 	segment            *segment
 	offset, pageOffset int64
 	dataSize           uint32
 	blockCount         uint32
-	firstPosition      keyspace.Position
+	// The key list is empty before firstKeyListFormat.
+	keyListOffset         int64
+	keyListSize, keyCount uint32
+	firstPosition         keyspace.Position
 	// versionBounds holds, for each class, an upper bound on the versions of the
 	// keys in that class, or zero if there is none.
 	versionBounds [versionClassCount]uint64
@@ -103,7 +108,17 @@ type partition struct {
 	commitTimeLimit atomic.Uint64
 }
 
-func (p *partition) getSize() int64 { return int64(p.dataSize) + indexPageSize }
+func (p *partition) getSize() int64 {
+	return int64(p.dataSize) + int64(p.keyListSize) + p.segment.getPageSize()
+}
+
+// getPageSize returns the size of an index page in the file.
+func (r *segmentRecord) getPageSize() int64 {
+	if r.format < firstKeyListFormat {
+		return filterSize + indexPageSize
+	}
+	return indexPageSize
+}
 
 func appendFooterHeader(footer []byte, isCompressed bool, templates *templateSet) []byte {
 	var compression byte
@@ -123,7 +138,7 @@ func (p *partition) appendRecord(footer []byte) []byte {
 	for _, bound := range p.timeBounds {
 		footer = wire.AppendUvarint(footer, bound)
 	}
-	return footer
+	return wire.AppendUvarint(wire.AppendUvarint(footer, p.keyListSize), p.keyCount)
 }
 
 func (p *partition) readRecord(reader *wire.Reader) {
@@ -134,6 +149,11 @@ func (p *partition) readRecord(reader *wire.Reader) {
 		maxBlockCount, p.timeBounds[CommitTime] = maxVersion1PartitionBlocks, max(p.versionBounds[0], p.versionBounds[1])
 	} else {
 		p.timeBounds = timeBounds{reader.Uvarint(), reader.Uvarint()}
+	}
+	if p.segment.format >= firstKeyListFormat {
+		if p.keyListSize, p.keyCount = uint32(reader.Uvarint()), uint32(reader.Uvarint()); p.keyCount > maxPartitionKeys {
+			reader.Fail()
+		}
 	}
 	if p.blockCount == 0 || int(p.blockCount) > maxBlockCount || len(p.lastKey) < keyspace.PrefixSize || p.firstPosition > keyspace.GetPosition(p.lastKey) {
 		reader.Fail()
@@ -161,17 +181,20 @@ func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partiti
 	return partitions, nil
 }
 
-// computeOffsets locates the segment's partitions, and returns their total size. The index pages
-// precede the footer, except in format version 1, where each follows its partition's blocks.
+// computeOffsets locates the segment's partitions, and returns their total size. All blocks precede the key
+// lists, and those the index pages, except in format version 1, where each page follows its partition's blocks.
 func (s *segment) computeOffsets(partitions []partition) (size int64) {
 	for index := range partitions {
 		next := &partitions[index]
-		if s.format == 1 {
-			next.offset, next.pageOffset = size, size+int64(next.dataSize)
-		} else {
-			next.offset, next.pageOffset = size-int64(index)*indexPageSize, s.footerOffset-int64(len(partitions)-index)*indexPageSize
+		if next.offset, size = size, size+int64(next.dataSize); s.format == 1 {
+			next.pageOffset, size = size, size+s.getPageSize()
 		}
-		size += next.getSize()
+	}
+	for index := range partitions {
+		partitions[index].keyListOffset, size = size, size+int64(partitions[index].keyListSize)
+	}
+	for index := 0; index < len(partitions) && s.format > 1; index++ {
+		partitions[index].pageOffset, size = size, size+s.getPageSize()
 	}
 	return size
 }
@@ -224,22 +247,30 @@ func (s *segment) verifyChecksum(data []byte, offset int64) ([]byte, error) {
 }
 
 func (p *partition) readIndexPage(page *indexPage) error {
-	if err := p.segment.readBytes(page[:], p.pageOffset); err != nil {
+	stored := page.data[:]
+	if size := p.segment.getPageSize(); size > indexPageSize {
+		stored = make([]byte, size)
+	}
+	if err := p.segment.readBytes(stored, p.pageOffset); err != nil {
 		return err
 	}
-	return p.verifyIndexPage(page)
+	return p.decodeIndexPage(page, stored)
 }
 
-func (p *partition) verifyIndexPage(page *indexPage) error {
-	if _, err := p.segment.verifyChecksum(page[:], p.pageOffset); err != nil {
+// decodeIndexPage verifies the bytes of the partition's index page, and copies them to page.
+func (p *partition) decodeIndexPage(page *indexPage, stored []byte) error {
+	if _, err := p.segment.verifyChecksum(stored, p.pageOffset); err != nil {
 		return err
+	}
+	if page.filter, page.data = nil, [indexPageSize]byte(stored[len(stored)-indexPageSize:]); p.segment.format == 1 {
+		page.filter = new(version1Filter(stored))
 	}
 	for index := range int(p.blockCount) {
 		if p.getBlockOffset(page, index) >= p.getBlockOffset(page, index+1) {
 			return p.segment.newCorruptionError("malformed index page", p.pageOffset)
 		}
 	}
-	// The page of another version 1 segment can pass the checksum, and its filter would hide this one's keys.
+	// The page of another version 1 segment can pass the checksum.
 	if lastPosition, _ := page.getBlock(int(p.blockCount) - 1); lastPosition != keyspace.GetPosition(p.lastKey) {
 		return p.segment.newCorruptionError("index page that contradicts the footer", p.pageOffset)
 	}

@@ -78,12 +78,15 @@ type View interface {
 	MayContain(position keyspace.Position, hash uint64) bool
 	// PrefetchKey starts loading the memory that MayContain reads for the same arguments.
 	PrefetchKey(position keyspace.Position, hash uint64)
+	// IsReady is false while the key index of a large store that has just opened is being
+	// loaded. Until then results are right, but lookups may read every run. It never blocks.
+	IsReady() bool
 	// Lookup visits the cells of each key, newest first, until visit returns
 	// false for that key. It may visit the keys in any order. The cell's slices
 	// are valid during the call of visit.
 	Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool) error
 	// Scan visits the cells with start <= Key < end in order, until visit
-	// returns false.
+	// returns false. If those keys have one position, it reads only the runs that have it.
 	Scan(start, end []byte, visit func(Cell) bool) error
 	// ScanAfter is Scan for the cells whose field exceeds afterTime. It reads only
 	// blocks that hold such a cell, or one that is almost as recent.

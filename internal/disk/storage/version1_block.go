@@ -13,7 +13,6 @@ import (
 // of the previous block, or the partition's first position.
 func (p *partition) matchesVersion1Index(block []byte, page *indexPage, blockIndex int, basePosition keyspace.Position) bool {
 	var cell Cell
-	var key filterKey
 	reader, previousPosition := wire.NewReader(block), basePosition
 	for startsPartition := blockIndex == 0; reader.Len() > 0; startsPartition = false {
 		if readCell(&reader, &cell); reader.Err() != nil {
@@ -23,9 +22,8 @@ func (p *partition) matchesVersion1Index(block []byte, page *indexPage, blockInd
 		if position < previousPosition || startsPartition && position != p.firstPosition {
 			return false
 		}
-		key.setKey(cell.Key)
-		maybeSmall, maybeLarge := page.getLine(&key).testKey(&key)
-		isListed := maybeSmall && cell.Version <= p.versionBounds[0] || maybeLarge && cell.Version <= p.versionBounds[1]
+		isListed := cell.Version <= p.versionBounds[0] && page.filter.testKey(cell.Key, 0) ||
+			cell.Version <= p.versionBounds[1] && page.filter.testKey(cell.Key, 1)
 		if !isListed {
 			return false
 		}

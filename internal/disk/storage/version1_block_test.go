@@ -56,7 +56,7 @@ func TestForeignVersion1BlockIsCorrupt(t *testing.T) {
 	}
 }
 
-// A lookup that trusted the filter of such a page would read no block.
+// A lookup that trusted such a page would read another block.
 func TestForeignVersion1IndexPageIsCorrupt(t *testing.T) {
 	directory := copyFixture(t, "version1")
 	store := openTestStore(t, NewEngine(Config{IsSynchronous: true}), directory)
@@ -67,11 +67,11 @@ func TestForeignVersion1IndexPageIsCorrupt(t *testing.T) {
 		lastPosition, offset := page.getBlock(index)
 		page.setBlock(index, lastPosition+1, offset)
 	}
-	appendChecksum(page[:indexPageSize-checksumSize], 0, first.segment.getChecksumSeed(first.pageOffset))
+	stored := appendChecksum(append(page.filter[:], page.data[:blockIndexSize]...), 0, first.segment.getChecksumSeed(first.pageOffset))
 	path := filepath.Join(directory, getSegmentName(first.segment.number))
 	file, err := os.ReadFile(path)
 	require.NoError(t, err)
-	copy(file[first.pageOffset:], page[:])
+	copy(file[first.pageOffset:], stored)
 	require.NoError(t, os.WriteFile(path, file, 0o600))
 
 	require.ErrorContains(t, first.readIndexPage(&page), "contradicts the footer")

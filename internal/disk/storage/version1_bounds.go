@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/jorvik-market/jorvik/internal/base/keyspace"
+
 // isPartitionSelected reports whether the partition at index may hold a cell that the filter selects.
 // The footer of a version 1 partition with a fence gives no bound on CommitTime, so the first scan measures one.
 func (c *cursor) isPartitionSelected(index int) bool {
@@ -19,20 +21,8 @@ func (c *cursor) isPartitionSelected(index int) bool {
 }
 
 func measureMaxCommitTime(source *run, partitionIndex int) (maxTime uint64, err error) {
-	c, partition := cursor{run: source}, &source.partitions[partitionIndex]
-	if c.readaheadCount = int(partition.blockCount); !c.loadPartition(partitionIndex) {
-		return 0, c.err
-	}
-	for blockIndex := range int(partition.blockCount) {
-		if !c.loadBlock(blockIndex) {
-			return 0, c.err
-		}
-		for c.decodeCell(0) {
-			maxTime = max(maxTime, GetCommitTime(c.cell.Version))
-		}
-		if err := c.reader.Err(); err != nil {
-			return 0, err
-		}
-	}
-	return maxTime, nil
+	err = visitPartition(source, partitionIndex, func(_ keyspace.Position, cell *Cell) {
+		maxTime = max(maxTime, GetCommitTime(cell.Version))
+	})
+	return maxTime, err
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
-
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // runView is a list of runs, oldest first. It keeps their segments open.
@@ -14,6 +12,12 @@ type runView struct {
 	runs           []*run
 	engine         *runEngine
 	referenceCount atomic.Int64
+
+	// index is nil in a view that only keeps its segments open.
+	index *keyIndex
+	// firstSources holds each run's firstSource. The view has the sources below nextSource.
+	firstSources []sourceID
+	nextSource   sourceID
 }
 
 func newRunView(runs []*run, engine *runEngine) *runView {
@@ -31,6 +35,16 @@ func (v *runView) Retain() {
 	}
 }
 
+// tryRetain adds a reference unless the view has been released.
+func (v *runView) tryRetain() bool {
+	for count := v.referenceCount.Load(); count > 0; count = v.referenceCount.Load() {
+		if v.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
 func (v *runView) Release() {
 	count := v.referenceCount.Add(-1)
 	if count < 0 {
@@ -46,41 +60,15 @@ func (v *runView) Release() {
 	}
 }
 
-func (v *runView) MayContain(position keyspace.Position, hash uint64) bool {
-	var key filterKey
-	key.setHash(hash)
-	for _, run := range v.runs {
-		if !run.keys.Contains(position) {
-			continue
-		}
-		index := searchNear(len(run.slots), run.density.predictIndex(position), func(index int) bool {
-			return run.slots[index].lastPosition >= position
-		})
-		// The keys of one position may fill several partitions.
-		for ; index < len(run.slots) && run.partitions[index].firstPosition <= position; index++ {
-			page := run.slots[index].page.Load()
-			if page == nil {
-				return true
-			}
-			if maybeSmall, maybeLarge := page.getLine(&key).testKey(&key); maybeSmall || maybeLarge {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (v *runView) PrefetchKey(keyspace.Position, uint64) {}
-
 func (v *runView) Scan(start, end []byte, visit func(Cell) bool) error {
-	return scanRuns(v.runs, start, timeFilter{}, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
+	return scanRuns(v.selectRuns(start, end), start, timeFilter{}, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
 }
 
 func (v *runView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
 	if afterTime == math.MaxUint64 {
 		return nil
 	}
-	return scanRuns(v.runs, start, timeFilter{field, afterTime + 1}, func(cell Cell) bool {
+	return scanRuns(v.selectRuns(start, end), start, timeFilter{field, afterTime + 1}, func(cell Cell) bool {
 		return bytes.Compare(cell.Key, end) < 0 && (v.engine.GetExpiry.getTime(&cell, field) <= afterTime || visit(cell))
 	})
 }

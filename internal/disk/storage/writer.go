@@ -26,9 +26,12 @@ type runWriter struct {
 	// segments ends with the record of file, unless that is nil.
 	segments []segmentRecord
 	file     vfs.File
-	// pages and footer describe the finished partitions of the segment.
-	pages  []*indexPage
-	footer []byte
+	// keyLists, pages and footer describe the finished partitions of the segment.
+	// keyListEnds holds the end of each list in keyLists.
+	keyLists    []byte
+	keyListEnds []int
+	pages       []*indexPage
+	footer      []byte
 	// buffer holds the bytes of the segment that follow its current size.
 	buffer []byte
 
@@ -43,6 +46,7 @@ type runWriter struct {
 	blockCellCount             int
 	blockBounds                [maxPartitionBlocks]timeBounds
 	partition                  partition
+	digests                    []keyDigest
 	// page is nil between partitions.
 	page *indexPage
 	// compressed is scratch space.
@@ -146,9 +150,7 @@ func (w *runWriter) startPartition() error {
 func (w *runWriter) addKey(cell *Cell) {
 	class := getVersionClass(cell.Version)
 	w.partition.versionBounds[class] = max(w.partition.versionBounds[class], cell.Version, 1)
-	var key filterKey
-	key.setKey(cell.Key)
-	w.page.getLine(&key).addKey(&key, class)
+	w.digests = append(w.digests, digestCell(w.checker.position, cell.Key, cell.Version))
 }
 
 // sealUnit appends the checksum of the buffer from start on.
@@ -170,7 +172,7 @@ func (w *runWriter) finishBlock() error {
 		return nil
 	}
 	w.finishPartition()
-	if w.getSegment().size+int64(len(w.buffer)+len(w.pages)*indexPageSize) >= w.tuning.segmentSize {
+	if w.getSegment().size+int64(len(w.buffer)+len(w.keyLists)+len(w.pages)*indexPageSize) >= w.tuning.segmentSize {
 		return w.finishSegment()
 	}
 	return w.flushFullBuffer()
@@ -186,6 +188,11 @@ func (w *runWriter) finishPartition() {
 			w.page.setAge(index, field, newCompactAge(w.partition.timeBounds[field]-bounds[field]))
 		}
 	}
+	sortDigests(w.digests)
+	keyListStart := len(w.keyLists)
+	w.keyLists = appendKeyList(w.keyLists, w.digests, w.partition.firstPosition)
+	w.partition.keyListSize, w.partition.keyCount = uint32(len(w.keyLists)-keyListStart+checksumSize), uint32(len(w.digests))
+	w.keyListEnds, w.digests = append(w.keyListEnds, len(w.keyLists)), w.digests[:0]
 	w.partition.dataSize, w.partition.lastKey = uint32(len(w.buffer)-w.partitionStart), w.checker.previous.Key
 	w.footer, w.pages, w.page = w.partition.appendRecord(w.footer), append(w.pages, w.page), nil
 }
@@ -258,14 +265,27 @@ func (w *runWriter) writeBack(size int64) error {
 	return err
 }
 
+// writeUnit appends unit and its checksum.
+func (w *runWriter) writeUnit(unit []byte) error {
+	w.buffer = append(w.buffer, unit...)
+	w.sealUnit(len(w.buffer) - len(unit))
+	return w.flushFullBuffer()
+}
+
 func (w *runWriter) finishSegment() error {
+	start := 0
+	for _, end := range w.keyListEnds {
+		if err := w.writeUnit(w.keyLists[start:end]); err != nil {
+			return err
+		}
+		start = end
+	}
 	for _, page := range w.pages {
-		w.buffer = append(w.buffer, page[:indexPageSize-checksumSize]...)
-		w.sealUnit(len(w.buffer) - (indexPageSize - checksumSize))
-		if err := w.flushFullBuffer(); err != nil {
+		if err := w.writeUnit(page.data[:blockIndexSize]); err != nil {
 			return err
 		}
 	}
+	w.keyLists, w.keyListEnds = w.keyLists[:0], w.keyListEnds[:0]
 	segment, footerStart := w.getSegment(), len(w.buffer)
 	segment.footerOffset = segment.size + int64(footerStart)
 	w.buffer, w.pages = append(w.buffer, w.footer...), nil
