@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/base/bitpack"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
@@ -18,20 +19,68 @@ func appendRecord(buffer []byte, cell *Cell, sharedSize int) []byte {
 // blockEncoder appends cells to blocks.
 type blockEncoder struct {
 	templates *templateSet
-	record    paddedRecord
+	// bySize holds the templates for each record size, in the order in which to try them.
+	bySize []templateGroup
+	record bitpack.Record
+}
+
+type templateGroup struct {
+	matcher bitpack.Matcher
+	ids     []uint8
+}
+
+func newBlockEncoder(templates *templateSet) *blockEncoder {
+	encoder := &blockEncoder{templates: templates}
+	for index := range templates.templates {
+		size := len(templates.templates[index].Pattern)
+		for len(encoder.bySize) <= size {
+			encoder.bySize = append(encoder.bySize, templateGroup{})
+		}
+		group := &encoder.bySize[size]
+		group.matcher.AddTemplate(&templates.templates[index])
+		group.ids = append(group.ids, uint8(index+1))
+	}
+	return encoder
+}
+
+// buildRecord is appendRecord. The result is in e.record if it fits.
+func (e *blockEncoder) buildRecord(cell *Cell, sharedSize int) []byte {
+	const headerSize, maxShortSize = wordSize + 2, 127
+	suffix := cell.Key[keyspace.PrefixSize+sharedSize:]
+	size := headerSize + len(suffix) + len(cell.Value)
+	if sharedSize|len(suffix) > maxShortSize || size > bitpack.MaxRecordSize {
+		return appendRecord(e.record[:0], cell, sharedSize)
+	}
+	binary.LittleEndian.PutUint64(e.record[:], cell.Version)
+	e.record[wordSize], e.record[wordSize+1] = byte(sharedSize), byte(len(suffix))
+	copy(e.record[headerSize:], suffix)
+	copy(e.record[headerSize+len(suffix):], cell.Value)
+	return e.record[:size]
 }
 
 // appendCell appends a cell whose position is distance above the previous cell's.
 func (e *blockEncoder) appendCell(block []byte, cell *Cell, distance keyspace.Position, sharedSize int) []byte {
-	block = slices.Grow(block, binary.MaxVarintLen64+1+len(e.record))
-	block = wire.AppendUvarint(block, distance)
-	// A record that exceeds e.record gets a buffer of its own, and matches no template.
-	record := appendRecord(e.record[:0], cell, sharedSize)
-	id := e.templates.findTemplate(&e.record, len(record))
-	if block = append(block, id); id == literalID {
-		return wire.AppendBytes(block, record)
+	record := e.buildRecord(cell, sharedSize)
+	block = appendDistance(slices.Grow(block, binary.MaxVarintLen64+1+bitpack.MaxRecordSize+bitpack.Padding), distance)
+	if len(record) < len(e.bySize) {
+		group := &e.bySize[len(record)]
+		if index := group.matcher.FindTemplate(&e.record); index >= 0 {
+			id := group.ids[index]
+			return e.templates.templates[id-1].AppendPacked(append(block, id), &e.record)
+		}
 	}
-	return e.templates.appendVariableBytes(block, id, &e.record)
+	return wire.AppendBytes(append(block, literalID), record)
+}
+
+// appendDistance appends a uvarint, without a branch on its size if that is at most three bytes. block has room for a word.
+func appendDistance(block []byte, distance keyspace.Position) []byte {
+	if distance >= 1<<21 {
+		return wire.AppendUvarint(block, distance)
+	}
+	value := uint32(distance)
+	hasSecond, hasThird := (1<<7-1-value)>>31, (1<<14-1-value)>>31
+	binary.LittleEndian.PutUint32(block[len(block):len(block)+4], value&0x7f|value<<1&0x7f00|value<<2&0x7f0000|hasSecond<<7|hasThird<<15)
+	return block[:len(block)+int(1+hasSecond+hasThird)]
 }
 
 // blockDecoder reads the cells of one block.
@@ -40,15 +89,19 @@ type blockDecoder struct {
 	position keyspace.Position
 
 	reader wire.Reader
+	// block is the reader's input. Templates may read its capacity.
+	block []byte
 	// templates is nil in a block of format version 1.
 	templates *templateSet
 	key       []byte
-	record    paddedRecord
+	record    bitpack.Record
+	// padded holds the packed bytes of a record that block has no bitpack.Padding after.
+	padded []byte
 }
 
 // startBlock prepares to read a block whose first distance counts from basePosition.
 func (d *blockDecoder) startBlock(block []byte, templates *templateSet, basePosition keyspace.Position) {
-	d.reader, d.templates, d.position, d.key = wire.NewReader(block), templates, basePosition, d.key[:0]
+	d.reader, d.block, d.templates, d.position, d.key = wire.NewReader(block), block, templates, basePosition, d.key[:0]
 }
 
 // decodeCell moves to the next cell at minPosition or above. It returns false at
@@ -59,7 +112,7 @@ func (d *blockDecoder) decodeCell(minPosition keyspace.Position) bool {
 	}
 	for reader := &d.reader; reader.Len() > 0; {
 		distance, id := reader.Uvarint(), reader.Byte()
-		size := uint64(d.templates.variableSizes[id])
+		size := uint64(d.templates.packedSizes[id])
 		if id == literalID {
 			size = reader.Uvarint()
 		}
@@ -73,12 +126,22 @@ func (d *blockDecoder) decodeCell(minPosition keyspace.Position) bool {
 		}
 		if d.position >= minPosition {
 			if id != literalID {
-				stored = d.templates.expandRecord(&d.record, id, stored)
+				stored = d.templates.templates[id-1].Unpack(&d.record, d.padLastBytes(len(stored)))
 			}
 			return d.decodeRecord(stored)
 		}
 	}
 	return false
+}
+
+// padLastBytes returns the last size bytes that the reader has taken, with a capacity that includes bitpack.Padding.
+func (d *blockDecoder) padLastBytes(size int) []byte {
+	end := len(d.block) - d.reader.Len()
+	if cap(d.block)-end >= bitpack.Padding {
+		return d.block[end-size : end]
+	}
+	d.padded = append(slices.Grow(d.padded[:0], size+bitpack.Padding), d.block[end-size:end]...)
+	return d.padded
 }
 
 func (d *blockDecoder) decodeRecord(record []byte) bool {

@@ -78,7 +78,8 @@ func FuzzSegment(f *testing.F) {
 	f.Add(byte(0), block, keyList, blockEntry, encodeRecord(block, 1))
 	for format := 2; format <= formatVersion; format++ {
 		for _, sampleSize := range []int{0, minTemplateRecords} {
-			encoder := blockEncoder{templates: trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))}
+			_, templates := trainTemplates(slices.Repeat([][]byte{appendRecord(nil, &cell, 0)}, sampleSize))
+			encoder := newBlockEncoder(templates)
 			block := encoder.appendCell(nil, &cell, 0, 0)
 			f.Add(byte(format-1), block, keyList, blockEntry, append(appendFooterHeader(nil, false, encoder.templates), encodeRecord(block, format)...))
 			block = s2.Encode(nil, block)
@@ -127,24 +128,34 @@ func FuzzSegment(f *testing.F) {
 	})
 }
 
-// FuzzTemplates trains on records of one size that are cut from data, and encodes each.
+// FuzzTemplates trains on values of one size that are cut from data, and encodes each.
 func FuzzTemplates(f *testing.F) {
 	f.Add([]byte("1a=x1b=y1c=z1d=w22e=22f=22g=22h=other"), uint8(4))
-	f.Add(bytes.Repeat([]byte("seventeen bytes.."), 100), uint8(maxTemplateSize))
+	f.Add(bytes.Repeat([]byte("seventeen bytes.."), 1000), uint8(240))
 	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
-		records := slices.Collect(slices.Chunk(data, max(int(size), 1)))
-		encoding := trainTemplates(slices.Clone(records[:len(records)*3/4]))
-		reader := wire.NewReader(encoding.appendTemplates(nil))
-		decoding := readTemplates(&reader)
-		require.NoError(t, reader.Err())
-		require.Equal(t, encoding, decoding)
-		for _, expected := range records {
-			var input, output paddedRecord
-			copy(input[:], expected)
-			if id := encoding.findTemplate(&input, len(expected)); id != literalID {
-				stored := encoding.appendVariableBytes(make([]byte, 0, len(input)), id, &input)
-				require.Len(t, stored, int(decoding.variableSizes[id]))
-				require.Equal(t, expected, decoding.expandRecord(&output, id, stored))
+		var cells []Cell
+		var records [][]byte
+		for value := range slices.Chunk(data, max(int(size), 1)) {
+			cell := Cell{keyspace.Position(len(cells) * len(cells) * 1000).Key(), uint64(value[0]), value}
+			cells, records = append(cells, cell), append(records, appendRecord(nil, &cell, 0))
+		}
+		byteTemplates, bitTemplates := trainTemplates(records[:len(records)*3/4])
+		for _, templates := range []*templateSet{byteTemplates, bitTemplates} {
+			reader := wire.NewReader(templates.appendTemplates(nil))
+			decoding := readTemplates(&reader, true)
+			require.NoError(t, reader.Err())
+			require.Equal(t, templates, decoding)
+			var block []byte
+			var position keyspace.Position
+			encoder := newBlockEncoder(templates)
+			for _, cell := range cells {
+				block, position = encoder.appendCell(block, &cell, keyspace.GetPosition(cell.Key)-position, 0), keyspace.GetPosition(cell.Key)
+			}
+			var decoder blockDecoder
+			decoder.startBlock(slices.Clip(block), decoding, 0)
+			for _, expected := range cells {
+				require.True(t, decoder.decodeCell(0))
+				require.Equal(t, expected, decoder.cell)
 			}
 		}
 	})

@@ -15,46 +15,57 @@ type cellSample struct {
 	cells []Cell
 	// sharedSizes holds each cell's orderChecker.sharedSize.
 	sharedSizes []int
-	size        int
-	checker     orderChecker
+	// contents holds the keys and values of cells.
+	contents []byte
+	checker  orderChecker
 }
 
 func (s *cellSample) addCell(cell Cell) error {
 	if err := s.checker.checkCell(&cell); err != nil {
 		return err
 	}
-	s.cells, s.sharedSizes = append(s.cells, cloneCell(cell)), append(s.sharedSizes, s.checker.sharedSize)
-	s.size += len(cell.Key) + len(cell.Value)
+	start := len(s.contents)
+	s.contents = append(append(s.contents, cell.Key...), cell.Value...)
+	cell.Key, cell.Value = s.contents[start:][:len(cell.Key)], s.contents[start+len(cell.Key):]
+	s.cells, s.sharedSizes = append(s.cells, cell), append(s.sharedSizes, s.checker.sharedSize)
 	return nil
 }
 
 func (s *cellSample) isFull(cellCount int) bool {
-	return len(s.cells) >= cellCount || s.size >= maxSampleSize
+	return len(s.cells) >= cellCount || len(s.contents) >= maxSampleSize
 }
 
-// chooseEncoding returns the run's templates, and whether to compress its blocks too.
+// chooseEncoding returns the run's encoder, and whether to compress its blocks too.
 // That pays if the records have many layouts, as identifiers of varying length give them.
-func (s *cellSample) chooseEncoding() (templates *templateSet, isCompressed bool) {
+func (s *cellSample) chooseEncoding() (encoder *blockEncoder, isCompressed bool) {
 	// The last cells are kept out of the training, so that they show how the templates fit the rest of the run.
 	trainingCount := len(s.cells) - len(s.cells)/8
-	records := make([][]byte, 0, trainingCount)
+	records, buffer := make([][]byte, 0, trainingCount), make([]byte, 0, len(s.contents)+trainingCount*wordSize)
+	addRecord := func(cell *Cell, sharedSize int) {
+		start := len(buffer)
+		buffer = appendRecord(buffer, cell, sharedSize)
+		records = append(records, buffer[start:])
+	}
 	for index, sharedSize := range s.sharedSizes[:trainingCount] {
-		cell := &s.cells[index]
-		records = append(records, appendRecord(make([]byte, 0, len(cell.Key)+len(cell.Value)+wordSize), cell, sharedSize))
-		if sharedSize > 0 && index%3 == 0 {
+		if addRecord(&s.cells[index], sharedSize); sharedSize > 0 && index%3 == 0 {
 			// Any cell may be the first of a block, which has its whole key.
-			records = append(records, appendRecord(nil, cell, 0))
+			addRecord(&s.cells[index], 0)
 		}
 	}
-	encoder := blockEncoder{templates: trainTemplates(records)}
-	var block, compressed []byte
-	var plainSize, compressedSize int
+	byteTemplates, bitTemplates := trainTemplates(records)
+	byteEncoder, bitEncoder := newBlockEncoder(byteTemplates), newBlockEncoder(bitTemplates)
+	var block, compressed, packed []byte
+	var compressedSize int
 	for index := trainingCount; index < len(s.cells); index++ {
-		block = encoder.appendCell(block, &s.cells[index], 0, s.sharedSizes[index])
+		block = byteEncoder.appendCell(block, &s.cells[index], 0, s.sharedSizes[index])
+		packed = bitEncoder.appendCell(packed, &s.cells[index], 0, s.sharedSizes[index])
 		if (len(s.cells)-index)%maxBlockCells == 1 {
 			compressed = s2.Encode(compressed, block)
-			plainSize, compressedSize, block = plainSize+len(block), compressedSize+len(compressed), block[:0]
+			compressedSize, block = compressedSize+len(compressed), block[:0]
 		}
 	}
-	return encoder.templates, float64(compressedSize) < (1-minCompressionGain)*float64(plainSize)
+	if float64(compressedSize) < (1-minCompressionGain)*float64(len(packed)) {
+		return byteEncoder, true
+	}
+	return bitEncoder, false
 }

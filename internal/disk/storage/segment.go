@@ -120,12 +120,18 @@ func (r *segmentRecord) getPageSize() int64 {
 	return indexPageSize
 }
 
+// The flags that start a footer.
+const (
+	flagCompressed byte = 1 << iota
+	flagBitMasks
+)
+
 func appendFooterHeader(footer []byte, isCompressed bool, templates *templateSet) []byte {
-	var compression byte
+	flags := flagBitMasks
 	if isCompressed {
-		compression = 1
+		flags |= flagCompressed
 	}
-	return templates.appendTemplates(append(footer, compression))
+	return templates.appendTemplates(append(footer, flags))
 }
 
 func (p *partition) appendRecord(footer []byte) []byte {
@@ -163,9 +169,9 @@ func (p *partition) readRecord(reader *wire.Reader) {
 // decodeFooter appends the segment's partitions, which alias footer, to those that precede them in the run.
 func (s *segment) decodeFooter(partitions []partition, footer []byte) ([]partition, error) {
 	reader, firstIndex := wire.NewReader(footer), len(partitions)
-	s.isCompressed = s.format == 1 || reader.Byte() != 0
-	if s.format > 1 {
-		s.templates = readTemplates(&reader)
+	if s.isCompressed = true; s.format > 1 {
+		flags := reader.Byte()
+		s.isCompressed, s.templates = flags&flagCompressed != 0, readTemplates(&reader, flags&flagBitMasks != 0)
 	}
 	for reader.Len() > 0 {
 		partitions = append(partitions, partition{segment: s})

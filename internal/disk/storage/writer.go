@@ -37,7 +37,7 @@ type runWriter struct {
 
 	// sample holds the first cells, until they have determined the encoding.
 	sample       cellSample
-	encoder      blockEncoder
+	encoder      *blockEncoder
 	isCompressed bool
 	checker      orderChecker
 
@@ -80,7 +80,7 @@ func (w *runWriter) getSegment() *segmentRecord { return &w.segments[len(w.segme
 
 // addCell fails if the cells are out of order.
 func (w *runWriter) addCell(cell Cell) error {
-	if w.encoder.templates != nil {
+	if w.encoder != nil {
 		return w.encodeCell(&cell)
 	}
 	if err := w.sample.addCell(cell); err != nil || !w.sample.isFull(w.tuning.sampleCellCount) {
@@ -90,7 +90,7 @@ func (w *runWriter) addCell(cell Cell) error {
 }
 
 func (w *runWriter) encodeSample() error {
-	w.encoder.templates, w.isCompressed = w.sample.chooseEncoding()
+	w.encoder, w.isCompressed = w.sample.chooseEncoding()
 	for index := range w.sample.cells {
 		if err := w.encodeCell(&w.sample.cells[index]); err != nil {
 			return err
