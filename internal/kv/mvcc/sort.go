@@ -4,16 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 )
 
-const (
-	typicalRecordSize = 96
-	// maxUndividedCounterSize bounds the deltas that a read of a counter's latest value also reads.
-	maxUndividedCounterSize = 1 << 10
-)
+// maxUndividedCounterSize bounds the deltas that a read of a counter's latest value also reads.
+const maxUndividedCounterSize = 1 << 10
 
 // cellSorter turns the records of one checkpoint into cells.
 type cellSorter struct {
@@ -22,6 +20,8 @@ type cellSorter struct {
 	// hasSpareIndex is set, and a counter with many deltas stores them there.
 	index         uint64
 	hasSpareIndex bool
+	// prefetchSize is the mean size of a record.
+	prefetchSize int
 
 	scratch []byte
 }
@@ -29,16 +29,19 @@ type cellSorter struct {
 // sortCells returns the records in the store's order, with each counter's records
 // merged, for the checkpoint at index.
 func (b *writeBuffer) sortCells(index uint64) storage.Cells {
-	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1}).generateCells
+	prefetchSize := max(b.size/max(len(b.locators), 1)-recordOverhead, 1)
+	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1, prefetchSize: prefetchSize}).generateCells
 }
 
 func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
-	sorted := sortByHash(s.locators)
+	sorter := locatorSorterPool.Get().(*locatorSorter)
+	defer locatorSorterPool.Put(sorter)
+	sorted := sorter.sortLocators(s.locators)
 	groupStart := 0
 	for i, location := range sorted {
 		if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
 			record := s.getRecord(sorted[ahead])
-			prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
+			prefetch.Bytes(record[:min(len(record), s.prefetchSize)])
 		}
 		if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
 			continue
@@ -118,25 +121,74 @@ func (r *records) compareRecords(a, b locator) int {
 	return cmp.Compare(versionB, versionA)
 }
 
-// sortByHash returns a copy of locators, stably radix sorted by sort key.
-func sortByHash(locators []locator) []locator {
-	const digitBits = 10
-	source, target, spare := locators, make([]locator, len(locators)), make([]locator, len(locators))
-	for shift := addressBits; shift < 64; shift += digitBits {
-		var offsets [1 << digitBits]uint32
-		for _, location := range source {
-			offsets[location>>shift%(1<<digitBits)]++
-		}
-		var total uint32
-		for digit, count := range &offsets {
-			offsets[digit], total = total, total+count
-		}
-		for _, location := range source {
-			offset := &offsets[location>>shift%(1<<digitBits)]
-			target[*offset] = location
-			*offset++
-		}
-		source, target, spare = target, spare, target
+// A sort key is one high digit and two low ones.
+const (
+	lowDigitBits  = 9
+	highDigitBits = sortKeyBits - 2*lowDigitBits
+	// minRadixCount is the number of locators from which two passes cost less than comparisons.
+	minRadixCount = 48
+)
+
+// locatorSorter holds the scratch space of sortLocators.
+type locatorSorter struct{ sorted, spare []locator }
+
+var locatorSorterPool = sync.Pool{New: func() any { return new(locatorSorter) }}
+
+// sortLocators returns a copy of locators that is stably sorted by sort key, and valid until the next
+// call. Only the pass over the high digit leaves the processor's cache.
+func (s *locatorSorter) sortLocators(locators []locator) []locator {
+	const highShift = 64 - highDigitBits
+	var offsets [1 << highDigitBits]uint32
+	for _, location := range locators {
+		offsets[location>>highShift]++
 	}
-	return source
+	accumulateCounts(offsets[:])
+	sorted := slices.Grow(s.sorted[:0], len(locators))[:len(locators)]
+	for _, location := range locators {
+		offset := &offsets[location>>highShift]
+		sorted[*offset] = location
+		*offset++
+	}
+	start := uint32(0)
+	for _, end := range &offsets {
+		if bucket := sorted[start:end]; len(bucket) >= minRadixCount {
+			s.sortLowDigits(bucket)
+		} else {
+			slices.Sort(bucket) // Addresses ascend in the order of arrival.
+		}
+		start = end
+	}
+	s.sorted = sorted
+	return sorted
+}
+
+func (s *locatorSorter) sortLowDigits(bucket []locator) {
+	const radix, secondShift = 1 << lowDigitBits, addressBits + lowDigitBits
+	var first, second [radix]uint32
+	for _, location := range bucket {
+		first[location>>addressBits%radix]++
+		second[location>>secondShift%radix]++
+	}
+	accumulateCounts(first[:])
+	accumulateCounts(second[:])
+	spare := slices.Grow(s.spare[:0], len(bucket))[:len(bucket)]
+	for _, location := range bucket {
+		offset := &first[location>>addressBits%radix]
+		spare[*offset] = location
+		*offset++
+	}
+	for _, location := range spare {
+		offset := &second[location>>secondShift%radix]
+		bucket[*offset] = location
+		*offset++
+	}
+	s.spare = spare
+}
+
+// accumulateCounts replaces each count with the sum of those before it.
+func accumulateCounts(counts []uint32) {
+	var total uint32
+	for digit, count := range counts {
+		counts[digit], total = total, total+count
+	}
 }
