@@ -67,7 +67,7 @@ var defaultTuning = tuning{
 	partitionSize:   256 << 10,
 	segmentSize:     32 << 20,
 	sampleCellCount: 2048,
-	writeSize:       96 << 10,
+	writeSize:       256 << 10,
 	mergeFanIn:      12,
 	peakRate:        4 << 20,
 	peakFanIn:       256,

@@ -201,7 +201,8 @@ func (w *runWriter) flushFullBuffer() error {
 	if len(w.buffer) < w.tuning.writeSize {
 		return nil
 	}
-	return w.flushBuffer()
+	// Aligned writes fill whole folios of the page cache, and write no page twice.
+	return w.flushBuffer(len(w.buffer) - len(w.buffer)%w.tuning.writeSize)
 }
 
 // runWrite runs an idempotent operation that needs disk space.
@@ -234,18 +235,18 @@ func (w *runWriter) createSegment() error {
 	})
 }
 
-// flushBuffer writes the buffer through to the disk, so that no sync has much to do.
-func (w *runWriter) flushBuffer() error {
-	segment, byteCount := w.getSegment(), len(w.buffer)
+// flushBuffer writes the start of the buffer through to the disk, so that no sync has much to do.
+func (w *runWriter) flushBuffer(byteCount int) error {
+	segment := w.getSegment()
 	err := w.runWrite(func() error {
-		_, err := w.file.WriteAt(w.buffer, segment.size)
+		_, err := w.file.WriteAt(w.buffer[:byteCount], segment.size)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	segment.size += int64(byteCount)
-	w.buffer = w.buffer[:0]
+	w.buffer = append(w.buffer[:0], w.buffer[byteCount:]...)
 	if err := w.runSync(func() error { return w.writeBack(segment.size) }); err != nil {
 		return err
 	}
@@ -290,7 +291,7 @@ func (w *runWriter) finishSegment() error {
 	segment.footerOffset = segment.size + int64(footerStart)
 	w.buffer, w.pages = append(w.buffer, w.footer...), nil
 	w.sealUnit(footerStart)
-	if err := w.flushBuffer(); err != nil {
+	if err := w.flushBuffer(len(w.buffer)); err != nil {
 		return err
 	}
 	file := w.file
