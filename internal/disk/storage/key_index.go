@@ -198,7 +198,7 @@ func (u *indexUpdate) extendChunk(former *keyChunk, start keyspace.Position) *ke
 	} else {
 		next.base = u.addEntries(next.base, &u.recent)
 	}
-	next.recent, next.copiedCount = keyLevel{}, 0
+	next.recent, next.copiedCount = keyLevel{bucketBits: getBucketBits(len(u.recent.entries), len(u.recent.sources))}, 0
 	return next
 }
 

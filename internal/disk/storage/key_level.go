@@ -35,7 +35,7 @@ type entryList struct {
 
 // keyLevel is an immutable, sorted multimap from identities to sources, at four bytes an entry.
 // The highest bucketBits of an identity select its bucket. The entry omits them, and holds
-// the slot in the room that this leaves. The zero value is empty.
+// the slot in the room that this leaves. An empty level has no words, and the bucketBits that it is likely to need.
 type keyLevel struct {
 	// words holds the start of each bucket in words, the end of the last one, the entries and the sources.
 	words      []uint32
@@ -69,13 +69,6 @@ func (l *keyLevel) splitIdentity(identity uint32) (bucket int, entry uint32) {
 	return int(shifted >> identityBits), uint32(shifted)
 }
 
-func (l *keyLevel) prefetchBucket(identity uint32) {
-	if l.words != nil {
-		bucket, _ := l.splitIdentity(identity)
-		prefetch.Object((*[2]uint32)(l.words[bucket:]))
-	}
-}
-
 // predictEntry returns the bounds of identity's bucket, and an index in it near which identity belongs.
 func (l *keyLevel) predictEntry(identity uint32) (start, prediction, end int) {
 	bucket, entry := l.splitIdentity(identity)
@@ -86,7 +79,7 @@ func (l *keyLevel) predictEntry(identity uint32) (start, prediction, end int) {
 func (l *keyLevel) prefetchEntries(identity uint32) {
 	if l.words != nil {
 		_, prediction, _ := l.predictEntry(identity)
-		prefetch.Object((*[5]uint32)(l.words[prediction-2 : prediction+3]))
+		prefetch.Object((*[12]uint32)(l.words[max(prediction-6, 0):][:12]))
 	}
 }
 
@@ -144,12 +137,12 @@ func (l *keyLevel) unpackEntries(list *entryList) {
 // canInsert reports whether the level's buckets and slots suffice for added too.
 func (l *keyLevel) canInsert(added *entryList) bool {
 	entryCount, sourceCount := l.countEntries()+len(added.entries), len(l.getSources())+len(added.sources)
-	return l.words != nil && getBucketBits(entryCount, sourceCount) <= l.bucketBits
+	return getBucketBits(entryCount, sourceCount) <= l.bucketBits
 }
 
-// packLevel returns a level with the sorted entries of list, which is not empty.
-func packLevel(list *entryList) keyLevel {
-	level := keyLevel{bucketBits: getBucketBits(len(list.entries), len(list.sources))}
+// packLevel returns a level with the sorted entries of list, which is not empty, and at least minBucketBits.
+func packLevel(list *entryList, minBucketBits uint8) keyLevel {
+	level := keyLevel{bucketBits: max(getBucketBits(len(list.entries), len(list.sources)), minBucketBits)}
 	start := 1<<level.bucketBits + 1
 	level.words = makeWords(start + len(list.entries) + len(list.sources))
 	offsets, entries := level.words[:start], level.words[start:][:len(list.entries)]
@@ -219,6 +212,9 @@ func (m *levelMerger) addEntries(level keyLevel, added *entryList) keyLevel {
 	if len(added.entries) == 0 {
 		return level
 	}
+	if level.words == nil {
+		return packLevel(added, level.bucketBits)
+	}
 	if level.canInsert(added) {
 		return level.insertEntries(added)
 	}
@@ -252,7 +248,7 @@ func (m *levelMerger) rebuildLevel(level keyLevel, added *entryList) keyLevel {
 		}
 	}
 	m.merged.entries = merged[:count]
-	return packLevel(&m.merged)
+	return packLevel(&m.merged, 0)
 }
 
 func replaceSlot(entry uint64, slots []uint32) uint64 {

@@ -101,9 +101,6 @@ func (l *lookup) findCandidates(view *runView, keys [][]byte) {
 		view.PrefetchKey(position, hash)
 	}
 	for index := range l.keys {
-		view.index.getChunk(l.keys[index].position).prefetchEntries(l.keys[index].identity)
-	}
-	for index := range l.keys {
 		key := &l.keys[index]
 		key.candidates = view.appendCandidates(key.candidates[:0], key.position, key.identity, 0)
 		if len(key.candidates) > 1 {

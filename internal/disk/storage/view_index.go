@@ -15,14 +15,10 @@ type candidate struct {
 func (v *runView) IsReady() bool { return !v.index.isLoading.Load() }
 
 func (v *runView) PrefetchKey(position keyspace.Position, hash uint64) {
-	if chunk := v.index.getChunk(position); chunk != nil {
-		identity := getIdentity(position, getFingerprint(hash))
-		chunk.base.prefetchBucket(identity)
-		chunk.recent.prefetchBucket(identity)
-	}
+	v.index.getChunk(position).prefetchEntries(getIdentity(position, getFingerprint(hash)))
 }
 
-// prefetchEntries is the step that follows PrefetchKey.
+// prefetchEntries reads the bounds of two buckets. Those take a fiftieth of the index, so they are often cached.
 func (c *keyChunk) prefetchEntries(identity uint32) {
 	if c != nil {
 		c.base.prefetchEntries(identity)
@@ -35,7 +31,6 @@ func (v *runView) MayContain(position keyspace.Position, hash uint64) bool {
 	if chunk == nil {
 		return false
 	}
-	chunk.prefetchEntries(identity)
 	return len(chunk.recent.findEntries(identity, 0)) > 0 || len(chunk.base.findEntries(identity, 0)) > 0 ||
 		len(v.runs) > 0 && v.firstSources[0] < chunk.firstCovered
 }
