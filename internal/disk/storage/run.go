@@ -18,7 +18,7 @@ type run struct {
 	// slots and partitions are parallel, and hold the partitions that overlap keys.
 	slots      []pageSlot
 	partitions []partition
-	// size estimates the bytes within keys. fileSize is the size of the segments.
+	// size estimates the bytes within keys. fileSize is the size of the segments. Neither counts footers.
 	size, fileSize int64
 	density        density
 	timeBounds     timeBounds
@@ -120,7 +120,7 @@ func (r *run) restrictKeys(keys keyspace.Range) *run {
 	part.segments = r.segments[slices.Index(r.segments, r.partitions[start].segment) : slices.Index(r.segments, r.partitions[end-1].segment)+1]
 	part.density = newDensity(r.partitions[start].firstPosition, r.slots[end-1].lastPosition, end-start)
 	for _, segment := range part.segments {
-		part.fileSize += segment.size
+		part.fileSize += segment.footerOffset
 	}
 	for index := range part.partitions {
 		first, end := part.partitions[index].firstPosition, part.slots[index].lastPosition+1
