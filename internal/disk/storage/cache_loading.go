@@ -52,14 +52,8 @@ func (c *partitionCache) recordBlockMiss(missed *partition, page *indexPage) err
 	}
 	partitionReads.Inc()
 	data := make([]byte, size)
-	if err := missed.segment.readBytes(data, missed.offset); err != nil {
+	if err := missed.readBlocks(data, page); err != nil {
 		return err
-	}
-	for index := range int(missed.blockCount) {
-		start, end := missed.getBlockOffset(page, index), missed.getBlockOffset(page, index+1)
-		if _, err := missed.segment.verifyChecksum(data[start:end], missed.offset+int64(start)); err != nil {
-			return err
-		}
 	}
 	c.offerBlocks(&missed.blocks, data)
 	return nil

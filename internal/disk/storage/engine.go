@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -126,66 +125,10 @@ func (e *runEngine) Open(directory string, owner Owner) (Store, error) {
 	return openStore(e, directory, owner)
 }
 
-func (e *runEngine) Import(directory string, owner Owner) (Importer, error) {
-	temporary, err := e.createTemporary(directory)
-	if err != nil {
-		return nil, err
-	}
-	writer := newRunWriter(&segmentDirectory{engine: e, path: temporary}, writeOptions{afterWrite: importBytes.Add, mayEvictRetired: true})
-	importer := &runImporter{directory: directory, owner: owner, writer: writer}
-	importer.addCell = importer.writer.addCell
-	return importer, nil
-}
-
 // Close waits for the engine's goroutines. Every store must be closed.
 func (e *runEngine) Close() error {
 	e.scheduler.workers.Wait()
 	e.indexLoaders.Wait()
 	e.reclaimer.drainQueue()
 	return nil
-}
-
-// runImporter writes an export stream as one run in a temporary directory.
-type runImporter struct {
-	streamDecoder
-	directory string
-	owner     Owner
-	// writer is nil once the import has been committed or aborted.
-	writer *runWriter
-}
-
-var errImportFinished = errors.New("import is already committed or aborted")
-
-func (i *runImporter) Commit() error {
-	if i.writer == nil {
-		return errImportFinished
-	}
-	temporary := i.writer.directory
-	if err := i.writeStore(); err != nil {
-		i.Abort()
-		return err
-	}
-	i.writer, i.err = nil, errImportFinished
-	return temporary.engine.replaceDirectory(i.directory, temporary.path)
-}
-
-func (i *runImporter) writeStore() error {
-	state, err := i.finishStream()
-	if err != nil {
-		return err
-	}
-	record, err := i.writer.finishRun()
-	if err != nil {
-		return err
-	}
-	temporary := i.writer.directory
-	return temporary.engine.writeManifest(temporary.path, manifest{&i.owner, state, []runRecord{record}})
-}
-
-func (i *runImporter) Abort() {
-	if i.writer != nil {
-		i.writer.abortRun()
-		i.writer.directory.engine.reclaimer.removeDirectory(i.writer.directory.path)
-		i.writer, i.err = nil, errImportFinished
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"os"
 	"slices"
 	"testing"
@@ -42,13 +41,7 @@ func FuzzManifest(f *testing.F) {
 func FuzzStream(f *testing.F) {
 	f.Add([]byte{frameState, streamVersion}, appendCell([]byte{frameCells}, Cell{[]byte("abcde"), 1, []byte("value")}), []byte{frameEnd})
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
-		var stream []byte
-		var checksum uint32
-		for _, payload := range [][]byte{first, second, third} {
-			checksum = crc32.Update(checksum, crcTable, payload)
-			stream = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(stream, uint32(len(payload))), checksum)
-			stream = append(stream, payload...)
-		}
+		stream := encodeFrames(first, second, third)
 		state, cells, err := decodeMemoryStore(stream)
 		if err != nil {
 			return

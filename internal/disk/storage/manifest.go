@@ -51,7 +51,7 @@ func encodeManifest(m manifest) []byte {
 			buffer = append(wire.AppendUvarint(buffer, segment.number), segment.format)
 			buffer = wire.AppendUvarint(buffer, uint64(segment.footerOffset))
 			buffer = wire.AppendUvarint(buffer, uint64(segment.size-segment.footerOffset))
-			buffer = wire.AppendUint64(buffer, uint64(segment.footerChecksum)<<32|uint64(segment.salt))
+			buffer = wire.AppendUint64(buffer, segment.getIdentity().checksums)
 		}
 	}
 	return appendChecksum(buffer, 0, 0)

@@ -38,6 +38,10 @@ func (e *memoryEngine) Open(directory string, owner Owner) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	return e.readStore(directory, owner)
+}
+
+func (e *memoryEngine) readStore(directory string, owner Owner) (Store, error) {
 	path := e.fs.PathJoin(directory, memoryFileName)
 	contents, err := durable.ReadFile(e.fs, path)
 	if err != nil {
@@ -106,6 +110,11 @@ func (i *memoryImporter) Commit() error {
 
 func (i *memoryImporter) Abort() { i.Reset() }
 
+func (i *memoryImporter) Restart() []byte {
+	i.Reset()
+	return nil
+}
+
 type memoryStore struct {
 	engine    *memoryEngine
 	directory string
@@ -155,6 +164,17 @@ func (s *memoryStore) Restrict(keys keyspace.Range, state []byte) (View, error) 
 
 func (s *memoryStore) Export() (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(encodeMemoryStore(s.state, s.cells))), nil
+}
+
+// ExportSegments sends everything, because the store has one file.
+func (s *memoryStore) ExportSegments([]byte) (io.ReadCloser, error) { return s.Export() }
+
+func (s *memoryStore) Verify(afterRead func(byteCount int) error) error {
+	stored, err := s.engine.readStore(s.directory, s.owner)
+	if err != nil {
+		return err
+	}
+	return afterRead(int(stored.Size()))
 }
 
 func (s *memoryStore) Size() int64 { return s.size.Load() }

@@ -267,7 +267,7 @@ func (s *runStore) Export() (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newExportReader(state, view), nil
+	return newExportReader(view, generateFrames(state, view)), nil
 }
 
 // Size leaves out the cells that a split has hidden and no merge has dropped yet.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/disk/durable"
 )
 
 const (
@@ -39,6 +40,8 @@ func isStoreFile(name string) bool {
 func (d *segmentDirectory) getSegmentPath(number uint64) string {
 	return d.engine.FS.PathJoin(d.path, getSegmentName(number))
 }
+
+func (d *segmentDirectory) syncEntries() error { return durable.SyncDirectory(d.engine.FS, d.path) }
 
 // segmentRecord is what the manifest holds of a segment file.
 type segmentRecord struct {

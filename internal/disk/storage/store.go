@@ -41,7 +41,7 @@ type Checkpoint struct {
 }
 
 // Store is one replica's directory. Its methods block on the disk, so they
-// belong in background work; the caller runs one at a time, except Size.
+// belong in background work; the caller runs one at a time, except Size and Verify.
 type Store interface {
 	// Commit makes checkpoint durable atomically and returns a view that holds it.
 	// After a background merge has met ErrCorrupt or ErrUnreadable, it returns that
@@ -62,6 +62,13 @@ type Store interface {
 	// Engine.Import. The stream stays valid during later calls, and uses
 	// bounded memory.
 	Export() (io.ReadCloser, error)
+	// ExportSegments is Export with the files as they are stored, apart from those that the
+	// receiver has: progress is nil, or the result of its Importer.Restart.
+	ExportSegments(progress []byte) (io.ReadCloser, error)
+	// Verify reads the store's files from the disk, and verifies every checksum. It calls afterRead
+	// about every 128 KiB, which may wait, and ends with the error that this returns. Damage is
+	// ErrCorrupt or ErrUnreadable, which Commit then returns too. It holds one file at a time.
+	Verify(afterRead func(byteCount int) error) error
 	// Size estimates the bytes on disk within the store's range, without blocking.
 	Size() int64
 	// Close releases the store once its last view is released.
@@ -96,12 +103,15 @@ type View interface {
 	Release()
 }
 
-// Importer builds a store from the stream of Store.Export.
+// Importer builds a store from the stream of Store.Export or Store.ExportSegments.
 type Importer interface {
 	io.Writer
 	// Commit verifies the stream and atomically and durably replaces whatever
 	// the directory held, which must not be open.
 	Commit() error
+	// Restart discards an unfinished or failed stream, so that one from any replica's store
+	// can follow. It keeps the files that have arrived whole, and describes them in progress.
+	Restart() (progress []byte)
 	// Abort discards what was written.
 	Abort()
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,12 +14,15 @@ import (
 )
 
 // An export stream is a sequence of frames: a state frame, any number of cell
-// frames, and an end frame. A frame is the payload's length, the CRC-32C of all
+// frames, and an end frame, or else a manifest frame, any number of segment frames, and
+// an end frame. A frame is the payload's length, the CRC-32C of all
 // payloads so far, and the payload, whose first byte is the frame type.
 const (
 	frameState = iota + 1
 	frameCells
 	frameEnd
+	frameManifest
+	frameSegment
 
 	streamVersion   = 1
 	frameHeaderSize = 8
@@ -32,35 +36,45 @@ var (
 	allPositions = keyspace.Range{End: 255 << 32}
 )
 
-// generateFrames yields the export stream of a checkpoint, one frame at a time.
+// frameEncoder builds the frames of one stream in one buffer.
+type frameEncoder struct {
+	checksum uint32
+	buffer   []byte
+}
+
+// startFrame returns a frame to which the caller appends the rest of the payload.
+func (e *frameEncoder) startFrame(frameType byte) []byte {
+	return append(append(e.buffer[:0], make([]byte, frameHeaderSize)...), frameType)
+}
+
+// finishFrame fills in the header. The frame is valid until the next startFrame.
+func (e *frameEncoder) finishFrame(frame []byte) []byte {
+	payload := frame[frameHeaderSize:]
+	e.checksum, e.buffer = crc32.Update(e.checksum, crcTable, payload), frame
+	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[4:], e.checksum)
+	return frame
+}
+
+// generateFrames yields the cells of a checkpoint as an export stream, one frame at a time.
 func generateFrames(state []byte, view View) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		var checksum uint32
-		var header [frameHeaderSize]byte
-		frame := header[:]
-		finishFrame := func(nextType byte) bool {
-			payload := frame[frameHeaderSize:]
-			checksum = crc32.Update(checksum, crcTable, payload)
-			binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
-			binary.LittleEndian.PutUint32(frame[4:], checksum)
-			isOpen := yield(frame, nil)
-			frame = append(frame[:frameHeaderSize], nextType)
-			return isOpen
-		}
-		frame = append(append(frame, frameState, streamVersion), state...)
-		isOpen := finishFrame(frameCells)
+		var encoder frameEncoder
+		isOpen := yield(encoder.finishFrame(append(append(encoder.startFrame(frameState), streamVersion), state...)), nil)
 		if !isOpen {
 			return
 		}
+		frame := encoder.startFrame(frameCells)
 		err := view.Scan(allPositions.Start.Key(), allPositions.End.Key(), func(cell Cell) bool {
-			frame = appendCell(frame, cell)
-			isOpen = len(frame) < targetFrameSize || finishFrame(frameCells)
+			if frame = appendCell(frame, cell); len(frame) >= targetFrameSize {
+				isOpen, frame = yield(encoder.finishFrame(frame), nil), encoder.startFrame(frameCells)
+			}
 			return isOpen
 		})
 		if err != nil {
 			yield(nil, err)
-		} else if isOpen && finishFrame(frameEnd) {
-			finishFrame(0)
+		} else if isOpen && yield(encoder.finishFrame(frame), nil) {
+			yield(encoder.finishFrame(encoder.startFrame(frameEnd)), nil)
 		}
 	}
 }
@@ -74,8 +88,8 @@ type exportReader struct {
 	err       error
 }
 
-func newExportReader(state []byte, view View) *exportReader {
-	nextFrame, stop := iter.Pull2(generateFrames(state, view))
+func newExportReader(view View, frames iter.Seq2[[]byte, error]) *exportReader {
+	nextFrame, stop := iter.Pull2(frames)
 	return &exportReader{view: view, nextFrame: nextFrame, stop: stop}
 }
 
@@ -110,13 +124,15 @@ func (r *exportReader) Close() error {
 type streamDecoder struct {
 	// addCell receives each verified cell in order.
 	addCell func(Cell) error
+	// segments is nil if only a stream of cells is accepted.
+	segments *segmentReceiver
 
-	state    []byte
-	pending  []byte
-	checksum uint32
-	lastType byte
-	checker  orderChecker
-	err      error
+	state               []byte
+	pending             []byte
+	checksum            uint32
+	firstType, lastType byte
+	checker             orderChecker
+	err                 error
 }
 
 func (d *streamDecoder) Write(data []byte) (int, error) {
@@ -150,16 +166,45 @@ func (d *streamDecoder) decodeFrame(expectedChecksum uint32, payload []byte) err
 		return fmt.Errorf("%w: export stream has checksum %08x, expected %08x", ErrCorrupt, d.checksum, expectedChecksum)
 	}
 	frameType, reader := payload[0], wire.NewReader(payload[1:])
-	if frameType < frameState || frameType > frameEnd || d.lastType == frameEnd || (frameType == frameState) != (d.lastType == 0) {
+	if !d.isExpected(frameType) {
 		return fmt.Errorf("%w: export stream has frame type %d after type %d", ErrCorrupt, frameType, d.lastType)
 	}
-	d.lastType = frameType
-	if frameType == frameState {
+	d.firstType, d.lastType = cmp.Or(d.firstType, frameType), frameType
+	switch frameType {
+	case frameState:
 		if version := reader.Byte(); version != streamVersion {
 			return fmt.Errorf("export stream has format version %d, this program reads version %d", version, streamVersion)
 		}
-		d.state = append([]byte(nil), reader.Rest()...)
+		if d.state = append([]byte(nil), reader.Rest()...); d.segments != nil {
+			d.segments.deleteUnexpectedFiles() // The cells replace those of an earlier stream.
+		}
+	case frameManifest:
+		state, err := d.segments.receiveManifest(reader.Rest())
+		d.state = append([]byte(nil), state...)
+		return err
+	case frameSegment:
+		return d.segments.receiveBytes(reader.Uvarint(), reader.Rest())
+	case frameCells:
+		return d.decodeCells(reader)
 	}
+	return nil
+}
+
+func (d *streamDecoder) isExpected(frameType byte) bool {
+	switch frameType {
+	case frameState:
+		return d.lastType == 0
+	case frameManifest:
+		return d.lastType == 0 && d.segments != nil
+	case frameCells:
+		return d.lastType == frameState || d.lastType == frameCells
+	case frameSegment:
+		return d.lastType == frameManifest || d.lastType == frameSegment
+	}
+	return frameType == frameEnd && d.lastType != 0 && d.lastType != frameEnd
+}
+
+func (d *streamDecoder) decodeCells(reader wire.Reader) error {
 	for reader.Len() > 0 {
 		var cell Cell
 		readCell(&reader, &cell)

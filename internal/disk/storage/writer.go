@@ -5,8 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/jorvik-market/jorvik/internal/disk/durable"
 )
 
 // writeOptions distinguishes checkpoints, imports and merges.
@@ -143,7 +141,8 @@ func (w *runWriter) startPartition() error {
 		return nil
 	}
 	w.footer = appendFooterHeader(w.footer[:0], w.isCompressed, w.encoder.templates)
-	return w.createSegment()
+	number, salt := w.directory.lastNumber.Add(1), uint32(w.directory.engine.GenerateSalt())
+	return w.createSegment(segmentRecord{number: number, format: formatVersion, salt: salt})
 }
 
 // addKey indexes a key by its newest cell in the open partition.
@@ -224,12 +223,11 @@ func (w *runWriter) runSync(syncFile func() error) error {
 	return err
 }
 
-func (w *runWriter) createSegment() error {
-	engine, number := w.directory.engine, w.directory.lastNumber.Add(1)
+func (w *runWriter) createSegment(record segmentRecord) error {
 	return w.runWrite(func() error {
-		file, err := engine.FS.Create(w.directory.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+		file, err := w.directory.engine.FS.Create(w.directory.getSegmentPath(record.number), vfs.WriteCategoryUnspecified)
 		if err == nil {
-			w.file, w.segments = file, append(w.segments, segmentRecord{number: number, format: formatVersion, salt: uint32(engine.GenerateSalt())})
+			w.file, w.segments = file, append(w.segments, record)
 		}
 		return err
 	})
@@ -291,6 +289,11 @@ func (w *runWriter) finishSegment() error {
 	segment.footerOffset = segment.size + int64(footerStart)
 	w.buffer, w.pages = append(w.buffer, w.footer...), nil
 	w.sealUnit(footerStart)
+	return w.closeSegment()
+}
+
+// closeSegment writes the rest of the buffer, and syncs and closes the file.
+func (w *runWriter) closeSegment() error {
 	if err := w.flushBuffer(len(w.buffer)); err != nil {
 		return err
 	}
@@ -322,7 +325,7 @@ func (w *runWriter) finishRun() (runRecord, error) {
 	if len(w.segments) == 0 {
 		return runRecord{}, nil
 	}
-	return runRecord{keys: allPositions, segments: w.segments}, durable.SyncDirectory(w.directory.engine.FS, w.directory.path)
+	return runRecord{keys: allPositions, segments: w.segments}, w.directory.syncEntries()
 }
 
 // abortRun deletes the segments.
