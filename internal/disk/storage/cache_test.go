@@ -58,7 +58,7 @@ func lookUpCells(store Store, cells []Cell) error {
 func TestIndexPagesAreLoadedBeforeTheFirstLookup(t *testing.T) {
 	var readCount atomic.Int64
 	config := Config{FS: newCountingDisk(&readCount), IsSynchronous: true, tuning: defaultTuning}
-	config.tuning.mergeFanIn, config.tuning.segmentSize = 2, 500_000
+	config.tuning.mergeFanIn, config.tuning.smallRunSize, config.tuning.segmentSize = 2, 1<<30, 500_000
 	cells := generateOrders(40_000, formatFewLayouts)
 	requireOneReadPerKey := func(store Store) {
 		t.Helper()

@@ -43,7 +43,8 @@ type tuning struct {
 	sampleCellCount int
 	// writeSize is the unit in which a writer uses the disk.
 	writeSize int
-	// mergeFanIn is the number of runs in one tier at which a merge is due.
+	// mergeFanIn is the number of runs in one tier at which a merge is due, or half of it
+	// if a run has smallRunSize.
 	mergeFanIn int
 	// While checkpoints write more than peakRate bytes a second, a merge is due only
 	// at peakFanIn runs, unless they are all smaller than smallRunSize.

@@ -55,9 +55,21 @@ func (t *tuning) cutTier(runs []*run) (tier, rest []*run, tierClass mergeClass) 
 	return runs[:end], runs[end:], tierClass
 }
 
-// isDueInPeak reports whether a merge of inputs cannot wait for a peak to end.
+func (t *tuning) areSmall(runs []*run) bool {
+	return !slices.ContainsFunc(runs, func(next *run) bool { return next.size >= t.smallRunSize })
+}
+
+// getFanIn returns the length at which tier is due. A rewrite of small runs costs little, and each of them is a file.
+func (t *tuning) getFanIn(tier []*run) int {
+	if t.areSmall(tier) {
+		return t.mergeFanIn
+	}
+	return 2 * t.mergeFanIn
+}
+
+// isDueInPeak reports whether a merge of inputs does not wait for a peak to end.
 func (t *tuning) isDueInPeak(inputs []*run) bool {
-	return len(inputs) >= t.peakFanIn || !slices.ContainsFunc(inputs, func(input *run) bool { return input.size >= t.smallRunSize })
+	return len(inputs) >= t.peakFanIn || t.areSmall(inputs)
 }
 
 // findDueTier returns the longest tier of the class that has reached the fan-in and that mayStart
@@ -69,7 +81,7 @@ func (t *tuning) findDueTier(sequences [][]*run, class mergeClass, maxSize int64
 			for size, _ := sumRunSizes(tier); size > maxSize && len(tier) > 0; {
 				size, tier = size-tier[0].size, tier[1:]
 			}
-			if tierClass == class && len(tier) >= max(t.mergeFanIn, len(due)+1) && mayStart(tier) {
+			if tierClass == class && len(tier) >= max(t.getFanIn(tier), len(due)+1) && mayStart(tier) {
 				due = tier
 			}
 			runs = rest

@@ -198,7 +198,7 @@ func (s *saleStores) commitSale(b *testing.B, generator *saleGenerator, checkpoi
 }
 
 func (s *saleStores) measureMayContain(b *testing.B, generator *saleGenerator) {
-	const keyCount = 1 << 20
+	const keyCount, groupSize = 1 << 20, prefetch.GroupSize
 	positions, hashes := make([]keyspace.Position, keyCount), make([]uint64, keyCount)
 	for index := range keyCount {
 		key := makeShardKey(string(generator.generateOrderID()))
@@ -206,12 +206,14 @@ func (s *saleStores) measureMayContain(b *testing.B, generator *saleGenerator) {
 	}
 	view, positiveCount := s.loadView(b, orderShard), 0
 	reportCPUTime(b, "absent-ns", keyCount, func() {
-		for index := range keyCount {
-			if ahead := index + prefetch.GroupSize; ahead < keyCount {
-				view.PrefetchKey(positions[ahead], hashes[ahead])
+		for start := 0; start < keyCount; start += groupSize {
+			for index := start; index < start+groupSize; index++ {
+				view.PrefetchKey(positions[index], hashes[index])
 			}
-			if view.MayContain(positions[index], hashes[index]) {
-				positiveCount++
+			for index := start; index < start+groupSize; index++ {
+				if view.MayContain(positions[index], hashes[index]) {
+					positiveCount++
+				}
 			}
 		}
 	})
@@ -277,9 +279,9 @@ func BenchmarkSale(b *testing.B) {
 	}
 }
 
-// BenchmarkMerge reports what an order costs one replica in a merge of twelve checkpoints.
+// BenchmarkMerge reports what an order costs one replica in a merge of 24 checkpoints.
 func BenchmarkMerge(b *testing.B) {
-	const fanIn = 12
+	const fanIn = 24
 	requestHugePages(b)
 	for b.Loop() {
 		sale := saleStores{config: storage.Config{CacheBytes: 4 << 30, IsSynchronous: true}, directory: b.TempDir()}
