@@ -37,7 +37,9 @@ type partitionCache struct {
 	capacity int64
 	// pageBytes and blockBytes change under mutex.
 	pageBytes, blockBytes atomic.Int64
-	keyIndexBytes         atomic.Int64
+	// bytesByRank holds the bytes of key indexes for each table of evictionOrder, then for all others.
+	evictionOrder []keyspace.Table
+	bytesByRank   []atomic.Int64
 
 	mutex         sync.Mutex
 	pageSlots     map[*pageSlot]struct{}
@@ -47,8 +49,11 @@ type partitionCache struct {
 	keyIndexes []*keyIndex
 }
 
-func newPartitionCache(capacity int64) *partitionCache {
-	return &partitionCache{capacity: max(capacity, cachedPageSize+filterSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{}}
+func newPartitionCache(capacity int64, evictionOrder []keyspace.Table) *partitionCache {
+	return &partitionCache{
+		capacity: max(capacity, cachedPageSize+filterSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{},
+		evictionOrder: evictionOrder, bytesByRank: make([]atomic.Int64, len(evictionOrder)+1),
+	}
 }
 
 func (c *partitionCache) getFreeBytes() int64 {
@@ -57,7 +62,7 @@ func (c *partitionCache) getFreeBytes() int64 {
 
 // getPageLimit returns the bytes that the key indexes leave for index pages and blocks.
 func (c *partitionCache) getPageLimit() int64 {
-	return c.capacity - min(c.keyIndexBytes.Load(), c.getKeyIndexLimit())
+	return c.capacity - c.getKeyIndexLimit() + max(c.getAvailableKeyIndexBytes(0), 0)
 }
 
 // getPreloadLimit returns the number of pages that may be cached before a lookup needs them.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // Config configures NewEngine. Zero values get defaults.
@@ -18,7 +20,9 @@ type Config struct {
 	// CacheBytes bounds the key indexes, index pages and blocks that all stores keep in memory.
 	// Memory is taken on demand. The default is 256 MiB.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// EvictionOrder lists the tables whose key indexes are evicted before those of others, in that order.
+	EvictionOrder []keyspace.Table
+	Logger        *slog.Logger
 	// IsSynchronous merges inside Commit and starts no goroutine, so that a seeded
 	// simulation can replay the engine. It is off because it makes a checkpoint
 	// wait for unpaced merges; turn it on only in tests (journal/storage.md).
@@ -109,7 +113,7 @@ func NewEngine(config Config) Engine {
 	return &runEngine{
 		Config:           config,
 		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
-		cache:            newPartitionCache(config.CacheBytes),
+		cache:            newPartitionCache(config.CacheBytes, config.EvictionOrder),
 		scheduler:        newMergeScheduler(config.tuning),
 		peaks:            peakDetector{threshold: config.tuning.peakRate},
 		indexLoadSlots:   make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),

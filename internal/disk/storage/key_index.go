@@ -60,9 +60,11 @@ type keyIndex struct {
 	// isIncomplete is set if a chunk may lack the keys of some runs.
 	isIncomplete atomic.Bool
 
-	// mutex is held for each change of a chunk and of size.
+	// mutex is held for each change of a chunk, size and rank.
 	mutex sync.Mutex
 	size  atomic.Int64
+	// rank is that of the table of the last changed chunk. A shard has one table.
+	rank atomic.Int64
 }
 
 func (x *keyIndex) getChunk(position keyspace.Position) *keyChunk {
@@ -103,7 +105,13 @@ func (x *keyIndex) updateChunk(position keyspace.Position, update func(*keyChunk
 	next := update(former)
 	slot.Store(next)
 	x.size.Add(next.getSize() - former.getSize())
-	x.cache.addKeyIndexBytes(next.getSize() - former.getSize())
+	rank := x.cache.getRank(position.Table())
+	x.rank.Store(int64(rank))
+	x.cache.addKeyIndexBytes(rank, next.getSize()-former.getSize())
+}
+
+func (x *keyIndex) getAvailableBytes() int64 {
+	return x.cache.getAvailableKeyIndexBytes(int(x.rank.Load()))
 }
 
 // indexUpdate holds the scratch space for adding runs to a keyIndex.

@@ -51,7 +51,7 @@ func (x *keyIndex) loadChunks(oldest *runView, isStopped func() bool) error {
 		if isStopped() {
 			return errLoadStopped
 		}
-		if chunk.firstCovered > oldest.nextSource || x.cache.getFreeKeyIndexBytes() <= 0 {
+		if chunk.firstCovered > oldest.nextSource || x.getAvailableBytes() <= 0 {
 			x.isIncomplete.Store(true)
 			continue
 		}
@@ -67,8 +67,8 @@ func (x *keyIndex) loadChunks(oldest *runView, isStopped func() bool) error {
 			next.base, next.firstCovered = update.addEntries(former.base, &update.added), 0
 			return &next
 		})
+		x.cache.trimKeyIndexes()
 	}
-	x.cache.trimKeyIndexes()
 	return nil
 }
 
@@ -104,8 +104,7 @@ func (s *runStore) finishIndexLoad(oldest *runView, err error) {
 
 // reloadIndex restores evicted keys once there is room for many. The caller holds s.mutex.
 func (s *runStore) reloadIndex() {
-	cache := s.engine.cache
-	if s.index.isIncomplete.Load() && !s.isLoadingIndex && cache.getFreeKeyIndexBytes() > cache.getKeyIndexLimit()/8 {
+	if s.index.isIncomplete.Load() && !s.isLoadingIndex && s.index.getAvailableBytes() > s.engine.cache.getKeyIndexLimit()/8 {
 		s.startIndexLoad()
 	}
 }

@@ -164,6 +164,28 @@ func TestKeyIndexBeyondItsBudgetLosesOnlyTheExcess(t *testing.T) {
 	require.Less(t, countPossibleKeys(loadView(t, stores[0]), absent), 5, "the next checkpoint reloads the evicted keys")
 }
 
+func TestKeyIndexesAreEvictedInTheConfiguredOrder(t *testing.T) {
+	const cellCount, positionCount = 100_000, 64 << chunkBits
+	config := newUnmergedConfig(vfs.NewMem())
+	config.CacheBytes, config.EvictionOrder = cellCount*6, []keyspace.Table{2}
+	engine, random := NewEngine(config), rand.New(rand.NewPCG(1, 2))
+	kept, evicted := openTestStore(t, engine, "/kept"), openTestStore(t, engine, "/evicted")
+	absent, others := generateDenseCells(random, 1000, positionCount, 0), generateDenseCells(random, cellCount/2, positionCount, 1)
+	for _, cell := range others {
+		cell.Key[0] = 2
+	}
+	commitCells(t, kept, nil, generateDenseCells(random, cellCount, positionCount, 1))
+	commitCells(t, evicted, nil, others)
+	require.Less(t, countPossibleKeys(loadView(t, kept), absent), 5)
+
+	// The other index takes the room, and yields it to the load.
+	require.NoError(t, kept.Close())
+	commitCells(t, evicted, nil, nil)
+	require.Less(t, countPossibleKeys(loadView(t, openTestStore(t, engine, "/kept")), absent), 5)
+	require.LessOrEqual(t, sumCachedBytes(engine), config.CacheBytes)
+	require.NoError(t, lookUpCells(evicted, others))
+}
+
 // blockedReads delays the reads of a store's key lists.
 type blockedReads struct {
 	isBlocking atomic.Bool

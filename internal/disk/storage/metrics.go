@@ -22,7 +22,7 @@ var (
 	partitionReads = lookupReads.WithLabelValues("partition")
 
 	runCount = metrics.Server.NewGauge(prometheus.GaugeOpts{
-		Name: "jorvik_storage_runs", Help: "Sorted runs in all open stores. Steady growth means that merges are falling behind.",
+		Name: "jorvik_storage_runs", Help: "Sorted runs in all open stores. They grow in number during a peak, and are merged afterwards.",
 	})
 	keyIndexBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_key_index_bytes", Help: "Bytes of the key indexes of all open stores.",

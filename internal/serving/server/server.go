@@ -99,7 +99,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.FS.Close()
 	storeFS := monitor.NewTimedFS(directory.FS, runtime.Now)
-	engine := storage.NewEngine(storage.Config{FS: storeFS, GetExpiry: order.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger})
+	engine := storage.NewEngine(storage.Config{
+		FS: storeFS, GetExpiry: order.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
+		// Every placement asks whether its order ID is new, so that index is evicted last.
+		EvictionOrder: []keyspace.Table{order.TableCoupon, order.TableShopper},
+	})
 
 	running, err := node.Open(node.Config{
 		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
