@@ -21,6 +21,7 @@ get_address() { echo "127.0.0.1:$((base_port + $1))"; }
 seeds=$(get_address 2),$(get_address 4),$(get_address 6)
 JORVIK_ADDRESS=$(get_address 0)
 export JORVIK_ADDRESS
+unset JORVIK_CLUSTER_ID
 for index in 1 2 3; do
   disk=$work_directory
   if ((index <= full_server_count)); then disk=$full_disk; fi
@@ -28,9 +29,10 @@ for index in 1 2 3; do
     --listen "$(get_address $((2 * index)))" --http-listen "$(get_address $((2 * index + 1)))" 2>"$work_directory/server$index.log" &
   process_ids+=($!)
 done
+JORVIK_CLUSTER_ID=$("$binary" init --join "$seeds" --nodes 3 | sed -n 's/^JORVIK_CLUSTER_ID=//p')
+export JORVIK_CLUSTER_ID
 "$binary" gateway --join "$seeds" --listen "$JORVIK_ADDRESS" --http-listen "$(get_address 1)" 2>"$work_directory/gateway.log" &
 process_ids+=($!)
-"$binary" init --join "$seeds" --nodes 3
 
 print_state() {
   printf '%-8s peak MiB:' "$1"

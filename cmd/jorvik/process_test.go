@@ -52,7 +52,7 @@ func forEachRole(t *testing.T, test func(t *testing.T, p *testProcess)) {
 			defer cancel()
 			address, httpAddress := freeporttest.ReserveAddress(t), freeporttest.ReserveAddress(t)
 			command := exec.CommandContext(ctx, os.Args[0], role, flag, "--memory=256MiB", "--listen", address, "--http-listen", httpAddress, "--join", freeporttest.ReserveAddress(t))
-			command.Env = append(os.Environ(), runMainVariable+"=true", "GOTRACEBACK=")
+			command.Env = append(os.Environ(), runMainVariable+"=true", "GOTRACEBACK=", "JORVIK_CLUSTER_ID=ea6cd0025f4cd021")
 			test(t, &testProcess{Cmd: command, t: t, httpAddress: httpAddress})
 		})
 	}

@@ -229,6 +229,7 @@ func (c *testCluster) runBinary(path string, args ...string) (string, int) {
 	defer cancel()
 	c.logf("jorvik %v", args)
 	command := exec.CommandContext(ctx, path, args...)
+	command.Env = append(os.Environ(), "JORVIK_CLUSTER_ID="+c.GetClusterID())
 	output, err := command.CombinedOutput()
 	require.NotNil(c.t, command.ProcessState, err)
 	return string(output), command.ProcessState.ExitCode()

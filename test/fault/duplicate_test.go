@@ -57,7 +57,7 @@ func (s *scenario) startDuplicate(name, directory string) (requireRefusal func()
 	server := s.getServer(name)
 	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
 	command := exec.CommandContext(ctx, *binaryPath, slices.Concat(server.Command[1:], []string{
-		"--data-dir", directory, "--advertise", server.Address,
+		"--cluster-id", s.GetClusterID(), "--data-dir", directory, "--advertise", server.Address,
 		"--listen", freeporttest.ReserveAddress(s.t), "--http-listen", freeporttest.ReserveAddress(s.t),
 	})...)
 	var output bytes.Buffer

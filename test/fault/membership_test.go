@@ -45,7 +45,7 @@ func TestDecommissionNamesTheDeadServerThatItAwaits(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 5, ServerFlags: []string{"--dead-node-delay=5s"}})
 	dead, departing := c.getAddress("server-1"), c.getAddress("server-2")
 	c.kill("server-1")
-	command := exec.CommandContext(t.Context(), *binaryPath, "node", "decommission", departing, "--join", c.getAddress("server-3"))
+	command := exec.CommandContext(t.Context(), *binaryPath, "node", "decommission", departing, "--cluster-id", c.GetClusterID(), "--join", c.getAddress("server-3"))
 	outputPath := filepath.Join(t.TempDir(), "output")
 	outputFile, err := os.Create(outputPath)
 	require.NoError(t, err)

@@ -81,14 +81,6 @@ func TestFullStopUpgrade(t *testing.T) {
 	})
 }
 
-func (s *scenario) waitUntilDemoted(name string) {
-	address := s.getAddress(name)
-	s.waitForStatus(name+" is no voter", "", func(status *jorvikv1.GetStatusResponse) bool {
-		isVoter := func(shard *jorvikv1.ShardStatus) bool { return slices.Contains(shard.Voters, address) }
-		return !slices.Contains(status.MetaVoters, address) && !slices.ContainsFunc(status.Shards, isVoter)
-	})
-}
-
 // requireRefusal starts the named server with its released binary. It and an upgraded server must log why they refuse each other.
 func (s *scenario) requireRefusal(name, reason string) {
 	s.restart(name)

@@ -66,7 +66,9 @@ func startCluster(t *testing.T, directory string, metaConfig meta.Config) *clust
 func (c *cluster) restartGateway() {
 	c.gateway.Kill()
 	process := c.gateway.Start()
-	c.metaClient = meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: []keyspace.Address{serverAddress}})
+	c.metaClient = meta.NewClient(meta.ClientConfig{
+		Runtime: process, Network: process, ClusterID: c.node.GetClusterID(), Seeds: []keyspace.Address{serverAddress},
+	})
 	oracle := tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: c.metaClient.Locator()})
 	c.coordinator = txn.NewCoordinator(txn.Config{IsFastCommitDisabled: c.isGatewayClassic, Runtime: process, Network: process, Directory: c.metaClient, Oracle: oracle})
 	c.service = order.NewService(order.Config{Runtime: process, Coordinator: c.coordinator, Metadata: c.metaClient})

@@ -23,6 +23,8 @@ import (
 // cluster is the servers and gateways of a run.
 type cluster struct {
 	*simulation
+	// clusterID is the --cluster-id of each process that starts.
+	clusterID meta.ClusterID
 	// servers excludes those that are shut down for good.
 	servers          []*server
 	removedServers   []*server
@@ -84,7 +86,10 @@ func startCluster(s *simulation) *cluster {
 	if s.scenario.initializesUnderFaults {
 		s.SetNetworkConditions(s.scenario.network)
 	}
-	c.startAll()
+	for _, each := range c.servers {
+		c.startServer(each)
+	}
+	c.startGateway(c.gateways[0]) // It creates the cluster.
 	c.copySomeDisks()
 	var tables []meta.TableSpec
 	for _, table := range order.Tables {
@@ -94,6 +99,8 @@ func startCluster(s *simulation) *cluster {
 		_, err := waitForResult(s, func(done func(meta.InitResult, error)) { c.gateways[0].metaClient.Initialize(tables, done) })
 		return err
 	})
+	c.clusterID = c.gateways[0].metaClient.GetClusterID()
+	c.startAll()
 	c.copySomeDisks()
 	return c
 }
@@ -166,6 +173,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
 		Directory:    dataDirectory,
+		ClusterID:    c.clusterID,
 		Seeds:        c.getSeeds(),
 		MemoryBudget: c.scenario.memoryBudget,
 		Meta:         c.scenario.meta,
@@ -215,7 +223,7 @@ func (c *cluster) startGateway(g *gateway) {
 	process := g.Start()
 	g.monitor = monitor.New(monitor.Config{Runtime: process, Network: process, Logger: process.Logger(), IsGateway: true})
 	g.metaClient = meta.NewClient(meta.ClientConfig{
-		Runtime: process, Network: g.monitor, Seeds: c.getSeeds(), Logger: process.Logger(),
+		Runtime: process, Network: g.monitor, ClusterID: c.clusterID, Seeds: c.getSeeds(), Logger: process.Logger(),
 		OnRollback: func(err error) { c.failf("%s exits: %v", g.Address(), err) },
 	})
 	g.monitor.Start(g.metaClient, monitor.Server{})

@@ -278,7 +278,9 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 			}
 		}
 	}
-	client := meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true})
+	client := meta.NewClient(meta.ClientConfig{
+		Runtime: process, Network: process, ClusterID: o.clusterID, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true,
+	})
 	client.DeclareLost(declaration, func(_ recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
 		if errors.Is(err, recovery.ErrInvalidDeclaration) {

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -52,11 +51,14 @@ func (s *Server) CheckReady() error {
 	switch {
 	case a.isDraining.Load():
 		return errors.New("the node is shutting down")
-	case s.getMembership().ClusterID == 0:
-		return fmt.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence("check --join, and run `jorvik init` for a new cluster"))
+	case s.GetClusterID() == 0:
+		const advice = "set --cluster-id or JORVIK_CLUSTER_ID to the ID that `jorvik status` shows, or run `jorvik init` for a new cluster"
+		return fmt.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence(advice))
+	case !s.HasJoined():
+		return fmt.Errorf("the node has not joined cluster %s; %w", s.GetClusterID(), s.client.ExplainSilence("check --join and --cluster-id"))
 	}
-	if err := cmp.Or(s.CheckClaim(), s.host.CheckReadiness()); err != nil {
-		return s.client.addCertificateFailure(err)
+	if err := s.host.CheckReadiness(); err != nil {
+		return s.client.addSilenceCause(err)
 	}
 	if a.isRecovered.Load() || a.isLeaderUnreachable.Load() && len(s.host.GetReplicas()) > 0 {
 		return nil
@@ -64,7 +66,7 @@ func (s *Server) CheckReady() error {
 	if shard := a.recoveringShard.Load(); shard != 0 {
 		return fmt.Errorf("the node's replica of shard %d is being created or rebuilt", shard)
 	}
-	return s.client.addCertificateFailure(errors.New("the metadata leader has not answered yet"))
+	return s.client.addSilenceCause(errors.New("the metadata leader has not answered yet"))
 }
 
 // StartDraining makes the node unready, so that placement sends it no leadership.
@@ -127,7 +129,7 @@ func (a *agent) poll() {
 	}
 	a.isSending, a.nextHeartbeatAt = true, now+s.config.HeartbeatInterval
 	s.client.startCall("", request{Heartbeat: beat}, 2*s.config.HeartbeatInterval, func(r reply, err error) {
-		if err == nil && s.getMembership().ClusterID == 0 {
+		if err == nil && !s.HasJoined() {
 			s.join(Membership{ClusterID: r.Hint.ClusterID, JoinEpoch: r.Hint.Epoch}, func() { a.handleReply(beat, r.Heartbeat, nil) })
 		} else {
 			a.handleReply(beat, r.Heartbeat, err)
@@ -164,7 +166,6 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	if err != nil {
 		return
 	}
-	s.observeClusterClaim(answer.Claim)
 	if answer.Challenge == 0 {
 		s.client.observeReclaimVersion(answer.ReclaimVersion)
 	}
@@ -199,7 +200,7 @@ func (a *agent) buildReport() nodeReport {
 	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
 	report.SilentPeers = append([]keyspace.Address{}, host.ListSilentPeers()...)
-	report.Seeds, report.Claim = a.server.client.config.Seeds, a.server.getClaim()
+	report.Seeds = a.server.client.config.Seeds
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}

@@ -25,7 +25,12 @@ const (
 type ClientConfig struct {
 	Runtime loop.Runtime
 	Network transport.Network
-	// Seeds are any servers of the cluster.
+	// ClusterID is the only cluster whose servers the client accepts (S31). It is zero in the client
+	// of a Server, and in one that will create a cluster.
+	ClusterID ClusterID
+	// OnNewClusterID, unless nil, receives each ID that the client draws, before any server has it.
+	OnNewClusterID func(ClusterID)
+	// Seeds are the addresses of any servers of the cluster.
 	Seeds  []keyspace.Address
 	Logger *slog.Logger
 	// IsDirectoryLazy fetches only the routes that Refresh names. It suits processes
@@ -41,23 +46,22 @@ type ClientConfig struct {
 // router.Directory. Its methods are safe for concurrent use, never block, and
 // call done once on the client's loop.
 type Client struct {
-	config    ClientConfig
-	loop      loop.Loop
-	locator   *Locator
-	directory directoryCache
-	obstacle  atomic.Pointer[error]
+	config          ClientConfig
+	loop            loop.Loop
+	locator         *Locator
+	directory       directoryCache
+	clusterMismatch atomic.Pointer[error]
 
 	// The loop owns the remaining fields. calls is sorted by ID.
 	calls         []*call
 	lastID        uint64
 	seedCheck     seedCheck
 	rollbackCheck rollbackCheck
-	// checkCluster, unless nil, fails for a cluster that the process must not select.
-	checkCluster func(ClusterID) error
-	// onAnnouncement, unless nil, receives the unasked hints.
-	onAnnouncement func(from keyspace.Address, announcement reply)
-
-	isSelectingCluster, isObstacleLogged bool
+	// created is the membership that Initialize has drawn, so that its next call offers the same.
+	created Membership
+	// onAnnouncement, unless nil, receives the hints that a leader sends to a silent node.
+	onAnnouncement   func(announcement reply)
+	isMismatchLogged bool
 }
 
 // call is a request that is resent until it is answered or its deadline passes.
@@ -81,6 +85,10 @@ func NewClient(config ClientConfig) *Client {
 		// A random first ID keeps replies to an earlier process from matching.
 		lastID: config.Runtime.Uint64() >> 1,
 	}
+	if config.OnNewClusterID == nil {
+		c.config.OnNewClusterID = func(ClusterID) {}
+	}
+	c.locator.setCluster(config.ClusterID)
 	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
 	config.Network.Handle(transport.ChannelMetaReply, func(from keyspace.Address, message []byte) {
 		if decoded, err := decode[reply](message); err == nil {
@@ -160,11 +168,9 @@ func (c *Client) getFirstResendDelay(open *call) time.Duration {
 }
 
 func (c *Client) send(open *call) {
-	destination := open.destination
-	if destination == "" {
-		hint := c.locator.getHint()
-		destination, open.request.ClusterID = hint.Leader, hint.ClusterID
-	}
+	hint := c.locator.getHint()
+	destination := cmp.Or(open.destination, hint.Leader)
+	open.request.ClusterID = hint.ClusterID
 	switch {
 	case destination == "":
 		c.locator.Search()
@@ -194,8 +200,8 @@ func (c *Client) resend(open *call) {
 }
 
 func (c *Client) newTimeoutError(open *call) error {
-	if obstacle := c.GetObstacle(); obstacle != nil && open.destination == "" {
-		return fmt.Errorf("%w: %w", ErrUnavailable, obstacle)
+	if mismatch := c.GetClusterMismatch(); mismatch != nil && open.destination == "" {
+		return fmt.Errorf("%w: %w", ErrUnavailable, mismatch)
 	}
 	if destination := cmp.Or(open.destination, c.locator.getHint().Leader); destination != "" {
 		return fmt.Errorf("%w: no answer from %s", ErrUnavailable, destination)
@@ -224,9 +230,9 @@ func (c *Client) finishCall(open *call, r reply, err error) {
 	c.calls = slices.Delete(c.calls, index, index+1)
 	open.timer.Stop()
 	if open.destination == "" && err == nil {
-		c.setObstacle(nil)
+		c.setClusterMismatch(nil)
 	} else if open.destination == "" {
-		c.logObstacle()
+		c.logClusterMismatch()
 	}
 	open.done(r, err)
 }
@@ -242,17 +248,13 @@ func (c *Client) observeHint(from keyspace.Address, hint leaderHint) {
 
 func (c *Client) handleReply(from keyspace.Address, r reply) {
 	switch {
-	case r.AnnouncedTo != 0:
-		if c.onAnnouncement != nil {
-			c.onAnnouncement(from, r)
-		}
-	case c.locator.getHint().ClusterID != 0:
+	case r.AnnouncedTo == 0:
 		c.observeHint(from, r.Hint)
-	case r.Hint.Leader != "":
-		c.selectCluster()
+	case c.onAnnouncement != nil:
+		c.onAnnouncement(r)
 	}
 	if r.Error != nil && errors.Is(r.Error, ErrWrongCluster) {
-		c.setObstacle(r.Error)
+		c.setClusterMismatch(r.Error)
 	}
 	index, isFound := c.findCall(r.ID)
 	if !isFound {
@@ -261,7 +263,7 @@ func (c *Client) handleReply(from keyspace.Address, r reply) {
 	switch open := c.calls[index]; {
 	case r.Error == nil:
 		c.finishCall(open, r, nil)
-	case open.destination == "" && (errors.Is(r.Error, errNotLeader) || errors.Is(r.Error, ErrWrongCluster)):
+	case open.destination == "" && (errors.Is(r.Error, errNotLeader) || errors.Is(r.Error, ErrWrongCluster) || errors.Is(r.Error, errNoCluster)):
 		// A newer leader in the hint, or else the timer, resends the call.
 	default:
 		c.finishCall(open, r, r.Error)

@@ -97,7 +97,7 @@ func (c *Client) requestFetch() {
 // CheckReady returns nil once the directory has been fetched.
 func (c *Client) CheckReady() error {
 	if c.directory.published.Load() == nil {
-		return fmt.Errorf("the shard directory has not been fetched; %w", c.ExplainSilence("check --join and that `jorvik init` has run"))
+		return fmt.Errorf("the shard directory has not been fetched; %w", c.ExplainSilence("check --join, --cluster-id and that `jorvik init` has finished"))
 	}
 	return nil
 }

@@ -12,7 +12,8 @@
 //   - The safe point stays at or below every timestamp that was issued or held
 //     during the last Config.Retention of monotonic time.
 //   - A leader serves nothing before the group has logged this binary's version.
-//   - Only Client.Initialize creates a cluster, and a node joins at most one.
+//   - No process takes its cluster ID from an address. A server without one exchanges only
+//     metadata messages, until a cluster lists its node ID.
 //
 // The metadata group's loop owns machine and leader. The client's loop owns the
 // open calls and the agent.

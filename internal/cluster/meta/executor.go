@@ -111,7 +111,7 @@ func (l *leader) executeSteps(steps []placement.Step) {
 	l.group.Confirm(func() {
 		for _, step := range steps {
 			placementSteps.WithLabelValues(stepNames[step.Kind]).Inc()
-			message := encode(request{ClusterID: l.state.ClusterID, Change: &step.Change})
+			message := encode(request{ClusterID: l.clusterID, Change: &step.Change})
 			l.server.config.Network.Send(step.Leader, transport.ChannelMetaRequest, message)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
@@ -24,13 +23,12 @@ type InitResult struct {
 	IsForRestore bool
 }
 
-// Initialize makes a cluster of the running servers that the seeds lead to. Unless
-// the cluster exists, every server in any --join list must answer, and the seeds must have run
-// for contactHeartbeats without a contact from another cluster. Repeating it is
-// safe, and completes an interrupted call.
+// Initialize makes a cluster of the running servers that the seeds lead to (S31). A client without a cluster ID
+// draws one, if every server in any --join list answers and none has an ID. A client with an ID
+// only completes or reports that cluster, so the call may be repeated.
 //
 // It has two commit points. The first voter durably accepts one Membership, which
-// the other voters then receive; concurrent calls choose the same first voter. The
+// the other voters then receive; concurrent calls choose the same first voter, so one succeeds. The
 // metadata group then applies one initialization.
 func (c *Client) Initialize(tables []TableSpec, done func(InitResult, error)) {
 	c.startInitializer(&initializer{client: c, tables: tables, done: done})
@@ -61,58 +59,49 @@ type initializer struct {
 }
 
 func (i *initializer) start() {
-	var err error
-	i.membership, err = i.client.selectSurveyedCluster(i.survey)
+	id, assigned := i.client.GetClusterID(), i.survey.listAssigned()
+	joined := slices.DeleteFunc(slices.Clone(assigned), func(server probeReply) bool { return server.Membership.ClusterID == 0 })
 	switch {
-	case err != nil:
-		i.done(InitResult{}, err)
-	case i.membership.ClusterID != 0:
-		i.resumeCluster()
-	default:
+	case id == 0 && len(assigned) > 0:
+		i.done(InitResult{}, fmt.Errorf("%w: %s; to complete or check that cluster, pass its ID as --cluster-id; "+
+			"to create another, first stop those servers or start them on empty directories without an ID", ErrRefused, describeClusters(assigned)))
+	case id == 0:
 		i.createCluster()
+	case len(joined) > 0:
+		i.resumeCluster(joined)
+	case id == i.client.created.ClusterID && len(i.survey.foreign) == 0:
+		i.membership = i.client.created
+		i.bootstrapVoter(0)
+	default:
+		i.done(InitResult{}, i.survey.newAbsenceError(id))
 	}
 }
 
-// createCluster runs if no server has a cluster. One may still exist, and have yet to contact the seeds.
 func (i *initializer) createCluster() {
-	seeds := i.listSeedServers()
-	if err := cmp.Or(i.checkSeedsAnswer(), checkUnclaimed(seeds)); err != nil {
+	if err := i.checkSeedsAnswer(); err != nil {
 		i.done(InitResult{}, err)
 		return
 	}
-	var delay time.Duration
-	for _, seed := range seeds {
-		delay = max(delay, seed.RemainingContactTime)
-	}
-	if delay > 0 {
-		i.client.loop.After(delay, func() { i.client.startInitializer(i) })
-		return
-	}
 	group := placement.NewMetaDescriptor(i.getNodesWithSeedsFirst())
-	i.membership = Membership{ClusterID: ClusterID(i.client.config.Runtime.Uint64() | 1), InitialGroup: &group}
-	i.bootstrapVoters(0)
+	i.membership = Membership{ClusterID: i.client.drawClusterID(), InitialGroup: &group}
+	i.client.created = i.membership
+	i.client.locator.setCluster(i.membership.ClusterID)
+	i.client.config.OnNewClusterID(i.membership.ClusterID)
+	i.bootstrapVoter(0)
 }
 
 // resumeCluster proposes a layout only if the cluster may lack one. The only voter of a
 // group cannot show that, because its disk may be an old copy from a cluster that has grown.
-func (i *initializer) resumeCluster() {
-	group := i.membership.InitialGroup
-	isMember := func(server probeReply) bool {
-		return server.Membership.ClusterID != 0 ||
-			group != nil && slices.ContainsFunc(group.Replicas, func(voter keyspace.Replica) bool { return voter.NodeID == server.Node.ID })
-	}
-	hasJoinedLater := func(server probeReply) bool {
-		return server.Membership.ClusterID != 0 && server.Membership.InitialGroup == nil
-	}
+func (i *initializer) resumeCluster(joined []probeReply) {
+	i.membership = joined[0].Membership
+	hasJoinedLater := func(server probeReply) bool { return server.Membership.InitialGroup == nil }
 	switch silenceErr := i.checkSeedsAnswer(); {
-	case !slices.ContainsFunc(i.listSeedServers(), isMember):
-		i.done(InitResult{}, i.addEarlierMembers(fmt.Errorf("%w: the servers in --join are empty, but other servers join through them", ErrUnavailable)))
-	case slices.ContainsFunc(i.survey.servers, hasJoinedLater):
+	case slices.ContainsFunc(joined, hasJoinedLater):
 		i.callLeader(request{Status: true}, nil)
-	case len(group.Replicas) == 1 && silenceErr != nil:
+	case len(i.membership.InitialGroup.Replicas) == 1 && silenceErr != nil:
 		i.callLeader(request{Status: true}, silenceErr)
 	default:
-		i.bootstrapVoters(0)
+		i.bootstrapVotersFrom(0)
 	}
 }
 
@@ -120,29 +109,6 @@ func (i *initializer) checkSeedsAnswer() error {
 	missing := i.survey.listSilentSeeds()
 	if len(missing) > 0 || len(i.survey.servers) == 0 {
 		return fmt.Errorf("%w: no answer from %v; every server in a --join list must be running", ErrUnavailable, missing)
-	}
-	return nil
-}
-
-// listSeedServers returns the servers that the client's seeds lead to through --join lists alone.
-func (i *initializer) listSeedServers() (servers []probeReply) {
-	for pending := slices.Clone(i.client.config.Seeds); len(pending) > 0; pending = pending[1:] {
-		for _, address := range i.survey.listSeedAddresses(pending[0]) {
-			answer, hasAnswered := i.survey.answers[address]
-			if hasAnswered && !slices.ContainsFunc(servers, func(server probeReply) bool { return server.Node == answer.Node }) {
-				servers, pending = append(servers, answer), append(pending, answer.Seeds...)
-			}
-		}
-	}
-	return servers
-}
-
-// checkUnclaimed fails if a cluster claims most of seeds, because its gateways could then
-// select the new cluster. A minority may be the reused addresses of dead nodes.
-func checkUnclaimed(seeds []probeReply) error {
-	if claim, addresses := findMajorityClaim(seeds); claim.ClusterID != 0 {
-		return fmt.Errorf("%w: %s has claimed the empty servers %v for cluster %s, which they will join; if that cluster is gone, %s",
-			ErrUnavailable, claim.Sender, addresses, claim.ClusterID, endClaimRemedy)
 	}
 	return nil
 }
@@ -167,35 +133,32 @@ func (i *initializer) getNodesWithSeedsFirst() []placement.Node {
 	return append(seeds, others...)
 }
 
-// bootstrapVoters sends the membership to the voters from index on, one at a time.
+// bootstrapVotersFrom sends the membership to the voters from index on, one at a time.
 // It skips those that have it, and those that are gone or have a new identity.
-func (i *initializer) bootstrapVoters(index int) {
-	group := i.membership.InitialGroup
-	if group == nil || index == len(group.Replicas) {
-		i.proposeLayout()
-		return
+func (i *initializer) bootstrapVotersFrom(index int) {
+	for voters := i.membership.InitialGroup.Replicas; index < len(voters); index++ {
+		if slices.ContainsFunc(i.survey.servers, func(server probeReply) bool {
+			return server.Node.ID == voters[index].NodeID && server.Membership.ClusterID == 0
+		}) {
+			i.bootstrapVoter(index)
+			return
+		}
 	}
-	voter := group.Replicas[index]
-	if !slices.ContainsFunc(i.survey.servers, func(server probeReply) bool {
-		return server.Node.ID == voter.NodeID && server.Membership.ClusterID == 0
-	}) {
-		i.bootstrapVoters(index + 1)
-		return
-	}
-	offered := i.membership
-	i.client.startCall(voter.Address, request{Bootstrap: &offered}, callTimeout, func(r reply, err error) {
-		switch accepted := r.Probe.Membership; {
+	i.proposeLayout()
+}
+
+// bootstrapVoter sends the membership to the voter at index, and continues with the later ones.
+func (i *initializer) bootstrapVoter(index int) {
+	address, offered := i.membership.InitialGroup.Replicas[index].Address, i.membership
+	i.client.startCall(address, request{Bootstrap: &offered}, callTimeout, func(r reply, err error) {
+		switch acceptedID := r.Probe.Membership.GetID(); {
 		case err != nil:
 			i.done(InitResult{}, err)
-		case accepted.ClusterID == offered.ClusterID:
-			i.bootstrapVoters(index + 1)
-		case index == 0:
-			// A concurrent call came first. Continue with its cluster.
-			i.membership = accepted
-			i.bootstrapVoters(1)
-		default:
+		case acceptedID != offered.ClusterID:
 			i.done(InitResult{}, fmt.Errorf("%w: %s joined cluster %s during the creation of cluster %s",
-				ErrWrongCluster, voter.Address, accepted.ClusterID, offered.ClusterID))
+				ErrWrongCluster, address, acceptedID, offered.ClusterID))
+		default:
+			i.bootstrapVotersFrom(index + 1)
 		}
 	})
 }
@@ -214,42 +177,17 @@ func (i *initializer) proposeLayout() {
 // callLeader ends the run with the leader's answer to an Initialize or a Status request.
 // If the call fails, explanation replaces its error unless it is nil.
 func (i *initializer) callLeader(sent request, explanation error) {
-	i.client.locator.setCluster(i.membership.ClusterID)
+	if group := i.membership.InitialGroup; group != nil {
+		// The seeds may learn of the cluster only from its initialization.
+		i.client.locator.observe(leaderHint{ClusterID: i.membership.ClusterID, Members: keyspace.ListAddresses(group.Replicas), Epoch: group.Epoch})
+	}
 	i.client.startCall("", sent, callTimeout, func(r reply, err error) {
 		if err != nil {
-			err = i.addEarlierMembers(cmp.Or(explanation, err))
+			err = cmp.Or(explanation, err)
 		}
 		i.done(InitResult{
 			AlreadyInitialized: r.AlreadyInitialized || sent.Status, ClusterID: i.membership.ClusterID,
 			NodeCount: len(r.Status.Nodes), ShardCount: len(r.Status.Shards), IsForRestore: r.Status.IsForRestore,
 		}, err)
 	})
-}
-
-func (i *initializer) addEarlierMembers(err error) error {
-	members := i.listEarlierMembers()
-	if len(members) == 0 {
-		return err
-	}
-	err = fmt.Errorf("%w; the servers %v already belong to cluster %s: to create a new cluster, stop them or erase their disks", err, members, i.membership.ClusterID)
-	var pending []keyspace.Address
-	for _, server := range i.survey.servers {
-		if server.Membership.PendingClusterID == i.membership.ClusterID {
-			pending = append(pending, server.Node.Address)
-		}
-	}
-	if len(pending) > 0 {
-		return fmt.Errorf("%w, and then erase the servers %v, which may hold its replicas", err, pending)
-	}
-	return err
-}
-
-// listEarlierMembers returns the servers that had a cluster before this call.
-func (i *initializer) listEarlierMembers() (members []keyspace.Address) {
-	for _, server := range i.survey.servers {
-		if server.Membership.ClusterID != 0 {
-			members = append(members, server.Node.Address)
-		}
-	}
-	return members
 }

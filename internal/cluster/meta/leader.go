@@ -21,6 +21,7 @@ type leader struct {
 	runtime      loop.Runtime
 	logger       *slog.Logger
 	group        replica.Group
+	clusterID    ClusterID
 	state        *state
 	oracle       *tso.Oracle
 	batchRecords *tso.BatchRecords
@@ -33,8 +34,6 @@ type leader struct {
 
 	// pendingDecommissions counts each node's proposals that have yet to apply.
 	pendingDecommissions map[keyspace.Address]int
-	// clusterClaim is the result of findClusterClaim at the last tick.
-	clusterClaim addressClaim
 	// unlistedSince holds the ranges that had no shard at the last tick, and the first tick at which each had none.
 	unlistedSince map[keyspace.Range]time.Duration
 
@@ -47,7 +46,7 @@ type leader struct {
 func startLeader(m *machine) *leader {
 	config := &m.server.config
 	l := &leader{
-		server: m.server, config: &config.Config, runtime: config.Runtime, logger: config.Logger,
+		server: m.server, clusterID: m.server.GetClusterID(), config: &config.Config, runtime: config.Runtime, logger: config.Logger,
 		group: m.group, state: &m.state, batchRecords: &m.batchRecords, sessions: map[keyspace.Address]*session{},
 		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
@@ -60,7 +59,7 @@ func startLeader(m *machine) *leader {
 	}
 	l.oracle = tso.NewOracle(tso.OracleConfig{
 		Runtime: config.Runtime, Network: config.Network, Group: m.group,
-		ClusterID: uint64(m.state.ClusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
+		ClusterID: uint64(l.clusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
 		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
 	})
@@ -70,10 +69,6 @@ func startLeader(m *machine) *leader {
 		m.publishHint()
 		l.tick()
 	})
-	// The first tick has no sessions. This keeps the probes from delaying the first announcement to seeds beyond the second.
-	firstContactDelay := l.config.convertHeartbeats(1 - seedProbeHeartbeats)
-	firstContactAt := l.runtime.Now() + firstContactDelay
-	l.group.Loop().After(firstContactDelay, l.whileLeading(func() { l.contactSilentSeeds(firstContactAt) }))
 	l.repeat(l.config.GCInterval, l.collectGarbage)
 	l.repeat(l.config.BatchRetention, l.expireBatches)
 	return l
@@ -119,7 +114,6 @@ func (l *leader) tick() {
 	if now-l.lastTickAt > l.config.getLivenessTimeout() {
 		l.observingSince = now
 	}
-	dueAt := min(now, l.lastTickAt+l.config.HeartbeatInterval)
 	l.lastTickAt = now
 	l.oracle.Advance()
 	var members []keyspace.Address
@@ -128,8 +122,7 @@ func (l *leader) tick() {
 	}
 	l.server.client.locator.setMembers(members)
 	l.announceToSilentNodes()
-	l.contactSilentSeeds(dueAt)
-	l.clusterClaim = l.findClusterClaim()
+	l.announceToSeeds()
 	l.observeUnlistedRanges()
 	l.proposeCommits()
 	l.updateZoneMetric()

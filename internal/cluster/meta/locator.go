@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -60,7 +61,7 @@ func (l *Locator) Search() {
 		}
 	}
 	addTargets(l.hint.Members, 2)
-	addTargets(l.seeds, uint64(3-len(targets)))
+	addTargets(expandSeeds(l.network, l.seeds), uint64(3-len(targets)))
 	message := encode(request{ClusterID: l.hint.ClusterID, Locate: &locateRequest{IsServer: l.isServer}})
 	l.mutex.Unlock()
 	for _, target := range targets {
@@ -74,20 +75,15 @@ func (l *Locator) getHint() leaderHint {
 	return l.hint
 }
 
-// setCluster makes the locator ignore every other cluster.
+// setCluster makes the locator ignore every other cluster. It also binds the network, so
+// that cached routes never reach another cluster at the same addresses.
 func (l *Locator) setCluster(id ClusterID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.hint.ClusterID != id {
-		l.adoptClusterLocked(id)
+	if l.hint.ClusterID != id || id == 0 {
+		l.hint = leaderHint{ClusterID: id}
+		l.network.SetClusterID(cmp.Or(uint64(id), transport.Isolated))
 	}
-}
-
-// adoptClusterLocked also binds the network, so that cached routes never reach
-// another cluster at the same addresses.
-func (l *Locator) adoptClusterLocked(id ClusterID) {
-	l.hint = leaderHint{ClusterID: id}
-	l.network.SetClusterID(uint64(id))
 }
 
 // setMembers takes the members from the leader itself, whose epoch is below the
@@ -96,16 +92,6 @@ func (l *Locator) setMembers(members []keyspace.Address) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hint.Members = members
-}
-
-// adoptCluster observes hint, and first takes its cluster unless the locator has one.
-func (l *Locator) adoptCluster(hint leaderHint) {
-	l.mutex.Lock()
-	if l.hint.ClusterID == 0 {
-		l.adoptClusterLocked(hint.ClusterID)
-	}
-	l.mutex.Unlock()
-	l.observe(hint)
 }
 
 // observe merges what is newer in hint, if it is about the locator's cluster.

@@ -100,10 +100,7 @@ func (m *machine) Close() {
 // publishHint passes this replica's knowledge of its group to the locator.
 func (m *machine) publishHint() {
 	descriptor := m.group.Descriptor()
-	hint := leaderHint{ClusterID: m.state.ClusterID, Epoch: descriptor.Epoch}
-	if hint.ClusterID == 0 {
-		hint.ClusterID = m.server.getMembership().ClusterID
-	}
+	hint := leaderHint{ClusterID: m.server.GetClusterID(), Epoch: descriptor.Epoch}
 	if hint.Leader, hint.Term = m.group.Leader(); hint.Leader == "" {
 		// The disk may have another history, whose epoch every process would keep. These members rank below all others.
 		hint.Epoch = 1
@@ -127,7 +124,7 @@ func (m *machine) handleRequest(from keyspace.Address, r request) {
 		respond(m.server.newProbeReply(m.state.Nodes))
 	case r.Initialize != nil && m.isLeading:
 		m.initialize(r.Initialize, respond)
-	case m.leader != nil && r.ClusterID == m.state.ClusterID:
+	case m.leader != nil:
 		m.leader.handleRequest(from, r, respond)
 	default:
 		respond(newErrorReply(errNotLeader))

@@ -3,20 +3,17 @@ package meta
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
-// maxVerifiedSeeds bounds the seeds that a starting node compares its cluster with.
-const maxVerifiedSeeds = 7
-
-// Membership is the cluster that a data directory belongs to. Its ClusterID is set once.
+// Membership is the cluster that a data directory belongs to.
 type Membership struct {
+	// ClusterID is set when the server joins.
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
-	// PendingClusterID is the cluster that may create replicas in a directory that has not joined.
-	// It changes only while the directory holds none.
+	// PendingClusterID is the cluster that the server is about to join, and that may already create replicas in it.
 	PendingClusterID ClusterID `json:"pending_cluster_id,omitzero"`
 	// InitialGroup is the first descriptor of the metadata group, on its members.
 	InitialGroup *keyspace.Descriptor `json:"initial_metadata_group,omitzero"`
@@ -28,19 +25,52 @@ type Membership struct {
 	JoinEpoch uint64 `json:"join_epoch,omitzero"`
 }
 
+// GetID returns the cluster that the server has joined or is about to join, or zero.
+func (m Membership) GetID() ClusterID { return cmp.Or(m.ClusterID, m.PendingClusterID) }
+
+// CheckConfiguredID fails if id is not zero, and the directory has joined a cluster and never had that ID.
+func (m Membership) CheckConfiguredID(id ClusterID) error {
+	if m.ClusterID != 0 && id != 0 && id != m.ClusterID {
+		return m.newConfiguredIDError(id)
+	}
+	return nil
+}
+
+func (m Membership) newConfiguredIDError(id ClusterID) error {
+	return fmt.Errorf("%w: it belongs to cluster %s, but --cluster-id or JORVIK_CLUSTER_ID is %s", ErrWrongCluster, m.GetID(), id)
+}
+
+// GetClusterID returns Membership.GetID of the data directory.
+func (s *Server) GetClusterID() ClusterID { return s.getMembership().GetID() }
+
 func (s *Server) getMembership() Membership { return *s.membership.Load() }
 
 // HasJoined reports whether the server belongs to a cluster.
 func (s *Server) HasJoined() bool { return s.getMembership().ClusterID != 0 }
 
-// enqueueIdentityUpdate runs update after the earlier ones have called their finish, so that
-// no two calls of SaveIdentity overlap. It runs on the client's loop.
-func (s *Server) enqueueIdentityUpdate(update func(finish func())) {
+// updateMembership applies change to the membership, saves the result if it differs, and then calls done. Updates run
+// one at a time on the client's loop. If change fails, nothing is saved. A failed write is fatal, and done is then not called.
+func (s *Server) updateMembership(change func(*Membership) error, done func(error)) {
+	finish := func(err error) {
+		done(err)
+		if s.membershipUpdates = s.membershipUpdates[1:]; len(s.membershipUpdates) > 0 {
+			s.client.loop.Post(s.membershipUpdates[0])
+		}
+	}
 	s.membershipUpdates = append(s.membershipUpdates, func() {
-		update(func() {
-			if s.membershipUpdates = s.membershipUpdates[1:]; len(s.membershipUpdates) > 0 {
-				s.client.loop.Post(s.membershipUpdates[0])
+		next := s.getMembership()
+		err := change(&next)
+		if err != nil || reflect.DeepEqual(next, s.getMembership()) {
+			finish(err)
+			return
+		}
+		s.client.loop.Background(func() { err = s.config.SaveIdentity(next) }, func() {
+			if err != nil {
+				s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", next.GetID(), err))
+				return
 			}
+			s.membership.Store(&next)
+			finish(nil)
 		})
 	})
 	if len(s.membershipUpdates) == 1 {
@@ -48,36 +78,76 @@ func (s *Server) enqueueIdentityUpdate(update func(finish func())) {
 	}
 }
 
-// saveMembership runs within an identity update. A failure is fatal, and done is then not called.
-func (s *Server) saveMembership(membership Membership, done func()) {
-	var err error
-	s.client.loop.Background(func() { err = s.config.SaveIdentity(membership) }, func() {
+// openNetwork lets the server exchange messages with the cluster that its directory names, and with no other.
+func (s *Server) openNetwork() { s.client.locator.setCluster(s.GetClusterID()) }
+
+// applyConfiguredID makes ServerConfig.ClusterID the pending cluster of a directory that has not
+// joined, unless that holds replicas of another. It calls done if the server may continue.
+func (s *Server) applyConfiguredID(done func()) {
+	configured := s.config.ClusterID
+	s.updateMembership(func(m *Membership) error {
+		switch {
+		case m.ClusterID != 0:
+		case len(s.host.GetReplicas()) == 0:
+			m.PendingClusterID = configured
+		case m.PendingClusterID != 0 && configured != 0 && configured != m.PendingClusterID:
+			return m.newConfiguredIDError(configured)
+		default:
+			m.PendingClusterID = cmp.Or(m.PendingClusterID, configured)
+		}
+		return nil
+	}, func(err error) {
 		if err != nil {
-			s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", cmp.Or(membership.ClusterID, membership.PendingClusterID), err))
+			s.config.OnFatal(err)
 			return
 		}
-		s.membership.Store(&membership)
 		done()
 	})
 }
 
-// join durably adopts offered unless the node has a cluster, then calls done. It
-// runs on the client's loop.
-func (s *Server) join(offered Membership, done func()) {
-	offered.IsInitialReplicaPending = offered.InitialGroup != nil
-	s.enqueueIdentityUpdate(func(finish func()) {
-		if s.getMembership().ClusterID != 0 {
-			done()
-			finish()
-			return
+// handleAnnouncement lets a server without a cluster adopt one that lists its node ID. It runs on the client's loop.
+func (s *Server) handleAnnouncement(announcement reply) {
+	if s.GetClusterID() != 0 || announcement.AnnouncedTo != s.config.NodeID {
+		s.client.locator.observe(announcement.Hint)
+		return
+	}
+	s.updateMembership(func(m *Membership) error {
+		if m.GetID() == 0 {
+			m.PendingClusterID = announcement.Hint.ClusterID
 		}
-		s.saveMembership(offered, func() {
-			s.client.locator.setCluster(offered.ClusterID)
+		return nil
+	}, func(error) {
+		s.openNetwork()
+		s.client.locator.observe(announcement.Hint)
+	})
+}
+
+// explainOtherCluster returns the reply to a request for cluster id, which is not the server's. Between processes
+// that wait for `jorvik init` it is no ErrWrongCluster, which would hide that advice.
+func (s *Server) explainOtherCluster(id ClusterID) error {
+	address, ownID := s.config.Network.LocalAddress(), s.client.GetClusterID()
+	if id == 0 || ownID == 0 {
+		return fmt.Errorf("%w: %s has no --cluster-id, or the caller has none", errNoCluster, address)
+	}
+	return fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, address, ownID, id)
+}
+
+// join durably adopts offered unless the server has joined, or is about to join another cluster. It then calls done.
+func (s *Server) join(offered Membership, done func()) {
+	hasJoined := false
+	s.updateMembership(func(m *Membership) error {
+		if hasJoined = m.ClusterID == 0 && (m.PendingClusterID == 0 || m.PendingClusterID == offered.ClusterID); hasJoined {
+			m.ClusterID, m.PendingClusterID, m.JoinEpoch = offered.ClusterID, 0, offered.JoinEpoch
+			m.InitialGroup, m.IsInitialReplicaPending = offered.InitialGroup, offered.InitialGroup != nil
+		}
+		return nil
+	}, func(error) {
+		if hasJoined {
 			s.config.Logger.Info("joined cluster", "cluster_id", offered.ClusterID.String())
+			s.openNetwork()
 			s.createInitialReplica()
-			done()
-			finish()
-		})
+		}
+		done()
 	})
 }
 
@@ -86,14 +156,6 @@ func (s *Server) bootstrap(offered Membership, respond func(reply)) {
 	if offered.ClusterID == 0 || offered.InitialGroup == nil ||
 		!slices.ContainsFunc(offered.InitialGroup.Replicas, func(r keyspace.Replica) bool { return r.NodeID == s.config.NodeID }) {
 		respond(newErrorReply(fmt.Errorf("%w: the node at %s changed its identity during the initialization", ErrUnavailable, s.config.Network.LocalAddress())))
-		return
-	}
-	if selected := s.client.locator.getHint().ClusterID; s.getMembership().ClusterID == 0 && selected != 0 && selected != offered.ClusterID {
-		respond(newErrorReply(fmt.Errorf("%w: the node at %s is joining cluster %s; restart it if that cluster is gone", ErrUnavailable, s.config.Network.LocalAddress(), selected)))
-		return
-	}
-	if err := s.checkReplicaCluster(offered.ClusterID); err != nil {
-		respond(newErrorReply(err))
 		return
 	}
 	s.join(offered, func() { respond(reply{Probe: probeReply{Membership: s.getMembership()}}) })
@@ -106,9 +168,12 @@ func (s *Server) createInitialReplica() {
 	if !membership.IsInitialReplicaPending {
 		return
 	}
-	membership.IsInitialReplicaPending = false
+	markCreated := func(m *Membership) error {
+		m.IsInitialReplicaPending = false
+		return nil
+	}
 	s.createReplica(*membership.InitialGroup, func() {
-		s.client.loop.Post(func() { s.enqueueIdentityUpdate(func(finish func()) { s.saveMembership(membership, finish) }) })
+		s.client.loop.Post(func() { s.updateMembership(markCreated, func(error) {}) })
 	})
 }
 
@@ -122,66 +187,4 @@ func (s *Server) createReplica(descriptor keyspace.Descriptor, onDurable func())
 		}
 		s.NotifyChange()
 	})
-}
-
-// isAnnouncementCredible keeps a cluster from capturing an unrelated empty server
-// that reuses the address of one of its dead nodes. Such a server follows its own
-// seeds, if it has any.
-func (s *Server) isAnnouncementCredible(announcement reply) bool {
-	return announcement.AnnouncedTo == s.config.NodeID || len(s.getOtherSeeds()) == 0
-}
-
-func (s *Server) getOtherSeeds() []keyspace.Address {
-	return slices.DeleteFunc(slices.Clone(s.client.config.Seeds), func(seed keyspace.Address) bool { return seed == s.config.Network.LocalAddress() })
-}
-
-// listOtherSeedAddresses has each IP address of a name for several servers, once that name has been dialed.
-func (s *Server) listOtherSeedAddresses() (seeds []keyspace.Address) {
-	for _, entry := range s.getOtherSeeds() {
-		seeds = append(seeds, s.client.expandSeedInOneFamily(entry)...)
-	}
-	return slices.DeleteFunc(seeds, func(seed keyspace.Address) bool { return seed == s.config.Network.LocalAddress() })
-}
-
-// verifyCluster stops a node whose data directory belongs to another cluster than
-// most of its seeds. It repeats until a seed agrees or the node has become ready.
-// If the other cluster's only server is at a peer's address, the node first claims that (CheckClaim).
-func (s *Server) verifyCluster(hasClaimed bool) {
-	own, seeds := s.getMembership().ClusterID, s.listOtherSeedAddresses()
-	addressCount := len(seeds)
-	seeds = seeds[:min(len(seeds), maxVerifiedSeeds)]
-	if own == 0 {
-		return
-	}
-	var matchingCount, foreignCount, answerCount, ownAddressCount int
-	var foreign leaderHint
-	for _, seed := range seeds {
-		s.client.startCall(seed, request{Probe: true}, probeTimeout, func(r reply, _ error) {
-			switch {
-			case r.Probe.Node.Address == s.config.Network.LocalAddress():
-				ownAddressCount++
-			case r.Hint.ClusterID == own:
-				matchingCount++
-			case r.Hint.ClusterID != 0:
-				foreignCount, foreign = foreignCount+1, r.Hint
-			}
-			isOpening := slices.ContainsFunc(s.host.GetReplicas(), func(status replica.Status) bool { return status.IsOpening })
-			switch answerCount++; {
-			case answerCount < len(seeds) || matchingCount > 0:
-			case len(s.listOtherSeedAddresses()) > addressCount:
-				// The probes have resolved a name for several servers.
-				s.verifyCluster(hasClaimed)
-			case !hasClaimed && len(foreign.Members) == 1 && s.announceToMember(foreign.Members[0]):
-				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(true) })
-			case !hasClaimed && len(foreign.Members) == 1 && isOpening:
-				// The peers are not known yet, and an exit without the claim would let the other cluster serve.
-				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(false) })
-			case 2*foreignCount > len(seeds)-ownAddressCount:
-				s.config.OnFatal(fmt.Errorf("%w: the data directory belongs to cluster %s, but the servers in --join to cluster %s; correct --join or --data-dir",
-					ErrWrongCluster, own, foreign.ClusterID))
-			case !s.agent.isRecovered.Load():
-				s.client.loop.After(s.config.HeartbeatInterval, func() { s.verifyCluster(false) })
-			}
-		})
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -23,16 +22,17 @@ var (
 	ErrWrongCluster = errors.New("wrong cluster")
 
 	errNotLeader = errors.New("not the metadata leader")
+	errNoCluster = errors.New("no cluster ID")
 )
 
 // errorCodes numbers the errors that cross the network. Append only.
-var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader}
+var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader, errNoCluster}
 
 // request is a message of transport.ChannelMetaRequest with one operation set.
 // Every operation is idempotent.
 type request struct {
 	ID uint64 `json:",omitzero"`
-	// ClusterID is zero if the sender has none yet.
+	// ClusterID is zero if the sender has none yet. A server with another ID serves only Probe and Bootstrap.
 	ClusterID ClusterID `json:",omitzero"`
 
 	// Any server answers these.
@@ -101,9 +101,6 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
-	Claim addressClaim `json:",omitzero"`
-	// RemainingContactTime is positive while a running cluster may have yet to contact this process.
-	RemainingContactTime time.Duration `json:",omitzero"`
 }
 
 type heartbeat struct {
@@ -136,7 +133,6 @@ type nodeReport struct {
 	HasDiskFault bool               `json:",omitzero"`
 	// SilentPeers is the result of replica.Host.ListSilentPeers.
 	SilentPeers []keyspace.Address `json:",omitzero"`
-	Claim       addressClaim       `json:",omitzero"`
 }
 
 // healthReport is a node's part of its health.View.
@@ -179,8 +175,6 @@ type heartbeatReply struct {
 	IsDecommissioning bool `json:",omitzero"`
 	// Recovering is a shard that must be rebuilt before the node counts as ready.
 	Recovering keyspace.ShardID `json:",omitzero"`
-	// Claim is that of another cluster on most nodes.
-	Claim addressClaim `json:",omitzero"`
 	// ReclaimVersion is that of directoryReply. A server does not poll the directory.
 	ReclaimVersion uint64 `json:",omitzero"`
 }

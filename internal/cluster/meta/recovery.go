@@ -26,7 +26,7 @@ func (r recoveryCluster) Call(address keyspace.Address, step recovery.Request, d
 		timeout = recoverySurveyTimeout
 	}
 	c.loop.Post(func() {
-		c.startCall(address, request{ClusterID: c.locator.getHint().ClusterID, Recovery: &step}, timeout, func(answer reply, err error) {
+		c.startCall(address, request{Recovery: &step}, timeout, func(answer reply, err error) {
 			if errors.Is(err, ErrUnavailable) {
 				err = fmt.Errorf("no answer from %s within %v", address, timeout)
 			}
@@ -109,25 +109,19 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 	})
 }
 
-// discoverServers returns the running servers of the seeds' cluster.
+// discoverServers returns the running servers of the client's cluster.
 func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
 			var addresses []keyspace.Address
-			for _, server := range result.servers {
+			for _, server := range result.listAssigned() {
 				addresses = append(addresses, server.Node.Address)
 			}
-			switch membership, err := c.selectSurveyedCluster(result); {
-			case err != nil:
-				done(nil, err)
-			case len(addresses) == 0:
-				done(nil, fmt.Errorf("%w: no answer from %v", ErrUnavailable, result.silent))
-			default:
-				if membership.ClusterID != 0 {
-					c.locator.setCluster(membership.ClusterID)
-				}
-				done(addresses, nil)
+			if len(addresses) == 0 {
+				done(nil, result.newAbsenceError(c.GetClusterID()))
+				return
 			}
+			done(addresses, nil)
 		})
 	})
 }

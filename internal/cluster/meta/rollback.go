@@ -43,7 +43,7 @@ func (c *Client) checkRollback(hint leaderHint) {
 		return
 	}
 	check.nextCheckAt = now + rollbackCheckInterval
-	c.startCall(hint.Leader, request{ClusterID: known.ClusterID, Status: true}, callTimeout, func(r reply, err error) {
+	c.startCall(hint.Leader, request{Status: true}, callTimeout, func(r reply, err error) {
 		if err == nil && r.Hint.isSupersededBy(known) {
 			c.ReportRollback(fmt.Errorf("%s leads the metadata group in term %d, but %s has led it in term %d", r.Hint.Leader, r.Hint.Term, known.Leader, known.Term))
 		}

@@ -20,9 +20,6 @@ const (
 	// searcherExpiry is how long a server that searched for the leader is named in probes.
 	searcherExpiry   = 10 * time.Second
 	maxSearcherCount = 1 << 13
-	// contactHeartbeats is the number of heartbeat intervals within which a running cluster contacts a new
-	// process at the address of a node or a seed. It allows one lost message or one SYN retransmission.
-	contactHeartbeats = 2.5
 )
 
 // ServerConfig configures a Server.
@@ -39,9 +36,8 @@ type ServerConfig struct {
 	// it durably, and may block on the disk. Its calls do not overlap.
 	Membership   Membership
 	SaveIdentity func(Membership) error
-	// Claims is what ClaimFile holds. SaveClaims replaces it, and may block on the disk.
-	Claims     ClaimRecord
-	SaveClaims func(ClaimRecord) error
+	// ClusterID, unless zero, is the cluster that the operator has named. Membership.CheckConfiguredID must accept it.
+	ClusterID ClusterID
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
 	// Monitor is the process's, and is also Network.
@@ -58,20 +54,12 @@ type Server struct {
 	client *Client
 	host   *replica.Host
 	agent  agent
-	// contactDeadline is contactHeartbeats after Start.
-	contactDeadline time.Duration
 
 	machine    atomic.Pointer[machine]
 	oracle     atomic.Pointer[tso.Oracle]
 	membership atomic.Pointer[Membership]
-	claim      atomic.Pointer[addressClaim]
-	// seedClaim is from a cluster whose nodes join through this server, and clusterClaim from one that claims most nodes.
-	seedClaim, clusterClaim atomic.Pointer[expiringClaim]
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
-	// The client's loop also owns these.
-	recordedClaims    ClaimRecord
-	isRecordingClaims bool
 
 	searcherMutex sync.Mutex
 	searchedAt    map[keyspace.Address]time.Duration
@@ -85,10 +73,6 @@ func NewServer(config ServerConfig) *Server {
 	s.membership.Store(&config.Membership)
 	s.client.locator.isServer = true
 	s.client.locator.setCluster(config.Membership.ClusterID)
-	if pending := config.Membership.PendingClusterID; pending != 0 {
-		config.Network.SetClusterID(uint64(pending))
-	}
-	s.restoreClaims(config.Claims)
 	return s
 }
 
@@ -96,14 +80,9 @@ func NewServer(config ServerConfig) *Server {
 // send heartbeats. Closing the client and the host stops the server.
 func (s *Server) Start(host *replica.Host) {
 	s.host = host
-	s.contactDeadline = s.config.Runtime.Now() + s.config.convertHeartbeats(contactHeartbeats)
 	host.StartRecovery(recoveryCluster{s.client})
-	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
-		// Decoding here would grow the stack of every connection's goroutine.
-		s.client.loop.Post(func() { s.handleRequest(from, message) })
-	})
 	s.config.Network.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
-		if oracle := s.oracle.Load(); oracle != nil && s.CheckClaim() == nil {
+		if oracle := s.oracle.Load(); oracle != nil {
 			oracle.HandleRequest(from, message)
 		}
 	})
@@ -118,12 +97,19 @@ func (s *Server) Start(host *replica.Host) {
 	s.config.Network.OnDisconnect(func(peer keyspace.Address) {
 		s.postToLeader(func(l *leader) { l.handleDisconnect(peer) })
 	})
-	s.client.loop.Post(func() {
-		s.client.onAnnouncement, s.client.checkCluster = s.handleAnnouncement, s.checkReplicaCluster
-		s.createInitialReplica()
-		s.verifyCluster(false)
-		s.agent.start()
+	s.client.loop.Post(func() { s.applyConfiguredID(s.startServing) })
+}
+
+// startServing runs once the directory has its ID, which every answer reports.
+func (s *Server) startServing() {
+	s.openNetwork()
+	s.client.onAnnouncement = s.handleAnnouncement
+	s.config.Network.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
+		// Decoding here would grow the stack of every connection's goroutine.
+		s.client.loop.Post(func() { s.handleRequest(from, message) })
 	})
+	s.createInitialReplica()
+	s.agent.start()
 }
 
 func (s *Server) postToLeader(task func(*leader)) {
@@ -142,27 +128,17 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		return
 	}
 	respond := func(answer reply) { s.sendReply(from, r, answer) }
-	if id := s.getMembership().ClusterID; id != 0 && r.ClusterID != 0 && r.ClusterID != id {
-		respond(newErrorReply(s.newWrongClusterError(id, r.ClusterID)))
-		return
-	}
-	checkClaim := s.CheckClaim
-	if r.Heartbeat != nil {
-		// Heartbeats start and end a claim on several servers.
-		checkClaim = s.checkOnlyServerClaim
-	}
-	if err := checkClaim(); err != nil && !r.isToSeed() {
-		respond(newErrorReply(err))
-		return
-	}
-	if r.Locate != nil && r.Locate.IsServer {
+	ownID := s.client.GetClusterID()
+	if r.Locate != nil && r.Locate.IsServer && (ownID == 0 || r.ClusterID == 0 || r.ClusterID == ownID) {
 		s.recordSearcher(from)
 	}
 	switch m := s.machine.Load(); {
 	case r.Bootstrap != nil:
 		s.bootstrap(*r.Bootstrap, respond)
+	case !r.Probe && (ownID == 0 || r.ClusterID != ownID):
+		respond(newErrorReply(s.explainOtherCluster(r.ClusterID)))
 	case r.Recovery != nil:
-		s.handleRecoveryRequest(r, respond)
+		s.handleRecovery(*r.Recovery, respond)
 	case r.Inspect:
 		respond(reply{Inspection: s.inspect()})
 	case r.Change != nil:
@@ -212,7 +188,6 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: keyspace.LatestClusterVersion},
 		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
-		Claim: s.getProbedClaim(), RemainingContactTime: max(s.contactDeadline-now, 0),
 	}}
 }
 

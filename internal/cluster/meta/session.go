@@ -66,7 +66,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbe
 		l.mergeLeaderships(from, s)
 	}
 	l.acceptCommits(from, beat.Commits)
-	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), Claim: l.clusterClaim, ReclaimVersion: l.state.ReclaimVersion}
+	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), ReclaimVersion: l.state.ReclaimVersion}
 	if beat.IsStarting {
 		l.checkRecovery(s, &answer)
 	}

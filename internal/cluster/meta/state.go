@@ -2,7 +2,6 @@ package meta
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -14,14 +13,9 @@ import (
 // which a client's first fetch occupies the oracle's connection.
 const directoryPageSize = 256
 
-// ClusterID is a cluster's random identity. Zero means none.
-type ClusterID uint64
-
-func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
-
 // state is the whole replicated state of the metadata group.
 type state struct {
-	// ClusterID is zero until an initialization applies.
+	// ClusterID is zero until an initialization applies, and has no other use. Each server's Membership has the present ID.
 	ClusterID    ClusterID
 	InitCallID   uint64
 	Tables       []TableSpec

@@ -150,11 +150,11 @@ func TestLocatorKeepsTheNewestHintOfItsCluster(t *testing.T) {
 	changeCount := 0
 	locator.OnLeaderChange(func() { changeCount++ })
 	locator.observe(leaderHint{ClusterID: 3, Leader: "y", Term: 7})
-	locator.adoptCluster(leaderHint{ClusterID: 1, Leader: "b", Term: 5, Members: []keyspace.Address{"a", "b"}, Epoch: 1})
+	locator.setCluster(1)
+	locator.observe(leaderHint{ClusterID: 1, Leader: "b", Term: 5, Members: []keyspace.Address{"a", "b"}, Epoch: 1})
 	locator.observe(leaderHint{ClusterID: 1, Leader: "a", Term: 4, Members: []keyspace.Address{"a", "b", "c"}, Epoch: 2})
 	locator.observe(leaderHint{ClusterID: 1, Term: 6})
 	locator.observe(leaderHint{ClusterID: 2, Leader: "x", Term: 9, Epoch: 9})
-	locator.adoptCluster(leaderHint{ClusterID: 2, Leader: "x", Term: 9, Epoch: 9})
 	require.Equal(t, leaderHint{ClusterID: 1, Leader: "b", Term: 5, Members: []keyspace.Address{"a", "b", "c"}, Epoch: 2}, locator.getHint())
 	require.Equal(t, 1, changeCount)
 }

@@ -76,7 +76,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 
 func (l *leader) getStatus() Status {
 	status := Status{
-		ClusterID: l.state.ClusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
+		ClusterID: l.clusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
 		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
 		MissingRanges: l.listMissingRanges(),
 	}

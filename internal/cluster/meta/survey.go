@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,9 +14,8 @@ import (
 
 const probeTimeout = 3 * time.Second
 
-// survey is the result of probing the seeds, and every server that they name,
-// transitively. It needs no metadata group. Where a cluster's server names an address
-// that another cluster has reused, that address counts as silent.
+// survey is the result of probing the seeds, and every server that they name, transitively. It needs no
+// metadata group. If the client has a cluster ID, a server with another one counts as silent.
 type survey struct {
 	// servers holds one answer per node, sorted by address.
 	servers []probeReply
@@ -27,43 +27,44 @@ type survey struct {
 	expansions map[keyspace.Address][]keyspace.Address
 	// silent holds the sorted addresses that did not answer.
 	silent []keyspace.Address
+	// foreign holds the answers of those that belong to another cluster, sorted by address.
+	foreign []probeReply
 }
 
 func (c *Client) runSurvey(done func(survey)) {
 	result := survey{seeds: map[keyspace.Address]bool{}, answers: map[keyspace.Address]probeReply{}, expansions: map[keyspace.Address][]keyspace.Address{}}
 	isProbed := map[keyspace.Address]bool{}
 	openCount := 0
-	var probeAll func(addresses []keyspace.Address, areSeeds bool, expected ClusterID)
-	handleAnswer := func(address keyspace.Address, expected ClusterID, answer probeReply, err error) {
-		if err != nil {
+	var probeAll func(addresses []keyspace.Address, areSeeds bool)
+	handleAnswer := func(address keyspace.Address, answer probeReply, err error) {
+		if ownID, id := c.GetClusterID(), answer.Membership.GetID(); ownID != 0 && id != 0 && id != ownID {
+			result.foreign, result.silent = append(result.foreign, answer), append(result.silent, address)
+		} else if err != nil {
 			result.silent = append(result.silent, address)
 		} else {
 			result.servers, result.answers[address] = append(result.servers, answer), answer
 			result.expansions[address] = transport.ExpandSeed(c.config.Network, address)
-			probeAll(result.expansions[address], false, expected)
-			expected = cmp.Or(expected, answer.Membership.ClusterID)
-			probeAll(answer.Seeds, true, expected)
-			probeAll(answer.Peers, false, expected)
+			probeAll(result.expansions[address], false)
+			probeAll(answer.Seeds, true)
+			probeAll(answer.Peers, false)
 		}
 		if openCount--; openCount == 0 {
 			result.addUnansweredPeers()
-			slices.SortFunc(result.servers, func(a, b probeReply) int { return cmp.Compare(a.Node.Address, b.Node.Address) })
-			// Two spellings of an address may reach the same server.
-			result.servers = slices.CompactFunc(result.servers, func(a, b probeReply) bool { return a.Node == b.Node })
+			result.servers, result.foreign = sortAnswers(result.servers), sortAnswers(result.foreign)
 			done(result)
 		}
 	}
-	probeAll = func(addresses []keyspace.Address, areSeeds bool, expected ClusterID) {
+	probeAll = func(addresses []keyspace.Address, areSeeds bool) {
 		for _, address := range addresses {
 			result.seeds[address] = result.seeds[address] || areSeeds
 			if !isProbed[address] {
 				isProbed[address] = true
 				openCount++
-				c.startCall(address, request{ClusterID: expected, Probe: true}, probeTimeout, func(r reply, err error) { handleAnswer(address, expected, r.Probe, err) })
+				c.startCall(address, request{Probe: true}, probeTimeout, func(r reply, err error) { handleAnswer(address, r.Probe, err) })
 			}
 		}
 	}
-	if probeAll(c.config.Seeds, true, 0); openCount == 0 {
+	if probeAll(c.config.Seeds, true); openCount == 0 {
 		done(result)
 	}
 }
@@ -131,47 +132,44 @@ func (s survey) listSilentSeeds() []keyspace.Address {
 	return slices.DeleteFunc(slices.Clone(s.silent), func(address keyspace.Address) bool { return !slices.Contains(seeds, address) })
 }
 
-// selectSurveyedCluster is survey.getMembership, but fails if the client's seeds may stand for another cluster.
-func (c *Client) selectSurveyedCluster(s survey) (Membership, error) {
-	membership, err := s.getMembership()
-	if err != nil || membership.ClusterID == 0 {
-		return membership, err
-	}
-	answers := c.newSeedAnswers(s.listSeedAddresses)
-	for _, seed := range answers.seeds {
-		if s.hasAnswered(seed) {
-			answers.replies[seed] = reply{Probe: s.answers[seed]}
-		}
-	}
-	var nodes []keyspace.Address
-	for _, server := range s.servers {
-		if server.Membership.ClusterID != 0 {
-			nodes = append(nodes, server.Peers...)
-		}
-	}
-	if err := answers.checkSeeds(membership.ClusterID, nodes); err != nil {
-		return Membership{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return membership, nil
+// sortAnswers sorts by address, and keeps one answer of a server that two spellings of its address have reached.
+func sortAnswers(answers []probeReply) []probeReply {
+	slices.SortFunc(answers, func(a, b probeReply) int { return cmp.Compare(a.Node.Address, b.Node.Address) })
+	return slices.CompactFunc(answers, func(a, b probeReply) bool { return a.Node == b.Node })
 }
 
-// getMembership returns the cluster that the servers belong to, zero if none.
-func (s survey) getMembership() (Membership, error) {
-	var membership Membership
-	var firstAddress keyspace.Address
-	for _, server := range s.servers {
-		switch id := server.Membership.ClusterID; {
-		case id == 0:
-		case membership.ClusterID == 0:
-			membership, firstAddress = server.Membership, server.Node.Address
-		case id != membership.ClusterID:
-			return Membership{}, fmt.Errorf("%w: %s belongs to cluster %s, but %s to cluster %s",
-				ErrWrongCluster, firstAddress, membership.ClusterID, server.Node.Address, id)
-		case membership.InitialGroup == nil:
-			membership = server.Membership
-		}
+// listAssigned returns the servers that have a cluster ID.
+func (s survey) listAssigned() []probeReply {
+	return slices.DeleteFunc(slices.Clone(s.servers), func(server probeReply) bool { return server.Membership.GetID() == 0 })
+}
+
+// describeClusters names each cluster of servers, with the addresses of its servers.
+func describeClusters(servers []probeReply) string {
+	addresses := map[ClusterID][]keyspace.Address{}
+	for _, server := range servers {
+		addresses[server.Membership.GetID()] = append(addresses[server.Membership.GetID()], server.Node.Address)
 	}
-	return membership, nil
+	var descriptions []string
+	for _, id := range slices.Sorted(maps.Keys(addresses)) {
+		descriptions = append(descriptions, fmt.Sprintf("the servers %v have cluster ID %s", addresses[id], id))
+	}
+	return strings.Join(descriptions, ", and ")
+}
+
+// newAbsenceError explains why the survey has found no server that has joined cluster id.
+// It is an ErrUnavailable only if a later survey may find one.
+func (s survey) newAbsenceError(id ClusterID) error {
+	switch {
+	case len(s.foreign) > 0:
+		return fmt.Errorf("%w: no server of cluster %s answers; %s", ErrWrongCluster, id, describeClusters(s.foreign))
+	case len(s.silent) > 0:
+		return fmt.Errorf("%w: no server of cluster %s answers; there is no answer from %v", ErrUnavailable, id, s.silent)
+	case len(s.listAssigned()) > 0:
+		return fmt.Errorf("%w: the servers that answer are empty, and wait for cluster %s; for a new cluster, "+
+			"restart them without --cluster-id and JORVIK_CLUSTER_ID", ErrUnavailable, id)
+	default:
+		return fmt.Errorf("%w: no server has cluster ID %s; only `jorvik init` without --cluster-id and JORVIK_CLUSTER_ID creates a cluster", ErrRefused, id)
+	}
 }
 
 // CountServers returns the number of running servers that the seeds lead to.

@@ -166,15 +166,5 @@ func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
 	return transport.ExpandSeed(m.Network, seed)
 }
 
-// SharesIPAddress implements transport.SeedExpander.
-func (m *Monitor) SharesIPAddress(a, b keyspace.Address) bool {
-	return transport.SharesIPAddress(m.Network, a, b)
-}
-
-// GetAliasTarget implements transport.SeedExpander.
-func (m *Monitor) GetAliasTarget(seed keyspace.Address) keyspace.Address {
-	return transport.GetAliasTarget(m.Network, seed)
-}
-
 // CheckCertificates implements transport.CertificateInspector.
 func (m *Monitor) CheckCertificates() error { return transport.CheckCertificates(m.Network) }

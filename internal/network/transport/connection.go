@@ -80,9 +80,12 @@ func (c *connection) receiveFrames(peer keyspace.Address) {
 			reader = bufio.NewReaderSize(reader, largeReadBufferSize)
 		}
 		c.wasActive.Store(true)
-		if err = c.network.checkClusterID(clusterID, f.channel); err == nil {
+		if IsDeliverable(f.channel, clusterID, c.network.clusterID.Load()) {
 			c.network.deliver(peer, f)
 			continue
+		}
+		if err = c.network.checkClusterID(clusterID); err == nil {
+			continue // One end is Isolated.
 		}
 		c.network.logFailure(peer, err)
 		if foreignSince.IsZero() {
@@ -106,7 +109,7 @@ func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterI
 		return nil
 	}
 	// In another cluster the same address may well name another process.
-	if err := c.network.checkClusterID(clusterID, f.channel); err != nil {
+	if err := c.network.checkClusterID(clusterID); err != nil {
 		return err
 	}
 	return c.network.reportAddressInUse(string(peer))

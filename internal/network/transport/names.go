@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,10 +22,6 @@ type SeedExpander interface {
 	// ExpandSeed returns the IP addresses that seed had at its last dial, if it
 	// had several of one family, and otherwise seed itself.
 	ExpandSeed(seed keyspace.Address) []keyspace.Address
-	// SharesIPAddress reports whether a and b had a common IP address and port at their last dials.
-	SharesIPAddress(a, b keyspace.Address) bool
-	// GetAliasTarget returns the last other advertised address that a dial of seed has reached, or else seed.
-	GetAliasTarget(seed keyspace.Address) keyspace.Address
 }
 
 // LookupInspector is a Network that resolves names.
@@ -72,34 +67,6 @@ func ExpandSeed(network Network, seed keyspace.Address) []keyspace.Address {
 		return expander.ExpandSeed(seed)
 	}
 	return []keyspace.Address{seed}
-}
-
-// SharesIPAddress implements SeedExpander.
-func (t *TCP) SharesIPAddress(a, b keyspace.Address) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return slices.ContainsFunc(t.lookups[a].addresses, func(address string) bool { return slices.Contains(t.lookups[b].addresses, address) })
-}
-
-// SharesIPAddress reports whether a equals b, or network is a SeedExpander on which they share an IP address.
-func SharesIPAddress(network Network, a, b keyspace.Address) bool {
-	expander, isExpander := network.(SeedExpander)
-	return a == b || isExpander && expander.SharesIPAddress(a, b)
-}
-
-// GetAliasTarget implements SeedExpander.
-func (t *TCP) GetAliasTarget(seed keyspace.Address) keyspace.Address {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return cmp.Or(t.aliases[seed].target, seed)
-}
-
-// GetAliasTarget calls network's GetAliasTarget if it is a SeedExpander, and otherwise returns seed itself.
-func GetAliasTarget(network Network, seed keyspace.Address) keyspace.Address {
-	if expander, isExpander := network.(SeedExpander); isExpander {
-		return expander.GetAliasTarget(seed)
-	}
-	return seed
 }
 
 // HasFirstLookup implements LookupInspector.

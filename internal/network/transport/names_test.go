@@ -56,15 +56,8 @@ func TestSeedNameReachesEachOfItsServersInTurn(t *testing.T) {
 			sender.SendToSeed(sharedName, ChannelMetaRequest, nil)
 			receiveValue(t, server.messages)
 			time.Sleep(aliasLifetime)
-			require.Equal(t, server.LocalAddress(), sender.GetAliasTarget(sharedName))
 		}
 		require.Equal(t, []keyspace.Address{first.LocalAddress(), second.LocalAddress()}, sender.ExpandSeed(sharedName))
-		for _, address := range sender.ExpandSeed(sharedName) {
-			_, err := sender.resolveAddress(address)
-			require.NoError(t, err)
-			require.True(t, sender.SharesIPAddress(sharedName, address))
-		}
-		require.False(t, sender.SharesIPAddress(first.LocalAddress(), second.LocalAddress()))
 	})
 }
 
@@ -86,7 +79,6 @@ func TestNameThatNoLongerResolvesLosesItsAddresses(t *testing.T) {
 	lookupErr = &net.DNSError{Err: "no such host", IsNotFound: true}
 	require.Len(t, expandAfterLookup(-time.Hour), 2, "the lookup is within lookupLifetime")
 	require.Equal(t, []keyspace.Address{sharedName}, expandAfterLookup(2*lookupLifetime))
-	require.False(t, sender.SharesIPAddress(sharedName, sharedName))
 	lookupErr = nil
 	require.Len(t, expandAfterLookup(2*lookupLifetime), 2)
 }

@@ -1,7 +1,11 @@
 // Package transport carries messages between the processes of a cluster.
 package transport
 
-import "github.com/jorvik-market/jorvik/internal/base/keyspace"
+import (
+	"math"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
 
 // Channel selects the handler of a message.
 type Channel uint8
@@ -51,6 +55,18 @@ type Network interface {
 	// SetClusterID makes this process and the peers that have another ID drop each
 	// other's messages. Zero, the initial value, means unknown and matches every ID.
 	// The metadata channels stay open: they check the ID themselves, and tell a
-	// foreign node why it is refused.
+	// foreign node why it is refused. See also Isolated.
 	SetClusterID(id uint64)
+}
+
+// Isolated is an argument of SetClusterID that matches no ID, not even itself. No cluster has it, since their IDs are odd.
+const Isolated uint64 = math.MaxUint64 - 1
+
+// IsDeliverable reports whether a message on channel passes between two processes with these cluster IDs.
+func IsDeliverable(channel Channel, senderID, receiverID uint64) bool {
+	return channel.isMetadata() || senderID != Isolated && receiverID != Isolated && !areDifferentClusters(senderID, receiverID)
+}
+
+func areDifferentClusters(a, b uint64) bool {
+	return a != b && a != 0 && b != 0 && a != Isolated && b != Isolated
 }

@@ -151,11 +151,9 @@ func (t *TCP) Close() error {
 // SetClusterID implements Network.
 func (t *TCP) SetClusterID(id uint64) { t.clusterID.Store(id) }
 
-func (t *TCP) checkClusterID(remote uint64, channel Channel) error {
-	if channel.isMetadata() {
-		return nil
-	}
-	if local := t.clusterID.Load(); local != remote && local != 0 && remote != 0 {
+// checkClusterID fails if remote is the ID of another cluster.
+func (t *TCP) checkClusterID(remote uint64) error {
+	if local := t.clusterID.Load(); areDifferentClusters(local, remote) {
 		return fmt.Errorf("%w: it belongs to cluster %016x, this process to cluster %016x", errProtocol, remote, local)
 	}
 	return nil

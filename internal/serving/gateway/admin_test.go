@@ -53,8 +53,8 @@ func requireRefusalsDuringRestore(f *fixture) {
 
 func TestGatewayIsNotReadyWithoutItsCluster(t *testing.T) {
 	t.Parallel()
-	seeds, stopCluster := startStoppableCluster(t, 1)
-	f := startGateway(t, seeds, func(*Config) {})
+	cluster, stopCluster := startStoppableCluster(t, 1)
+	f := startGateway(t, cluster, func(*Config) {})
 	stopCluster()
 	waitUntil(t, func() bool { return f.sendHTTP("GET", "/readyz", "").statusCode == http.StatusServiceUnavailable })
 	require.Contains(t, f.sendHTTP("GET", "/v1/status", "").body, "the metadata group has no reachable leader")
@@ -92,7 +92,7 @@ func TestRestoreReproducesSnapshotAndOutcomes(t *testing.T) {
 		callOK(f, f.Restore, page)
 	}
 	requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS + 1})
-	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	other := startGateway(t, f.getCluster(), func(*Config) {})
 	requireRefusalsDuringRestore(other)
 	duringRestore, err := awaitResult(f.ctx, func(done func(keyspace.Timestamp, error)) { f.gateway.oracle.GetTimestamps(1, done) })
 	require.NoError(t, err)

@@ -28,11 +28,11 @@ func newPinnedClient(t *testing.T, fixtures ...*fixture) *client.Client {
 
 // replaceCluster serves a new cluster at the gRPC address of f.
 func (f *fixture) replaceCluster() *fixture {
-	seeds := startCluster(f.t, 1)
+	cluster := startCluster(f.t, 1)
 	require.NoError(f.t, f.closeGateway())
 	listener, err := net.Listen("tcp", f.connection.Target())
 	require.NoError(f.t, err)
-	return startGateway(f.t, seeds, func(config *Config) {
+	return startGateway(f.t, cluster, func(config *Config) {
 		require.NoError(f.t, config.Listener.Close())
 		config.Listener = listener
 	})
@@ -81,7 +81,7 @@ func TestClientDoesNotContinueOnAReplacedCluster(t *testing.T) {
 func TestClientAvoidsAGatewayThatHasChangedItsCluster(t *testing.T) {
 	own := startFixture(t)
 	own.createCatalog(100, 1000)
-	other := startGateway(t, own.gateway.config.Seeds, func(*Config) {})
+	other := startGateway(t, own.getCluster(), func(*Config) {})
 	store := newPinnedClient(t, own, other)
 	_, err := store.GetSnapshotTimestamp(t.Context())
 	require.NoError(t, err)

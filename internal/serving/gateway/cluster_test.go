@@ -22,14 +22,20 @@ import (
 
 var testLogger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 
-// startCluster runs servers in the test's process, with two shards per table
-// and node, and returns their addresses.
-func startCluster(t *testing.T, nodeCount int) []keyspace.Address {
-	seeds, _ := startStoppableCluster(t, nodeCount)
-	return seeds
+// testCluster is what a gateway needs to reach a cluster.
+type testCluster struct {
+	id    meta.ClusterID
+	seeds []keyspace.Address
 }
 
-func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Address, stop func()) {
+// startCluster runs servers in the test's process, with two shards per table and node.
+func startCluster(t *testing.T, nodeCount int) testCluster {
+	started, _ := startStoppableCluster(t, nodeCount)
+	return started
+}
+
+func startStoppableCluster(t *testing.T, nodeCount int) (_ testCluster, stop func()) {
+	var seeds []keyspace.Address
 	directory := t.TempDir()
 	listeners := make([]net.Listener, nodeCount)
 	for index := range listeners {
@@ -66,5 +72,9 @@ func startStoppableCluster(t *testing.T, nodeCount int) (seeds []keyspace.Addres
 		metadata.Initialize(tables, func(_ meta.InitResult, err error) { errs <- err })
 		return <-errs == nil
 	})
-	return seeds, cancel
+	return testCluster{metadata.GetClusterID(), seeds}, cancel
+}
+
+func (f *fixture) getCluster() testCluster {
+	return testCluster{f.gateway.config.ClusterID, f.gateway.config.Seeds}
 }

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
@@ -50,8 +49,8 @@ func startFixture(t *testing.T) *fixture {
 	return startGateway(t, startCluster(t, 1), func(*Config) {})
 }
 
-func startGateway(t *testing.T, seeds []keyspace.Address, configure func(*Config)) *fixture {
-	config := Config{Listener: freeporttest.Listen(t), HTTPListener: freeporttest.Listen(t), Seeds: seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
+func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *fixture {
+	config := Config{Listener: freeporttest.Listen(t), HTTPListener: freeporttest.Listen(t), ClusterID: cluster.id, Seeds: cluster.seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
 	config.MemoryBudget = maxScaledMemory
 	configure(&config)
 	f := &fixture{t: t, ctx: t.Context(), gateway: Start(config), baseURL: "http://" + config.HTTPListener.Addr().String()}

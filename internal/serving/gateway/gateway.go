@@ -45,6 +45,8 @@ const (
 // Config configures a gateway, which takes ownership of the listeners.
 type Config struct {
 	Listener, HTTPListener net.Listener
+	// ClusterID is the only cluster that the gateway serves.
+	ClusterID meta.ClusterID
 	// Seeds are the addresses of some of the cluster's servers.
 	Seeds         []keyspace.Address
 	Credentials   security.Credentials
@@ -118,7 +120,9 @@ func Start(config Config) *Gateway {
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
 	var fail context.CancelCauseFunc
 	g.failure, fail = context.WithCancelCause(context.Background())
-	g.metadata = meta.NewClient(meta.ClientConfig{Runtime: system, Network: g.monitor, Seeds: config.Seeds, Logger: config.Logger, OnRollback: fail})
+	g.metadata = meta.NewClient(meta.ClientConfig{
+		Runtime: system, Network: g.monitor, ClusterID: config.ClusterID, Seeds: config.Seeds, Logger: config.Logger, OnRollback: fail,
+	})
 	// Answers from the earlier state could contradict what the gateway has confirmed. Without a listener, Close has no error.
 	context.AfterFunc(g.failure, func() { _ = g.network.Close() })
 	g.monitor.Start(g.metadata, monitor.Server{})

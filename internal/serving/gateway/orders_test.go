@@ -117,7 +117,7 @@ func TestCouponIsRedeemedOnceAcrossItems(t *testing.T) {
 
 func TestDuplicatesThroughTwoGatewaysShareOneOutcome(t *testing.T) {
 	f := startFixture(t)
-	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	other := startGateway(t, f.getCluster(), func(*Config) {})
 	f.createCatalog(1, 10)
 	request := newOrder("o")
 	request.CouponCode = "coupon"
@@ -139,7 +139,7 @@ func TestDuplicatesThroughTwoGatewaysShareOneOutcome(t *testing.T) {
 
 func TestAbandonedAttemptsChangeStockOnce(t *testing.T) {
 	f := startFixture(t)
-	faulty := startGateway(t, f.gateway.config.Seeds, func(config *Config) { config.AbandonRate = 1 })
+	faulty := startGateway(t, f.getCluster(), func(config *Config) { config.AbandonRate = 1 })
 	f.createCatalog(150, 10_000)
 	orders := newOrders("o", 200)
 	require.True(t, slices.ContainsFunc(faulty.streamOrders(orders), func(result *jorvikv1.PlaceOrderResult) bool {

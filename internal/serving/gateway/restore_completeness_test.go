@@ -38,7 +38,7 @@ func TestRestoreDoesNotFinishWithoutAllRows(t *testing.T) {
 			requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: sentRows, Finish: true})
 			requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("early"))
 
-			other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+			other := startGateway(t, f.getCluster(), func(*Config) {})
 			callOK(other, other.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows[missingIndex:][:1], Finish: true})
 			require.Equal(t, whole.Rows, other.readBackup(&jorvikv1.BackupRequest{SnapshotTs: snapshotTS}).Rows)
 		}

@@ -82,7 +82,7 @@ func TestOversizedBatchEndsTheStreamAfterEarlierResults(t *testing.T) {
 func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
 	const stock = 100_000
 	f := startFixture(t)
-	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	other := startGateway(t, f.getCluster(), func(*Config) {})
 	f.createCatalog(stock, 10*stock)
 	stream, err := f.PlaceOrders(f.ctx)
 	require.NoError(t, err)
@@ -123,7 +123,7 @@ func TestDrainAnswersEveryAcceptedOrder(t *testing.T) {
 func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 	const stock, callerCount = 1_000_000, 50
 	f := startFixture(t)
-	other := startGateway(t, f.gateway.config.Seeds, func(*Config) {})
+	other := startGateway(t, f.getCluster(), func(*Config) {})
 	f.createCatalog(stock, 10*stock)
 	f.gateway.gracePeriod = waitTimeout
 	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}

@@ -38,10 +38,13 @@ type cluster struct {
 	t        *testing.T
 	config   meta.Config
 	tuneHost func(*replica.Config)
-	seeds    []keyspace.Address
-	servers  []*server
-	names    nameTable
+	// clusterID and seeds are the --cluster-id and --join of each process that starts.
+	clusterID meta.ClusterID
+	seeds     []keyspace.Address
+	servers   []*server
+	names     nameTable
 
+	gateway     *simenv.Host
 	metadata    *meta.Client
 	oracle      *tso.Client
 	coordinator *txn.Coordinator
@@ -66,13 +69,19 @@ func runSeeds(t *testing.T, scenario func(t *testing.T, c *cluster)) {
 			}
 			c := &cluster{Simulator: simenv.New(seed, config), t: t, seeds: []keyspace.Address{"server-0", "server-1", "server-2"}}
 			c.config.DeadNodeDelay = 20 * time.Second
-			gateway := c.AddHost("gateway").Start()
-			c.metadata = meta.NewClient(meta.ClientConfig{Runtime: gateway, Network: gateway, Seeds: c.seeds})
-			c.oracle = tso.NewClient(tso.ClientConfig{Runtime: gateway, Network: gateway, Locator: c.metadata.Locator()})
-			c.coordinator = txn.NewCoordinator(txn.Config{Runtime: gateway, Network: gateway, Directory: c.metadata, Oracle: c.oracle})
+			c.gateway = c.AddHost("gateway")
+			c.restartGateway()
 			scenario(t, c)
 		})
 	}
+}
+
+func (c *cluster) restartGateway() {
+	c.gateway.Kill()
+	process := c.gateway.Start()
+	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: process, Network: c.addNames(process), ClusterID: c.clusterID, Seeds: c.seeds})
+	c.oracle = tso.NewClient(tso.ClientConfig{Runtime: process, Network: process, Locator: c.metadata.Locator()})
+	c.coordinator = txn.NewCoordinator(txn.Config{Runtime: process, Network: process, Directory: c.metadata, Oracle: c.oracle})
 }
 
 func (c *cluster) addServers(count int) {
@@ -84,21 +93,29 @@ func (c *cluster) addServers(count int) {
 }
 
 func (c *cluster) start(s *server) {
+	require.NoError(c.t, c.startWithFlags(s, c.clusterID, c.seeds...))
+}
+
+func (c *cluster) startWithFlags(s *server, id meta.ClusterID, seeds ...keyspace.Address) error {
 	process := s.Start()
 	var err error
 	s.node, err = Open(Config{
 		Runtime: process, Network: c.addNames(process), FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
-		Seeds: c.seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, TuneHost: c.tuneHost,
+		ClusterID: id, Seeds: seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, TuneHost: c.tuneHost,
 		OnFatal: func(err error) { s.fatalErr = err },
 	})
-	require.NoError(c.t, err)
+	return err
 }
 
 // newClient returns the metadata client of a new process, as a command would have.
 func (c *cluster) newClient(seeds ...keyspace.Address) (*meta.Client, *simenv.Host) {
+	return c.newClientOf(c.clusterID, seeds...)
+}
+
+func (c *cluster) newClientOf(id meta.ClusterID, seeds ...keyspace.Address) (*meta.Client, *simenv.Host) {
 	host := c.AddHost(keyspace.Address(fmt.Sprint("command-", c.Random().Uint64())))
 	process := host.Start()
-	return meta.NewClient(meta.ClientConfig{Runtime: process, Network: c.addNames(process), Seeds: seeds, IsDirectoryLazy: true}), host
+	return meta.NewClient(meta.ClientConfig{Runtime: process, Network: c.addNames(process), ClusterID: id, Seeds: seeds, IsDirectoryLazy: true}), host
 }
 
 // bootstrap starts and initializes serverCount servers, and writes some rows.
@@ -116,8 +133,15 @@ func (c *cluster) bootstrapRunningServers() {
 	c.writeRows()
 }
 
+// initialize keeps the ID of the first cluster that it creates or completes.
 func (c *cluster) initialize(client *meta.Client) (meta.InitResult, error) {
-	return awaitResult(c, func(done func(meta.InitResult, error)) { client.Initialize(testTables, done) })
+	result, err := awaitResult(c, func(done func(meta.InitResult, error)) { client.Initialize(testTables, done) })
+	if err == nil && c.clusterID == 0 {
+		if c.clusterID = result.ClusterID; client != c.metadata {
+			c.restartGateway()
+		}
+	}
+	return result, err
 }
 
 // awaitResult runs the simulation until start has called back.

@@ -18,7 +18,7 @@ func TestGatewayWarnsOnceNoSeedAnswers(t *testing.T) {
 		var log strings.Builder
 		host := c.AddHost("second-gateway")
 		process := host.Start()
-		meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, Seeds: c.seeds[1:], Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		meta.NewClient(meta.ClientConfig{Runtime: process, Network: process, ClusterID: c.clusterID, Seeds: c.seeds[1:], Logger: slog.New(slog.NewTextHandler(&log, nil))})
 		for expectedCount, seed := range c.servers[1:] {
 			c.Partition([]*simenv.Host{host}, []*simenv.Host{seed.Host})
 			c.RunFor(30 * time.Second)
@@ -31,13 +31,11 @@ func TestInitializeNamesAServerOfAFormerCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(4)
 		for _, s := range c.servers[:3] {
-			s.Kill()
-			s.ReplaceDisk(simenv.NewDisk())
-			c.start(s)
+			c.restartEmptyWithoutID(s, c.seeds...)
 		}
 		c.RunFor(5 * time.Second)
-		client, _ := c.newClient(c.seeds...)
+		client, _ := c.newClientOf(0, c.seeds...)
 		_, err := c.initialize(client)
-		require.ErrorContains(t, err, "the servers [server-3] already belong to cluster")
+		require.ErrorContains(t, err, "the servers [server-3] have cluster ID "+c.clusterID.String())
 	})
 }

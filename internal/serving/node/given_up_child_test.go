@@ -9,8 +9,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
-	"github.com/jorvik-market/jorvik/internal/cluster/tso"
-	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -53,12 +51,8 @@ func (c *cluster) giveUpChildren() (children []keyspace.Descriptor, formerMeta k
 	return children, status.Meta.Descriptor
 }
 
-// replaceGateway continues with a gateway that has no routes from before.
 func (c *cluster) replaceGateway() {
-	gateway := c.AddHost("second-gateway").Start()
-	c.metadata = meta.NewClient(meta.ClientConfig{Runtime: gateway, Network: gateway, Seeds: c.seeds})
-	c.oracle = tso.NewClient(tso.ClientConfig{Runtime: gateway, Network: gateway, Locator: c.metadata.Locator()})
-	c.coordinator = txn.NewCoordinator(txn.Config{Runtime: gateway, Network: gateway, Directory: c.metadata, Oracle: c.oracle})
+	c.restartGateway()
 	c.waitUntil(c.metadata.CheckReady)
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -100,13 +99,15 @@ func loadIdentity(config *Config) (identity, error) {
 	if err != nil {
 		return identity{}, err
 	}
+	if err := loaded.CheckConfiguredID(config.ClusterID); err != nil {
+		return identity{}, err
+	}
 	if address := config.Network.LocalAddress(); loaded.Address != address {
-		clusterID := cmp.Or(loaded.ClusterID, loaded.PendingClusterID)
-		if clusterID == 0 {
+		if loaded.ClusterID == 0 {
 			return replaceIdentity(config, loaded)
 		}
 		return identity{}, fmt.Errorf("%w: %s belongs to the node at %s of cluster %s, but this process advertises %s",
-			errWrongAddress, identityFile, loaded.Address, clusterID, address)
+			errWrongAddress, identityFile, loaded.Address, loaded.ClusterID, address)
 	}
 	if loaded.FormatVersion == formatVersion {
 		return loaded, nil
@@ -134,4 +135,14 @@ func replaceIdentity(config *Config, former identity) (identity, error) {
 func createIdentity(config *Config) (identity, error) {
 	created := identity{FormatVersion: formatVersion, NodeID: keyspace.NodeID(config.Runtime.Uint64() | 1), Address: config.Network.LocalAddress()}
 	return created, saveIdentity(config.FS, config.Directory, created)
+}
+
+// ReadMembership returns the cluster of the data directory at path, which a server may be using.
+func ReadMembership(path string) (meta.Membership, error) {
+	encoded, err := durable.ReadFile(vfs.Default, vfs.Default.PathJoin(path, identityFile))
+	if err != nil {
+		return meta.Membership{}, err
+	}
+	decoded, err := decodeIdentity(encoded)
+	return decoded.Membership, err
 }

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"errors"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -47,23 +48,20 @@ func TestConcurrentInitializationsCreateOneCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.addServers(4)
 		c.RunFor(2 * time.Second)
-		var results []meta.InitResult
+		var createdIDs []meta.ClusterID
+		finishedCount := 0
 		for _, s := range c.servers {
 			client, _ := c.newClient(s.Address())
 			client.Initialize(testTables, func(result meta.InitResult, err error) {
-				require.NoError(t, err)
-				results = append(results, result)
+				if finishedCount++; err == nil {
+					createdIDs = append(createdIDs, result.ClusterID)
+				}
 			})
 		}
-		require.True(t, c.RunUntil(func() bool { return len(results) == 4 }, waitTimeout))
-		creatorCount := 0
-		for _, result := range results {
-			require.Equal(t, results[0].ClusterID, result.ClusterID)
-			if !result.AlreadyInitialized {
-				creatorCount++
-			}
-		}
-		require.Equal(t, 1, creatorCount)
+		require.True(t, c.RunUntil(func() bool { return finishedCount == len(c.servers) }, waitTimeout))
+		require.Len(t, createdIDs, 1)
+		c.clusterID = createdIDs[0]
+		c.restartGateway()
 		c.waitUntilHealthy()
 		c.requireRows()
 	})
@@ -86,8 +84,7 @@ func TestRepeatCompletesInterruptedInitialization(t *testing.T) {
 					c.start(s)
 				}
 				c.RunFor(2 * time.Second)
-				_, err := c.initialize(c.metadata)
-				require.NoError(t, err)
+				c.repeatInitialization(client.GetClusterID())
 				c.waitUntilHealthy()
 				c.requireRows()
 			})
@@ -111,25 +108,129 @@ func TestInitializeThroughErasedServerFindsTheCluster(t *testing.T) {
 	})
 }
 
-func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+// repeatInitialization does as the errors say, after a command that has printed printedID was interrupted.
+func (c *cluster) repeatInitialization(printedID meta.ClusterID) {
+	c.clusterID = 0
+	c.RunFor(time.Second) // The last request may still be in flight.
+	_, err := c.initializeWithID(printedID, c.seeds...)
+	if errors.Is(err, meta.ErrRefused) {
+		require.ErrorContains(c.t, err, "no server has cluster ID")
+		_, err = c.initializeWithID(0, c.seeds...)
+	}
+	require.NoError(c.t, err)
+}
+
+// bootstrapGrownCluster creates a cluster of one server, and adds two.
+func (c *cluster) bootstrapGrownCluster() {
+	seeds := c.seeds
+	c.seeds = seeds[:1]
+	c.addServers(1)
+	_, err := c.initializeThrough(c.seeds...)
+	require.NoError(c.t, err)
+	c.seeds = seeds
+	c.addServers(2)
+	c.waitUntilHealthy()
+	c.writeRows()
+}
+
+func (c *cluster) restartWithoutStore(s *server) {
+	s.Kill()
+	require.NoError(c.t, s.Disk().FS().RemoveAll(path.Join(testDirectory, hostDirectory)))
+	c.start(s)
+}
+
+func TestFirstServerWithoutItsStoreCreatesNoReplica(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
-		c.bootstrap(3)
-		clusterSeeds := c.seeds
-		c.seeds = []keyspace.Address{"server-3"}
+		c.bootstrapGrownCluster()
+		for _, s := range c.servers {
+			s.Kill()
+		}
+		c.restartWithoutStore(c.servers[0])
+		_, err := c.initializeThrough(c.seeds...)
+		require.ErrorIs(t, err, meta.ErrUnavailable)
+		require.Empty(t, c.servers[0].node.Host().GetReplicas())
+
+		c.start(c.servers[1])
+		c.start(c.servers[2])
+		c.waitUntilHealthy()
+		c.requireRows()
+	})
+}
+
+func TestFirstServerWithoutItsStoreIsRebuilt(t *testing.T) {
+	runSeeds(t, func(_ *testing.T, c *cluster) {
+		c.bootstrapGrownCluster()
+		c.restartWithoutStore(c.servers[0])
+		c.waitUntilHealthy()
+		c.requireRows()
+	})
+}
+
+func TestInitializeProposesNoLayoutWhileASeedIsSilent(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		seeds := c.seeds
+		c.seeds = seeds[:1]
 		c.addServers(1)
-		foreign := c.servers[3]
-		client, _ := c.newClient(foreign.Address())
+		first := c.servers[0]
+		client, host := c.newClient(c.seeds...)
+		client.Initialize(testTables, func(meta.InitResult, error) {})
+		require.True(t, c.RunUntil(func() bool { return len(first.node.Host().GetReplicas()) > 0 }, waitTimeout))
+		host.Kill()
+
+		// The disk now equals a copy from before the layout of a cluster that has grown since.
+		first.Kill()
+		c.seeds = seeds
+		c.start(first)
+		_, err := c.initializeWithID(client.GetClusterID(), seeds...)
+		require.ErrorContains(t, err, "no answer from [server-1 server-2]")
+	})
+}
+
+func TestRepeatCompletesInitializationOfOneServerAfterAPowerLossAtAnyTime(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.addServers(1)
+		s := c.servers[0]
+		for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 200 * time.Microsecond {
+			c.clusterID = 0
+			c.restartEmpty(s, c.seeds...)
+			c.RunFor(5 * time.Second)
+			client, host := c.newClient(c.seeds...)
+			client.Initialize(testTables, func(meta.InitResult, error) {})
+			c.RunFor(delay)
+			host.Kill()
+			s.LosePower()
+			c.start(s)
+			c.repeatInitialization(client.GetClusterID())
+			c.waitUntil(s.node.CheckReady)
+		}
+	})
+}
+
+func TestInitializeThroughTheOnlySeedAfterItsErasureFindsTheCluster(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.seeds = c.seeds[:1]
+		c.bootstrap(3)
+		expected := c.getStatus().ClusterID
+		c.servers[0].Kill()
+		c.RunFor(15 * time.Second)
+		c.restartEmpty(c.servers[0], c.seeds...)
+		result, err := c.initializeThrough(c.seeds...)
+		require.NoError(t, err)
+		require.Equal(t, expected, result.ClusterID)
+		require.True(t, result.AlreadyInitialized)
+		c.waitUntilHealthy()
+		c.requireRows()
+	})
+}
+
+func TestInitializeThroughAServerOutsideTheMetadataGroup(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.addServers(4)
+		c.RunFor(2 * time.Second)
+		client, _ := c.newClient("server-3")
 		_, err := c.initialize(client)
 		require.NoError(t, err)
-
-		foreign.Kill()
-		c.seeds = clusterSeeds
-		c.start(foreign)
-		require.True(t, c.RunUntil(func() bool { return foreign.fatalErr != nil }, waitTimeout))
-		require.ErrorIs(t, foreign.fatalErr, meta.ErrWrongCluster)
-		require.Len(t, c.getStatus().Nodes, 3)
-		for _, s := range c.servers[:3] {
-			require.NoError(t, s.fatalErr)
-		}
+		c.waitUntilHealthy()
 	})
 }

@@ -37,6 +37,8 @@ type Config struct {
 	// GetStoreDelay, if not nil, is monitor.TimedFS.GetDelay of Engine's file system.
 	GetStoreDelay func() time.Duration
 	Directory     string
+	// ClusterID, unless zero, is the only cluster that an empty directory joins. Another directory must have had it.
+	ClusterID meta.ClusterID
 	// Seeds are any servers of the cluster, and may include this one.
 	Seeds  []keyspace.Address
 	Zone   string
@@ -79,7 +81,7 @@ type Node struct {
 }
 
 // Open starts the node in config.Directory, and blocks while it reads the Raft
-// log. An empty directory joins the seeds' cluster and never creates one. An error
+// log. An empty directory never creates a cluster. An error
 // names the file and the remedy.
 func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -108,10 +110,6 @@ func (n *Node) start(config *Config) error {
 	if err != nil {
 		return err
 	}
-	claims, err := loadClaims(config)
-	if err != nil {
-		return err
-	}
 	n.id = loaded.NodeID
 	n.loop = config.Runtime.NewLoop("node")
 	// Raft alone uses config.Network directly.
@@ -132,9 +130,8 @@ func (n *Node) start(config *Config) error {
 	}
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
-		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership,
+		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, ClusterID: config.ClusterID,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
-		Claims: claims, SaveClaims: func(record meta.ClaimRecord) error { return saveClaims(config, record) },
 		SaveIdentity: func(membership meta.Membership) error {
 			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
@@ -161,7 +158,7 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: claimFilter{n.monitor, n.metaServer}, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
+		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 	hostConfig := replica.Config{
@@ -203,6 +200,9 @@ func (m reportingMachine) StartLeading() {
 
 // ID returns the identity of the data directory.
 func (n *Node) ID() keyspace.NodeID { return n.id }
+
+// GetClusterID returns the cluster of the data directory, or zero.
+func (n *Node) GetClusterID() meta.ClusterID { return n.metaServer.GetClusterID() }
 
 // Host returns the host of the node's replicas.
 func (n *Node) Host() *replica.Host { return n.host }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/durable"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -48,6 +49,8 @@ func getRemedy(err error) string {
 		return "move the directory to a file system with hard links, such as ext4 or XFS"
 	case isAny(errInUse):
 		return "stop that process, or correct --data-dir"
+	case isAny(meta.ErrWrongCluster):
+		return "correct --data-dir or the ID"
 	case isAny(errWrongAddress):
 		return "correct --data-dir or --advertise"
 	case isAny(errUnjoinedReplica):

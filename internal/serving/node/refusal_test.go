@@ -51,7 +51,7 @@ func (c *cluster) openDamagedCopy(s *server, disk *simenv.Disk, damage func(vfs.
 	fileSystem := damage(process.FS())
 	s.node, err = Open(Config{
 		Runtime: process, Network: process, FS: fileSystem, Engine: storage.NewMemoryEngine(fileSystem), Directory: testDirectory,
-		Seeds: c.seeds, MemoryBudget: MinMemoryBudget,
+		ClusterID: c.clusterID, Seeds: c.seeds, MemoryBudget: MinMemoryBudget,
 	})
 	return err
 }

@@ -24,7 +24,7 @@ type observedGateway struct {
 func (c *cluster) addObservedGateway() *observedGateway {
 	g, process := &observedGateway{}, c.AddHost("observed-gateway").Start()
 	g.Client = meta.NewClient(meta.ClientConfig{
-		Runtime: process, Network: process, Seeds: c.seeds, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
+		Runtime: process, Network: process, ClusterID: c.clusterID, Seeds: c.seeds, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
 		OnRollback: func(err error) { g.rollbackErr = err },
 	})
 	c.waitUntil(g.CheckReady)
@@ -99,13 +99,13 @@ func TestGatewayNamesTheClusterThatHasReplacedItsOwn(t *testing.T) {
 		c.bootstrap(3)
 		gateway, original := c.addObservedGateway(), c.getStatus().ClusterID
 		for _, s := range c.servers {
-			c.restartEmpty(s, c.seeds...)
+			c.restartEmptyWithoutID(s, c.seeds...)
 		}
-		replacement, err := c.initializeThrough(c.seeds...)
+		replacement, err := c.initializeWithID(0, c.seeds...)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
 		expected := "belongs to cluster " + replacement.ClusterID.String() + ", not " + original.String()
-		require.ErrorContains(t, gateway.GetObstacle(), expected)
+		require.ErrorContains(t, gateway.GetClusterMismatch(), expected)
 		require.Equal(t, 1, strings.Count(gateway.log.String(), expected))
 	})
 }

@@ -21,6 +21,7 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 		c.seeds = []keyspace.Address{"server-0", "never-registered"}
 		c.addServers(1)
 		spare := c.servers[3]
+		c.dropHeartbeats(spare)
 		c.seeds = []keyspace.Address{"server-0", "server-3"}
 		c.metadata, _ = c.newClient(c.seeds...)
 		c.RunFor(5 * time.Second)
@@ -45,7 +46,7 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 		c.seeds = c.seeds[:1]
 		c.addServers(1)
 		c.RunFor(2 * c.config.DeadNodeDelay)
-		require.ErrorContains(t, spare.node.CheckReady(), "no answer from [never-registered]")
+		require.ErrorContains(t, spare.node.CheckReady(), "has not joined")
 		requireVoters := func(expected ...keyspace.Address) {
 			replicas := c.servers[0].node.Host().GetReplicas()
 			require.Greater(t, len(replicas), 1)
@@ -60,6 +61,7 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 		requireVoters("server-0", "server-4", "server-5")
 
 		spare.Kill()
+		c.Intercept(nil)
 		c.start(spare)
 		require.True(t, c.RunUntil(func() bool { return spare.node.CheckReady() == nil }, waitTimeout))
 		c.requireRows()

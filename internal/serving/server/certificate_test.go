@@ -52,7 +52,7 @@ func TestReadinessNamesExpiredCertificatesOfPeers(t *testing.T) {
 	defer network.Close()
 	gatewayMonitor := monitor.New(monitor.Config{Runtime: system, Network: network, Logger: empty.Logger, IsGateway: true})
 	defer gatewayMonitor.Close()
-	metadata := meta.NewClient(meta.ClientConfig{Runtime: system, Network: gatewayMonitor, Seeds: addresses})
+	metadata := meta.NewClient(meta.ClientConfig{Runtime: system, Network: gatewayMonitor, ClusterID: c.metadata.GetClusterID(), Seeds: addresses})
 	defer metadata.Close()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		err := metadata.CheckReady()

@@ -46,7 +46,9 @@ type Config struct {
 	// and profile endpoints. Run closes both.
 	Listener, HTTPListener net.Listener
 	// Advertise is the address that peers dial. The default is Listener's.
-	Advertise    keyspace.Address
+	Advertise keyspace.Address
+	// ClusterID is node.Config.ClusterID.
+	ClusterID    meta.ClusterID
 	Seeds        []keyspace.Address
 	Zone         string
 	MemoryBudget process.ByteSize
@@ -112,7 +114,7 @@ func Run(ctx context.Context, config Config) error {
 			return order.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},
 		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
-		Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
+		ClusterID: config.ClusterID, Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		// The log's loop blocks in fsync, so it stays outside the group.
 		TuneHost: func(host *replica.Config) {
@@ -126,7 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	opened.Store(running)
 	go directory.WatchFiles(serving, time.Tick(directoryCheckInterval))
 	config.Logger.Info("serving", "address", network.LocalAddress(), "http_address", config.HTTPListener.Addr().String(),
-		"data_directory", config.DataDirectory, "node_id", fmt.Sprintf("%016x", uint64(running.ID())))
+		"data_directory", config.DataDirectory, "node_id", fmt.Sprintf("%016x", uint64(running.ID())), "cluster_id", running.GetClusterID().String())
 
 	<-serving.Done()
 	if ctx.Err() == nil {

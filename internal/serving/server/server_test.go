@@ -138,7 +138,7 @@ func TestServersInitializeRestartAndRejoin(t *testing.T) {
 	for i, directory := range []string{c.configs[0].DataDirectory, emptyDirectory} {
 		c.stops[i]()
 		restarted := newConfig(t, directory, string(c.seeds[i]))
-		restarted.Seeds = c.seeds
+		restarted.ClusterID, restarted.Seeds = c.metadata.GetClusterID(), c.seeds
 		startServer(t, restarted)
 		waitForReadiness(t, restarted, "ok\n")
 	}

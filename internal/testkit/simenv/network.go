@@ -36,6 +36,8 @@ type Message struct {
 	From, To keyspace.Address
 	Channel  transport.Channel
 	Data     []byte
+	// clusterID is the sender's.
+	clusterID uint64
 }
 
 // link is one direction between two hosts.
@@ -105,9 +107,8 @@ func (p *Process) Handle(channel transport.Channel, handler transport.Handler) {
 	p.handlers[channel] = handler
 }
 
-// SetClusterID implements transport.Network. The simulated network delivers across
-// clusters, so that the checks of the layers above it are exercised.
-func (p *Process) SetClusterID(uint64) {}
+// SetClusterID implements transport.Network.
+func (p *Process) SetClusterID(id uint64) { p.clusterID = id }
 
 // OnDisconnect implements transport.Network.
 func (p *Process) OnDisconnect(callback func(peer keyspace.Address)) {
@@ -125,7 +126,7 @@ func (p *Process) Send(to keyspace.Address, channel transport.Channel, data []by
 		return
 	}
 	s := p.simulator
-	message := Message{From: p.host.address, To: to, Channel: channel, Data: data}
+	message := Message{From: p.host.address, To: to, Channel: channel, Data: data, clusterID: p.clusterID}
 	s.addToFingerprint(xxhash.Sum64(data))
 	if s.interceptor != nil && !s.interceptor(message) {
 		return
@@ -176,7 +177,7 @@ func (s *Simulator) drawNetworkDelay() time.Duration {
 func (s *Simulator) scheduleDelivery(receiver *Host, delay time.Duration, message Message) {
 	s.schedule(nil, delay, func() {
 		process := receiver.process
-		if process == nil {
+		if process == nil || message.From != message.To && !transport.IsDeliverable(message.Channel, message.clusterID, process.clusterID) {
 			return
 		}
 		process.runAction(func() {

@@ -27,6 +27,7 @@ type Process struct {
 	isSaved       bool
 	parkedActions []func()
 
+	clusterID           uint64
 	handlers            [transport.ChannelCount]transport.Handler
 	disconnectCallbacks []func(keyspace.Address)
 

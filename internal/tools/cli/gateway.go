@@ -16,6 +16,7 @@ import (
 type gatewayFlags struct {
 	listenAddress, httpAddress   string
 	joinAddresses                []string
+	clusterID                    clusterIDFlag
 	tokenFile                    string
 	usesFastCommit               bool
 	abandonRate                  float64
@@ -27,15 +28,15 @@ type gatewayFlags struct {
 func newGatewayCommand() *cobra.Command {
 	var flags gatewayFlags
 	command := &cobra.Command{
-		Use:   "gateway --join ADDRESS[,...]",
+		Use:   "gateway --cluster-id ID --join ADDRESS[,...]",
 		Short: "Run a stateless gateway that serves gRPC, HTTP/JSON and the status page",
 		Long: `Run a stateless gateway that serves gRPC, HTTP/JSON and the status page.
 
 On SIGTERM or SIGINT it fails its readiness checks, but serves calls, for --drain-delay.
 Then it closes its listeners, answers the calls in progress, and exits.`,
-		Example: `  jorvik gateway --join 127.0.0.1:7402
+		Example: `  jorvik gateway --cluster-id ea6cd0025f4cd021 --join 127.0.0.1:7402
   jorvik gateway --listen :7400 --http-listen :7401 --join db1:7402,db2:7402,db3:7402 \
-      --cert-dir /etc/jorvik/certs --token-file /etc/jorvik/tokens`,
+      --cluster-id ea6cd0025f4cd021 --cert-dir /etc/jorvik/certs --token-file /etc/jorvik/tokens`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config, err := flags.loadConfig()
@@ -62,6 +63,7 @@ Then it closes its listeners, answers the calls in progress, and exits.`,
 	set.DurationVar(&flags.drainDelay, "drain-delay", 5*time.Second, "how long to serve calls after SIGTERM while /readyz and the gRPC health check fail")
 	set.DurationVar(&flags.maxConnectionAge, "max-connection-age", 0, "end older connections gracefully, so that a load balancer spreads them again; 0 keeps them")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
+	flags.clusterID.addTo(set)
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
 	requireFlags(command, "join")
@@ -86,7 +88,10 @@ func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 		return config, err
 	}
 	config.MemoryBudget = f.process.Memory
-	config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile, f.listenAddress, f.httpAddress)
+	if config.Authenticator, err = f.security.LoadAuthenticator(f.tokenFile, f.listenAddress, f.httpAddress); err != nil {
+		return config, err
+	}
+	config.ClusterID, err = f.clusterID.parseRequired()
 	return config, err
 }
 

@@ -27,8 +27,11 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from started servers",
 		Long: `Create a cluster from the servers in --join and every server that has contacted them.
 
-It returns once each shard has a leader. Repeating it is safe: it completes an interrupted
-run, and changes nothing in an existing cluster.
+It prints the new cluster's ID before it changes anything, and returns once each shard has a leader.
+Gateways, node commands and the servers that you add later need that ID.
+
+Without --cluster-id it exits with 1 if a server already has an ID. With --cluster-id it creates
+nothing: it completes an interrupted run, and changes nothing in an existing cluster.
 
 With --for-restore, the cluster refuses every call but status until 'jorvik restore' has succeeded.
 Without it, the first write, such as a retried checkout, rules out a restore.`,
@@ -42,11 +45,17 @@ Without it, the first write, such as a retried checkout, rules out a restore.`,
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
 		result, err := initializeCluster(ctx, metadata, isForRestore, cmd.ErrOrStderr())
-		if err != nil {
-			return fmt.Errorf("the initialization did not finish, and repeating it is safe: %w", err)
+		switch id := metadata.GetClusterID(); {
+		case err == nil:
+		case id == 0:
+			return fmt.Errorf("nothing was changed: %w", err)
+		case errors.Is(err, meta.ErrRefused) || errors.Is(err, meta.ErrWrongCluster):
+			return err
+		default:
+			return fmt.Errorf("the initialization did not finish; repeat it with --cluster-id %s: %w", id, err)
 		}
 		if isForRestore && !result.IsForRestore {
-			return fmt.Errorf("cluster %s accepts writes: it was created without --for-restore, or by servers that do not support it", result.ClusterID)
+			return fmt.Errorf("cluster %s accepts writes: it was created without --for-restore", result.ClusterID)
 		}
 		verb := "initialized"
 		if result.AlreadyInitialized {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -40,16 +41,27 @@ func parseJoinAddresses(addresses []string) ([]keyspace.Address, error) {
 // joinFlags are the flags of the commands that call servers directly, without a gateway.
 type joinFlags struct {
 	addresses []string
+	clusterID clusterIDFlag
 	security  security.Options
 }
 
 // newMetaCommand completes cmd with the join flags and a RunE that calls run with a metadata client.
+// Only init may omit --cluster-id. An ID that the client draws is the first line of the output.
 func newMetaCommand(cmd *cobra.Command, run func(cmd *cobra.Command, metadata *meta.Client, args []string) error) *cobra.Command {
 	var flags joinFlags
 	cmd.Flags().StringSliceVar(&flags.addresses, "join", []string{defaultServerAddress}, "`addresses` of some of the cluster's servers")
+	flags.clusterID.addTo(cmd.Flags())
 	flags.security.AddFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		seeds, err := parseJoinAddresses(flags.addresses)
+		if err != nil {
+			return err
+		}
+		parseClusterID := flags.clusterID.parseRequired
+		if cmd.Name() == "init" {
+			parseClusterID = flags.clusterID.parse
+		}
+		clusterID, err := parseClusterID()
 		if err != nil {
 			return err
 		}
@@ -61,7 +73,10 @@ func newMetaCommand(cmd *cobra.Command, run func(cmd *cobra.Command, metadata *m
 		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 		network := transport.NewTCP(transport.Config{TLS: credentials.Member, Logger: logger})
 		defer network.Close()
-		metadata := meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: network, Seeds: seeds, IsDirectoryLazy: true})
+		metadata := meta.NewClient(meta.ClientConfig{
+			Runtime: loop.NewSystem(), Network: network, ClusterID: clusterID, Seeds: seeds, IsDirectoryLazy: true,
+			OnNewClusterID: func(id meta.ClusterID) { fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", clusterIDVariable, id) },
+		})
 		defer metadata.Close()
 		return run(cmd, metadata, args)
 	}

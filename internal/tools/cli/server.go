@@ -21,6 +21,7 @@ type serverFlags struct {
 	dataDirectory, zone, tokenFile               string
 	listenAddress, httpAddress, advertiseAddress string
 	joinAddresses                                []string
+	clusterID                                    clusterIDFlag
 	deadNodeDelay                                time.Duration
 	splitSize                                    process.ByteSize
 	abandonRate                                  float64
@@ -35,7 +36,7 @@ func newServerCommand() *cobra.Command {
 		Short: "Run a storage node",
 		Long: `Run a storage node.
 
-On an empty directory it joins the cluster of the servers in --join, or waits for 'jorvik init'.
+On an empty directory it joins the cluster of --cluster-id, or without that waits for 'jorvik init'.
 It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its leaderships and exits.`,
 		Example: `  jorvik server --data-dir ./data --join 127.0.0.1:7402
   jorvik server --data-dir /var/lib/jorvik --listen :7402 --http-listen :7403 --advertise db1:7402 \
@@ -64,6 +65,7 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 	set.Var(&flags.splitSize, "split-size", "size above which a shard splits")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; profiles then need an admin token")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of recoveries of order attempts that stop midway, and are repeated")
+	flags.clusterID.addTo(set)
 	flags.process.AddFlags(set)
 	flags.security.AddFlags(set)
 	requireFlags(command, "data-dir", "join")
@@ -94,6 +96,9 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 		Meta: meta.Config{DeadNodeDelay: f.deadNodeDelay, SplitSizeBytes: int64(f.splitSize)},
 	}
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
+		return config, err
+	}
+	if config.ClusterID, err = f.clusterID.parse(); err != nil {
 		return config, err
 	}
 	// A server has no API, so it may listen on any address without tokens.

@@ -69,7 +69,7 @@ type Process struct {
 	ListenAddress string `json:"listen_address"`
 	HTTPAddress   string `json:"http_address"`
 	DataDirectory string `json:"data_dir,omitempty"`
-	// Command restarts the process from any directory and environment.
+	// Command in cluster.json restarts the process from any directory and environment. Elsewhere it lacks --cluster-id.
 	Command []string `json:"command"`
 }
 
@@ -80,6 +80,7 @@ type Cluster struct {
 	prober *prober
 
 	mutex     sync.Mutex
+	clusterID string
 	processes []Process
 	children  map[string]*child
 	ports     freeport.Reservation
@@ -145,27 +146,42 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	servers := c.Servers()
 	c.reportProgress("starting %d servers and %d gateway(s); logs are in %s", len(servers), c.config.GatewayCount, c.config.Directory)
-	for i := range c.processes {
-		if err := errors.Join(ctx.Err(), c.spawn(&c.processes[i])); err != nil {
-			return err
-		}
-	}
-	if err := writeManifest(c.config.Directory, c.processes); err != nil {
+	if err := c.spawnRole(ctx, RoleServer); err != nil {
 		return err
 	}
 	if err := c.waitForEndpoint(ctx, "/healthz", servers); err != nil {
 		return err
 	}
-	// Repeating init changes nothing, and completes a first start that was interrupted.
+	// With the ID, init changes nothing, and completes a first start that was interrupted.
 	initialize := exec.CommandContext(ctx, c.config.Binary, "init", "--join", formatSeeds(servers), "--nodes", strconv.Itoa(len(servers)))
 	initialize.Args = append(initialize.Args, c.config.getTLSFlags()...)
 	if c.config.IsForRestore {
 		initialize.Args = append(initialize.Args, "--for-restore")
 	}
+	initialize.Env = c.getEnvironment()
 	if output, err := initialize.CombinedOutput(); err != nil {
 		return fmt.Errorf("jorvik init: %w: %s", cmp.Or(ctx.Err(), err), output)
 	}
+	if err := c.spawnRole(ctx, RoleGateway); err != nil {
+		return err
+	}
 	return c.WaitUntilReady(ctx)
+}
+
+// spawnRole starts the processes of role, with the ID that the data directories now have.
+func (c *Cluster) spawnRole(ctx context.Context, role string) error {
+	if err := c.ReloadClusterID(); err != nil {
+		return err
+	}
+	for i := range c.processes {
+		if c.processes[i].Role != role {
+			continue
+		}
+		if err := errors.Join(ctx.Err(), c.spawn(&c.processes[i])); err != nil {
+			return err
+		}
+	}
+	return c.writeManifest()
 }
 
 func (c *Cluster) reportProgress(format string, arguments ...any) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,7 +72,11 @@ func TestClusterOfRealProcesses(t *testing.T) {
 		require.NoError(t, cluster.WaitUntilReady(newTestContext(t), name, added.Name))
 		servers := cluster.Servers()
 		require.NotEqual(t, firstPID, servers[1].PID)
-		require.Equal(t, servers, selectServers(readManifest(t, config.Directory)))
+		expected := slices.Clone(servers)
+		for i := range expected {
+			expected[i].Command = slices.Concat(expected[i].Command, []string{"--cluster-id", cluster.GetClusterID()})
+		}
+		require.Equal(t, expected, selectServers(readManifest(t, config.Directory)))
 
 		cluster.Stop()
 		require.False(t, cluster.IsRunning(name))
@@ -112,7 +117,7 @@ func TestReopeningRefusesFewerServers(t *testing.T) {
 	config := Config{Directory: t.TempDir(), NodeCount: 5, GatewayCount: 2}
 	processes, err := planProcesses(config, freeporttest.NewReservation(t))
 	require.NoError(t, err)
-	require.NoError(t, writeManifest(config.Directory, processes))
+	require.NoError(t, (&Cluster{config: config, processes: processes}).writeManifest())
 	config.NodeCount = 3
 	_, err = planProcesses(config, freeporttest.NewReservation(t))
 	require.ErrorContains(t, err, "holds 5 servers")

@@ -51,6 +51,7 @@ func (c *Cluster) spawn(p *Process) error {
 		return err
 	}
 	command := exec.CommandContext(context.Background(), p.Command[0], p.Command[1:]...)
+	command.Env = c.getEnvironment()
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	if err := command.Start(); err != nil {
 		return errors.Join(fmt.Errorf("start %s: %w", p.Name, err), logFile.Close())
@@ -128,7 +129,7 @@ func (c *Cluster) Restart(name string) error {
 	if err := c.spawn(p); err != nil {
 		return err
 	}
-	return writeManifest(c.config.Directory, c.processes)
+	return c.writeManifest()
 }
 
 // SetBinary makes the named process run the executable at path from its next restart on.
@@ -167,7 +168,7 @@ func (c *Cluster) AddServer() (Process, error) {
 		return Process{}, err
 	}
 	c.processes = append(c.processes, added)
-	return added, writeManifest(c.config.Directory, c.processes)
+	return added, c.writeManifest()
 }
 
 // Stop terminates the gateways, so that they finish their orders, and then the

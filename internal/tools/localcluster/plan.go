@@ -29,15 +29,23 @@ const (
 )
 
 type manifest struct {
+	ClusterID string    `json:"cluster_id,omitempty"`
 	Processes []Process `json:"processes"`
 }
 
-func writeManifest(directory string, processes []Process) error {
-	content, err := json.MarshalIndent(manifest{Processes: processes}, "", "  ")
+// writeManifest adds --cluster-id to each command. The caller holds c.mutex, or has not shared c yet.
+func (c *Cluster) writeManifest() error {
+	processes := slices.Clone(c.processes)
+	for i := range processes {
+		if c.clusterID != "" {
+			processes[i].Command = slices.Concat(processes[i].Command, []string{"--cluster-id", c.clusterID})
+		}
+	}
+	content, err := json.MarshalIndent(manifest{ClusterID: c.clusterID, Processes: processes}, "", "  ")
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, manifestFileName)
+	path := filepath.Join(c.config.Directory, manifestFileName)
 	file, err := os.Create(path + ".tmp")
 	if err != nil {
 		return err

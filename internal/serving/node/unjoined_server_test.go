@@ -7,12 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
+
+// dropHeartbeats keeps spare from joining, until the next Intercept.
+func (c *cluster) dropHeartbeats(spare *server) {
+	c.Intercept(func(m simenv.Message) bool {
+		return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
+	})
+}
 
 // addUnjoinedSpare returns a stopped server that a recovery has made a voter before it could join.
 func (c *cluster) addUnjoinedSpare() *server {
@@ -21,9 +27,7 @@ func (c *cluster) addUnjoinedSpare() *server {
 	c.servers[1].Kill()
 	c.addServers(1)
 	spare := c.servers[3]
-	c.Intercept(func(m simenv.Message) bool {
-		return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
-	})
+	c.dropHeartbeats(spare)
 	c.RunFor(3 * time.Second)
 	command, _ := c.newClient(c.seeds...)
 	_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
@@ -39,14 +43,13 @@ func (c *cluster) addUnjoinedSpare() *server {
 
 func TestUnjoinedServerWithReplicasJoinsNoOtherCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
-		spare, seeds := c.addUnjoinedSpare(), c.seeds
-		c.seeds = []keyspace.Address{c.addOtherCluster()}
-		c.start(spare)
+		spare := c.addUnjoinedSpare()
+		require.NoError(t, c.startWithFlags(spare, c.addOtherCluster(), otherServer))
 		c.RunFor(10 * time.Second)
-		require.ErrorContains(t, spare.node.CheckReady(), "holds replicas of cluster")
+		require.ErrorIs(t, spare.fatalErr, meta.ErrWrongCluster)
+		require.False(t, spare.node.metaServer.HasJoined())
 
 		spare.Kill()
-		c.seeds = seeds
 		c.start(spare)
 		c.addServers(1)
 		c.waitUntilHealthy()
@@ -65,9 +68,7 @@ func TestUnjoinedServerWithReplicasKeepsItsIdentityAtAWrongAddress(t *testing.T)
 func TestCheckStopCountsAVoterThatHasNotJoined(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		spare := c.addUnjoinedSpare()
-		c.Intercept(func(m simenv.Message) bool {
-			return m.From != spare.Address() || m.Channel != transport.ChannelMetaRequest || !bytes.Contains(m.Data, []byte(`"Heartbeat"`))
-		})
+		c.dropHeartbeats(spare)
 		c.start(spare)
 		c.RunFor(10 * time.Second)
 		require.ErrorContains(t, spare.node.CheckReady(), "has not joined")

@@ -1,0 +1,34 @@
+package localcluster
+
+import (
+	"os"
+
+	"github.com/jorvik-market/jorvik/internal/serving/node"
+)
+
+// GetClusterID returns the ID with which processes start. It is empty until the cluster exists.
+func (c *Cluster) GetClusterID() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clusterID
+}
+
+// ReloadClusterID takes the ID of later starts from the servers' data directories, and writes it to cluster.json.
+func (c *Cluster) ReloadClusterID() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, server := range selectServers(c.processes) {
+		// A server reports its own unreadable directory.
+		if membership, err := node.ReadMembership(server.DataDirectory); err == nil && membership.ClusterID != 0 {
+			c.clusterID = membership.ClusterID.String()
+			break
+		}
+	}
+	return c.writeManifest()
+}
+
+// getEnvironment passes the cluster's ID, and hides an inherited one. Unlike the flag,
+// the variable also suits a Config.Binary of an earlier release.
+func (c *Cluster) getEnvironment() []string {
+	return append(os.Environ(), "JORVIK_CLUSTER_ID="+c.clusterID)
+}
