@@ -88,10 +88,16 @@ func (r *run) finishFeed(ctx context.Context) (*FeedReport, error) {
 	return report, err
 }
 
+func (f *feed) hasStreams() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.resolvedTS) > 0
+}
+
 // waitForAllWorkers waits for changes whose number it does not know: until the streams have caught up, are quiet,
 // and have shown the end of every hold that must end.
 func (f *feed) waitForAllWorkers(ctx context.Context) error {
-	if len(f.resolvedTS) == 0 {
+	if !f.hasStreams() {
 		return nil
 	}
 	response, err := f.gateways.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{})
