@@ -83,6 +83,8 @@ var weakenedCases = []weakenedCase{
 	{"never_retires", neverRetires, damagedPartner, propertyR1},
 	{"trusts_repaired_survivor", trustsRepairedSurvivor, droppedDamagedVoters, propertyR1},
 
+	{"never_stops_removed_stores", neverStopsRemovedStores, returnedDisk, propertyR1},
+	{"ignores_named_removed_store", ignoresNamedRemovedStore, declaredReturnedDisk, propertyR1},
 	{"rejoins_without_witness", rejoinsWithoutWitness, runCopy, propertyNoCopiedEntry},
 	{"recovers_without_witness", recoversWithoutWitness, runCopy, propertyNoCopiedEntry},
 	{"ignores_missed_cold_start", ignoresMissedColdStart, runCopyCommand, propertyNoCopiedEntry},

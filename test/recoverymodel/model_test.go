@@ -127,6 +127,8 @@ var designCases = []struct {
 	{fourServers.addCommitRecords(), safety | reachability},
 	{threeSplitWalks.addCommitRecords(), safety | reachability | propertySkippedSplit},
 	{allLogEndWalks.addCommitRecords(), damageSafety | propertyPrefix},
+	{returnedDisk, damageSafety},
+	{declaredReturnedDisk, damageSafety},
 	{droppedVoter, safety},
 	{droppedDamagedVoters, damageSafety},
 	{leavingVoter, propertyR1 | propertyOneHistory},

@@ -80,6 +80,8 @@ const (
 	neverCopiesDamagedLog
 	neverRetires
 	trustsRepairedSurvivor
+	neverStopsRemovedStores
+	ignoresNamedRemovedStore
 
 	// S28.
 	rejoinsWithoutWitness
@@ -178,7 +180,7 @@ func (w weakening) getIgnoredRefusal() error {
 	switch w {
 	case declaresMajority:
 		return recovery.ErrMajorityMissing
-	case trustsRepairedSurvivor:
+	case trustsRepairedSurvivor, ignoresNamedRemovedStore:
 		return recovery.ErrSurvivorMayBeRemoved
 	case declaresHalfOfTwo, declaresHalfOfFour:
 		return recovery.ErrHalfDeclared
@@ -199,6 +201,9 @@ func (w weakening) createPlan(create planFunc, shard keyspace.ShardID, survey *r
 func (w weakening) filterSurvey(survey *recovery.Survey) {
 	if w == surveysOnlyMembers {
 		survey.Directory.Servers = nil
+	}
+	if w == neverStopsRemovedStores {
+		hideRemovedStores(survey)
 	}
 	if w == plansWithoutRecord {
 		survey.Directory.Commits = nil

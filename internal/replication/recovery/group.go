@@ -30,6 +30,8 @@ func (m Member) getLastEntry() EntryID { return m.Report.Log.GetLast() }
 
 func (m Member) isDamaged() bool { return m.Report.Condition != ConditionIntact }
 
+func (m Member) canSurvive() bool { return m.Report.canSurvive() }
+
 // canSurvive is false for a replica with an empty log, which has no store yet.
 func (r *ReplicaReport) canSurvive() bool { return r.Condition.hasStore() && r.Log.GetLast().Index > 0 }
 

@@ -75,7 +75,7 @@ func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (P
 }
 
 func (g *group) plan() (Plan, error) {
-	if err := cmp.Or(g.survey.checkGivenUp(g.shard), g.checkSurvey(), g.checkHistories()); err != nil {
+	if err := cmp.Or(g.survey.checkGivenUp(g.shard), g.checkSurvey(), g.checkHistories(), g.checkRemovedStores()); err != nil {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
@@ -83,24 +83,26 @@ func (g *group) plan() (Plan, error) {
 	if !isFound {
 		survivor, source, isFound = g.chooseSurvivor(candidates)
 	}
+	if !isFound {
+		survivor, source, isFound = g.chooseRemovedSurvivor(candidates)
+	}
 	missingErr := g.checkRecordedCommit(source)
 	if !isFound || !g.isComplete(survivor, source, candidates) {
 		missingErr = ErrCommitsMissing
 	}
 	lossErr := g.explainPossibleLoss(survivor, missingErr)
-	plan := Plan{Members: g.members, Missing: g.missing, LacksKnownCommits: missingErr != nil, LosesCommits: lossErr != nil}
+	plan := Plan{Missing: g.missing, LacksKnownCommits: missingErr != nil, LosesCommits: lossErr != nil}
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
 		if err := g.admitFallbackReplicas(); err != nil {
 			return Plan{}, err
 		}
-		plan.Members = g.members
 		// No other replica is kept then, so the newest log of any member loses least.
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
 	if !isFound {
 		return g.planWithoutSurvivor()
 	}
-	plan.Survivor = survivor
+	plan.Survivor, plan.Members = survivor, g.listReplicasToStop()
 	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
 		!slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
@@ -123,6 +125,14 @@ func (g *group) plan() (Plan, error) {
 	var err error
 	plan.Force, err = g.buildForceRequest(survivor, source, plan.LosesCommits)
 	return plan, err
+}
+
+// listReplicasToStop returns the members, and the result of listRemovedStores.
+func (g *group) listReplicasToStop() []Member {
+	isMember := func(removed Member) bool {
+		return slices.ContainsFunc(g.members, func(m Member) bool { return m.ID == removed.ID })
+	}
+	return slices.Concat(g.members, slices.DeleteFunc(g.listRemovedStores(), isMember))
 }
 
 // explainPossibleLoss returns why a plan that continues from survivor needs Authority.AcceptsLoss, or nil.
@@ -186,7 +196,7 @@ func (g *group) checkSurvey() error {
 		if err := g.checkHistories(); err != nil {
 			return err
 		}
-		if len(g.listRemovedReplicas()) > 0 {
+		if len(g.listRemovedCandidates()) > 0 {
 			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
 		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
@@ -270,11 +280,18 @@ func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, is
 }
 
 // canCopy reports whether survivor can take the log of source without a gap, keep
-// what it has committed, and remain a voter.
+// what it has committed, and remain or become a voter.
 func (g *group) canCopy(survivor, source Member) bool {
 	commonIndex, isFound := survivor.Report.Log.FindCommonIndex(source.Report.Log)
 	_, hasDescriptor := g.findCopiedDescriptor(survivor, source)
-	return isFound && hasDescriptor && commonIndex >= survivor.Report.Commit.Index && !g.isLeavingIn(source, survivor.ID)
+	if !isFound || !hasDescriptor || commonIndex < survivor.Report.Commit.Index {
+		return false
+	}
+	if g.known.HasRemoved(survivor.ID) {
+		// A split that does not list the survivor would discard its rows of the child.
+		return g.getLoggedDescriptor(source).Range == survivor.Report.CommittedRange
+	}
+	return !g.isLeavingIn(source, survivor.ID)
 }
 
 func (g *group) explainNoSurvivor() error {
@@ -331,7 +348,7 @@ func getLogRange(survivor, source Member, logged keyspace.Descriptor, losesCommi
 func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, lostChildren []keyspace.Descriptor, losesCommits bool) Membership {
 	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID}, Entry: source.getLastEntry()}
 	reported := append([]keyspace.Descriptor{g.survey.findNewestDescriptor(g.known.ID)}, lostChildren...)
-	for _, m := range slices.Concat(g.members, g.overruled, []Member{source}) {
+	for _, m := range slices.Concat(g.members, g.overruled, []Member{survivor, source}) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)
 	}
 	for _, descriptor := range reported {
@@ -349,7 +366,7 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
 		next.Entry.Term += UnseenTermCount
 	}
-	for _, m := range g.members {
+	for _, m := range g.listReplicasToStop() {
 		// A removal in the log may have committed, and its replica may yet hear of that.
 		_, isRetained := logged.FindMember(m.ID)
 		if m.ID == survivor.ID || isRetained && !m.isDamaged() && !losesCommits {

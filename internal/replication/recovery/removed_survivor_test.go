@@ -32,10 +32,62 @@ func TestRemovedSurvivorSupersedesTheLostEntry(t *testing.T) {
 	require.Greater(t, plan.Force.Membership.Entry.Term, forced.Membership.Entry.Term)
 }
 
-// The repair of B's store would keep every commit.
-func TestRemovedReplicaDoesNotReplaceADamagedMember(t *testing.T) {
-	survey, forced := newRemovedSurvivorSurvey()
-	survey.Servers[1] = newServerReport(replicaB, ConditionDamaged, forced)
-	_, err := NewPlan(keyspace.MetaShardID, survey, Authority{IsOperator: true, AcceptsLoss: true})
-	require.ErrorIs(t, err, ErrNoSurvivor)
+// A has been removed at index 6, and B and C, which have one more entry, are damaged.
+func newReturnedDiskSurvey(shard keyspace.ShardID) *Survey {
+	own, current := newState(shard, replicaA, replicaB, replicaC), newState(shard, replicaB, replicaC)
+	current.Membership.Epoch, current.Membership.Entry = 3, EntryID{Index: 6, Term: 1}
+	current.Commit = EntryID{Index: 7, Term: 1}
+	current.Log.TermEnds = []EntryID{current.Commit}
+	returned := newServerReport(replicaA, ConditionLost, State{Membership: current.Membership})
+	returned.Replicas[0].Excluded = &own
+	return &Survey{Directory: &Directory{}, Servers: []ServerReport{
+		returned, newServerReport(replicaB, ConditionDamaged, current), newServerReport(replicaC, ConditionDamaged, current),
+	}}
+}
+
+func TestRemovedReplicaSurvivesOnlyWithEveryCommit(t *testing.T) {
+	changeReports := func(change func(*ReplicaReport)) func(*Survey) {
+		return func(survey *Survey) {
+			for _, server := range survey.Servers {
+				change(&server.Replicas[0])
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		shard    keyspace.ShardID
+		change   func(*Survey)
+		expected error
+	}{
+		"it can copy the log": {dataShardID, func(*Survey) {}, nil},
+		"the metadata group":  {keyspace.MetaShardID, func(*Survey) {}, ErrCommitsMissing},
+		"truncated logs": {
+			dataShardID, changeReports(func(r *ReplicaReport) { r.Log.Start = r.Membership.Entry }), ErrCommitsMissing,
+		},
+		"a split in the logs": {
+			dataShardID, changeReports(func(r *ReplicaReport) { r.Membership.Range = parentRange }), ErrCommitsMissing,
+		},
+		"a later recorded commit": {
+			dataShardID, func(s *Survey) { s.Directory.Commits = CommitRecords{dataShardID: {Index: 8, Term: 1}} }, ErrCommitsMissing,
+		},
+	} {
+		survey := newReturnedDiskSurvey(test.shard)
+		test.change(survey)
+		plan, err := NewPlan(test.shard, survey, Authority{})
+		require.ErrorIs(t, err, test.expected, name)
+		require.Equal(t, replicaA, plan.Survivor.Replica, name)
+
+		plan, err = NewPlan(test.shard, survey, Authority{IsOperator: true, AcceptsLoss: true})
+		require.NoError(t, err, name)
+		require.Equal(t, replicaA, plan.Force.Membership.Replicas[0], name)
+	}
+}
+
+func TestMemberWithAStorePrecedesARemovedReplica(t *testing.T) {
+	survey := newReturnedDiskSurvey(dataShardID)
+	survey.Servers[1].Replicas[0].Condition = ConditionRepaired
+	plan, err := NewPlan(dataShardID, survey, Authority{})
+	require.NoError(t, err)
+	require.Equal(t, replicaB, plan.Survivor.Replica)
+	require.Len(t, plan.Members, 3, "the removed replica must be stopped too")
+	require.True(t, plan.Force.Membership.HasRemoved(replicaA.ID))
 }

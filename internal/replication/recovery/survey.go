@@ -119,6 +119,9 @@ type ReplicaReport struct {
 	FormerMembers []keyspace.Address `json:",omitzero"`
 	// Dispute is nil unless the replica has yet to rejoin, on a server that has another history of some shard, or no witness.
 	Dispute *Dispute `json:",omitzero"`
+	// Excluded is nil unless the replica has heard of its removal from a peer without a leader, and has kept an intact
+	// store. It then holds the replica's own state, and Condition is ConditionLost.
+	Excluded *State `json:",omitzero"`
 	// CommittedRange is the range at Commit. It is wider than Membership's if the log lacks a split.
 	CommittedRange keyspace.Range `json:",omitzero"`
 	// HasRejoined is Rejoin.HasRejoined.

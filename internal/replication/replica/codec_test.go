@@ -71,7 +71,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
 		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
-		f.Add(registration{true, true, true, []keyspace.NodeID{5, 1 << 63}, 7, m, history}.encode())
+		f.Add(registration{true, true, true, 9, []keyspace.NodeID{5, 1 << 63}, 7, m, history}.encode())
 	}
 	f.Add(command{commandSplit, m, descriptor}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {

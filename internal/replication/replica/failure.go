@@ -78,7 +78,8 @@ func (r *replica) markLost(err error) {
 func (r *replica) checkStateRecord(record stateRecord) error {
 	m := record.membership
 	member, _ := m.FindMember(r.id)
-	if record.applied.Index > 0 && (m.ID != r.shard || member.NodeID != r.config.NodeID) {
+	isListed := member.NodeID == r.config.NodeID || m.HasRemoved(r.id) && !r.isRemovedBy(m)
+	if record.applied.Index > 0 && (m.ID != r.shard || !isListed) {
 		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
 	}
 	if record.getHistory().Compare(r.getHistory()) == recovery.RelationDiverged {

@@ -153,9 +153,9 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 	}
 	if r.registration.isCorrupt {
 		pathRepairedSurvivor.Record()
-		r.registration.isCorrupt = false
-		write.Metadata = r.registration.encode()
 	}
+	r.registration.isCorrupt, r.registration.forcedEpoch = false, next.Epoch
+	write.Metadata = r.registration.encode()
 	pathMembershipForced.Record()
 	r.verificationExpiry = 0
 	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)

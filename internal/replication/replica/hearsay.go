@@ -52,7 +52,7 @@ func (r *replica) describeHearsay() (*recovery.Hearsay, error) {
 	if hearsay.ColdStartTerm == 0 && r.summarizeLog().Contains(r.membership.Entry) {
 		return nil, nil
 	}
-	if r.getCondition() != recovery.ConditionIntact && r.phase != phaseExcluded || !r.isInitialized() {
+	if r.getCondition() != recovery.ConditionIntact && r.phase != phaseExcluded && !r.hasExcludedStore() || !r.isInitialized() {
 		return hearsay, nil
 	}
 	logged, err := r.log.listMemberships(r.applied.Index)

@@ -210,10 +210,12 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 	if err := r.openMachine(loaded); err != nil {
 		return err
 	}
-	r.observeMembership(r.appliedMembership)
-	if r.rejoin.Stage != recovery.StageWaiting {
+	switch r.observeMembership(r.appliedMembership); {
+	case r.isExcluded():
+		r.enterExcludedPhase()
+	case r.rejoin.Stage != recovery.StageWaiting:
 		r.startRaft()
-	} else {
+	default:
 		r.repeatRejoinRequests()
 	}
 	return nil

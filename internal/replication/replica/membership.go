@@ -33,7 +33,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 		return false
 	}
 	isCurrent := e.isConfirmed || m.NamedProcess == r.host.incarnation || !r.host.usesVersion3()
-	isRemoval := m.Epoch >= r.membership.Epoch && m.HasRemoved(r.id)
+	isRemoval := m.Epoch >= r.membership.Epoch && r.isRemovedBy(m)
 	switch relation := r.compareHistory(m, e); {
 	case relation == recovery.RelationConsistent:
 	case isRemoval && isCurrent && r.isCorrupt():
@@ -120,27 +120,6 @@ func (r *replica) dropReportedMembership(reason string) {
 	r.restartRejoin()
 }
 
-// exclude stops a replica that m has removed, but keeps its files until a member with a leader confirms
-// that. The one disk that reports m may be a copy that has run elsewhere.
-func (r *replica) exclude(m membership) {
-	if r.phase != phaseExcluded {
-		pathReplicaExcluded.Record()
-		r.logger.Warn("a peer without a leader reports that the replica was removed; keeping its files until a leader confirms that", "epoch", m.Epoch)
-		r.stopRaft(phaseExcluded)
-		r.releaseResources()
-		r.loop.Post(r.requestConfirmation)
-	}
-	r.switchMembership(m)
-	r.publishState()
-}
-
-func (r *replica) requestConfirmation() {
-	if r.phase == phaseExcluded {
-		r.requestMembership(r.membership.Replicas...)
-		r.loop.After(r.config.HeartbeatInterval, r.requestConfirmation)
-	}
-}
-
 // observeMembership switches to m if it is newer (S15). m must belong to this replica's history.
 func (r *replica) observeMembership(m membership) {
 	if r.phase >= phaseRemoved || m.Epoch < r.membership.Epoch || m.ID != r.shard {
@@ -149,7 +128,7 @@ func (r *replica) observeMembership(m membership) {
 	if m.Epoch > r.membership.Epoch {
 		r.switchMembership(m)
 	}
-	if m.HasRemoved(r.id) {
+	if r.isRemovedBy(m) {
 		r.remove()
 		return
 	}

@@ -87,6 +87,8 @@ type registration struct {
 	isCorrupt bool
 	// mayBeRemoved is recovery.ReplicaReport.MayBeRemoved.
 	mayBeRemoved bool
+	// forcedEpoch is that of the last membership that the replica has forced, or zero. No earlier one removes it.
+	forcedEpoch uint64
 	// declaredNodes is recovery.ReplicaReport.DeclaredNodes. It is replaced, never modified.
 	declaredNodes []keyspace.NodeID
 	// parent is the shard whose split created the replica, or zero.
@@ -107,6 +109,8 @@ const (
 	flagMayBeRemoved
 	// flagHasDeclaredNodes announces a list of node IDs after the membership.
 	flagHasDeclaredNodes
+	// flagHasForcedEpoch announces forcedEpoch after that list.
+	flagHasForcedEpoch
 )
 
 func (r registration) encode() []byte {
@@ -120,10 +124,16 @@ func (r registration) encode() []byte {
 	if len(r.declaredNodes) > 0 {
 		flags |= flagHasDeclaredNodes
 	}
+	if r.forcedEpoch != 0 {
+		flags |= flagHasForcedEpoch
+	}
 	buffer := append(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), flags)
 	buffer = appendMembership(appendUvarints(buffer, uint64(r.parent), 0), r.membership)
 	if flags&flagHasDeclaredNodes != 0 {
 		buffer = appendList(buffer, r.declaredNodes, wire.AppendUint64[keyspace.NodeID])
+	}
+	if flags&flagHasForcedEpoch != 0 {
+		buffer = wire.AppendUvarint(buffer, r.forcedEpoch)
 	}
 	return buffer
 }
@@ -142,6 +152,9 @@ func readRegistration(reader *wire.Reader) registration {
 	record.membership = readMembership(reader)
 	if flags&flagHasDeclaredNodes != 0 {
 		record.declaredNodes = readList(reader, readNodeID)
+	}
+	if flags&flagHasForcedEpoch != 0 {
+		record.forcedEpoch = reader.Uvarint()
 	}
 	return record
 }

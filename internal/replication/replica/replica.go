@@ -17,7 +17,7 @@ import (
 )
 
 // phase is a replica's position in its life cycle. The last four are final,
-// except that a lost or excluded replica can still be removed or closed.
+// except that a lost or excluded replica can still be removed or closed, and an excluded one be a recovery's survivor.
 type phase uint8
 
 const (

@@ -30,7 +30,11 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		return
 	}
 	write := raftlog.Write{Sync: true}
-	switch r.getCondition() {
+	condition := r.getCondition()
+	if r.hasExcludedStore() {
+		condition = recovery.ConditionIntact
+	}
+	switch condition {
 	case recovery.ConditionDamaged:
 		// A later process could find the store readable, and would then vote beside the forced group.
 		r.registration.isCorrupt = true

@@ -135,13 +135,18 @@ func (r *replica) confirmLeadership(done func(isLeading bool)) {
 func (r *replica) buildReport() recovery.ReplicaReport {
 	defer r.scheduleFlush()
 	report := recovery.ReplicaReport{ID: r.id}
-	if r.getCondition().HasLog() {
-		var err error
-		if report.State, err = r.readState(); err == nil {
-			report.CommittedRange, err = r.readRangeAt(report.Commit.Index)
+	if r.getCondition().HasLog() || r.hasExcludedStore() {
+		state, err := r.readState()
+		if err == nil {
+			report.CommittedRange, err = r.readRangeAt(state.Commit.Index)
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			r.handleLogFailure(err)
+		case r.hasExcludedStore():
+			report.Excluded = &state
+		default:
+			report.State = state
 		}
 	}
 	if hearsay, err := r.describeHearsay(); err == nil {
@@ -184,6 +189,8 @@ func (r *replica) readRangeAt(index uint64) (keyspace.Range, error) {
 
 func (r *replica) getCondition() recovery.Condition {
 	switch {
+	case r.hasExcludedStore():
+		return recovery.ConditionLost
 	case r.phase == phaseRepaired || r.phase == phaseStopped && r.registration.isCorrupt:
 		return recovery.ConditionRepaired
 	case r.phase == phaseLoaded || r.phase == phaseStopped:

@@ -181,7 +181,12 @@ func listWarnings(response *jorvikv1.GetStatusResponse) []string {
 			warnings = append(warnings, fmt.Sprintf("node %s is down and holds %d replicas", node.Address, node.ReplicaCount))
 		}
 		for _, address := range node.AwaitedAddresses {
-			warnings = append(warnings, fmt.Sprintf("node %s waits for %s: start that node or, if it cannot return, run `jorvik node declare-lost`", node.Address, address))
+			advice := "start that node or, if it cannot return, run `jorvik node declare-lost`"
+			isRunning := func(awaited *jorvikv1.NodeStatus) bool { return awaited.Address == address && awaited.Live }
+			if slices.ContainsFunc(response.Nodes, isRunning) {
+				advice = "that node runs; see the other warnings, and /readyz of both"
+			}
+			warnings = append(warnings, fmt.Sprintf("node %s waits for %s: %s", node.Address, address, advice))
 		}
 	}
 	failedCount := 0

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// returnReplacedDisk replaces the disk of node 0, whose replica the others remove. After beforeDamage, their
+// stores fail, and the disk returns. retained holds the values that the disk has.
+func returnReplacedDisk(t *testing.T, beforeDamage func(*cluster)) (c *cluster, retained [positionCount][]uint64) {
+	c = newCluster(t, clusterOptions{})
+	returned := c.nodes[0]
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	image, retained := returned.copyDisk(), c.history
+	returned.Kill()
+	c.changeMember(Demote, returned)
+	c.changeMember(Remove, returned)
+	returned.eraseDisk()
+	returned.start()
+	beforeDamage(c)
+	for _, n := range c.nodes[1:] {
+		n.failMachines(storage.ErrCorrupt)
+	}
+	require.False(t, c.tryWrite(0, 5*time.Second))
+	require.ErrorIs(t, c.nodes[1].host.CheckReadiness(), recovery.ErrNoSurvivor)
+	returned.restartOn(image)
+	return c, retained
+}
+
+func TestReturnedDiskContinuesFromTheDamagedLogs(t *testing.T) {
+	c, _ := returnReplacedDisk(t, func(c *cluster) { c.writeMany(positionCount) })
+	// A write fails the test if an earlier one is lost.
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+	c.restartTogether(c.nodes...)
+}
+
+// The survivor checkpoints and loses power between the entry that removed it and the one that it has forced.
+func TestReturnedDiskRestartsFromACheckpointThatHasRemovedIt(t *testing.T) {
+	c, _ := returnReplacedDisk(t, func(c *cluster) {
+		for range 2 * maxApplyBytes / (64 << 10) {
+			isAcknowledged := false
+			c.waitForLeader(0).write(0, 64<<10, func() { isAcknowledged = true })
+			c.waitUntil("the write", func() bool { return isAcknowledged })
+		}
+		c.tune = func(config *Config) { config.WriteBufferBytes = 1000 }
+	})
+	returned := c.nodes[0]
+	c.waitUntil("a checkpoint without the survivor", func() bool {
+		return returned.host.replicas[firstShard].checkpoint.descriptor.HasRemoved(1)
+	})
+	returned.LosePower()
+	returned.start()
+	c.writeMany(positionCount)
+	c.waitForConvergence()
+}
+
+func TestReturnedDiskWithoutTheLaterCommitsNeedsAnAcceptedLoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		beforeDamage func(*cluster)
+		expected     [positionCount]keyspace.ShardID
+	}{
+		"the logs are truncated": {func(c *cluster) {
+			c.writeMany(positionCount)
+			c.RunFor(15 * time.Second)
+		}, unsplitShards},
+		"the shard has split": {func(c *cluster) { c.splitShard(4, 3) }, [...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, retained := returnReplacedDisk(t, test.beforeDamage)
+			require.False(t, c.tryWrite(0, 20*time.Second))
+			c.requireRefusal(recovery.ErrCommitsMissing)
+			c.history = retained
+			c.declareWithAcceptedLoss()
+			c.requireShards(test.expected)
+		})
+	}
+}
