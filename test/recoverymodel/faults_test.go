@@ -29,7 +29,7 @@ func (m *model) restartServer(i int) {
 			r.role = roleDamaged
 		default:
 			m.rejoins[g.id][i] = &recovery.Rejoin{}
-			m.leaveRaft(g, i, roleWaiting, recovery.Excuse{})
+			m.leaveRaft(g, i, roleWaiting, recovery.ExemptVoter{})
 			m.evaluateResponses(g, i)
 		}
 	}

@@ -73,7 +73,7 @@ func (m *model) grantVote(g *group, i, candidate int) bool {
 		return false
 	case r.disk.term > c.disk.term || r.disk.term == c.disk.term && r.disk.hasVoted || m.isNewer(r.last, c.last):
 		return false
-	case m.isMuted(g, candidate, i) && m.weakening != asksMutedVoter || !m.rejoins[g.id][i].MayVoteFor(m.get(c.last).id):
+	case m.isSendSuppressed(g, candidate, i) && m.weakening != asksLeavingVoter || !m.rejoins[g.id][i].MayVoteFor(m.get(c.last).id):
 		return false
 	}
 	m.becomeFollower(r, c.disk.term)
@@ -160,15 +160,15 @@ func (m *model) allowsDeparture(g *group, leader int, next configuration) bool {
 	return m.weakening.filterDeparture(err) == nil
 }
 
-// isMuted reports whether a leader or candidate sends the member nothing.
-func (m *model) isMuted(g *group, sender, member int) bool {
+// isSendSuppressed reports whether a leader or candidate sends the member nothing.
+func (m *model) isSendSuppressed(g *group, sender, member int) bool {
 	r := &g.replicas[sender]
 	applied := r.applied
 	if r.role != roleLeader {
 		applied = m.get(r.commit).membership
 	}
-	return applied != m.get(r.last).membership && m.weakening != neverMutes &&
-		recovery.IsMuted(m.getMembership(applied).Descriptor, m.getMembership(r.last).Descriptor, keyspace.ReplicaID(m.get(applied).replicaIDs[member]))
+	return applied != m.get(r.last).membership && m.weakening != neverSuppressesSends &&
+		recovery.IsSendSuppressed(m.getMembership(applied).Descriptor, m.getMembership(r.last).Descriptor, keyspace.ReplicaID(m.get(applied).replicaIDs[member]))
 }
 
 // dropsSender reports whether r knows that replica senderID has been removed.
@@ -193,7 +193,7 @@ func (m *model) findHolders(g *group, leader int, id entryID) (holders serverSet
 // makes a snapshot differ from its entries, so only a replica without a store needs one.
 func (m *model) createAppend(g *group, leader, member int, last entryID, isSnapshot bool) (message appendMessage, isEnabled bool) {
 	l, r := &g.replicas[leader], &g.replicas[member]
-	if l.role != roleLeader || member == leader || !m.hasMember(g, l.applied, member) || last < l.matches[member] || m.isMuted(g, leader, member) {
+	if l.role != roleLeader || member == leader || !m.hasMember(g, l.applied, member) || last < l.matches[member] || m.isSendSuppressed(g, leader, member) {
 		return message, false
 	}
 	isWithheld := !m.get(l.applied).voters.has(member) && l.commit < m.get(l.last).membership && m.weakening != sendsToLearners
@@ -306,7 +306,7 @@ func (m *model) findAcceptors(g *group, leader int) (acceptors serverSet) {
 	l := &g.replicas[leader]
 	for i := range m.get(l.applied).getMembers().all() {
 		r := &g.replicas[i]
-		if r.isInRaft() && r.disk.term <= l.disk.term && m.hasMember(g, l.applied, i) && !m.dropsSender(r, l.disk.id) && (i == leader || !m.isMuted(g, leader, i)) {
+		if r.isInRaft() && r.disk.term <= l.disk.term && m.hasMember(g, l.applied, i) && !m.dropsSender(r, l.disk.id) && (i == leader || !m.isSendSuppressed(g, leader, i)) {
 			acceptors |= makeSet(i)
 		}
 	}

@@ -309,14 +309,14 @@ func (m *model) recoverAutomatically(g *group, running serverSet) bool {
 }
 
 // recoverByCommand is an operator who names the silent servers. The operator also names the voters if the
-// command shows a newer log on another member, or a replica reports that it has no witness, and accepts a loss if it asks for that.
-// If the command itself finds no witness, the operator stops and names the old copy or, if there is none, the result of findLaggingVoterWithLateCommit.
+// command shows a newer log on another member, or a replica reports that it has no confirming peer, and accepts a loss if it asks for that.
+// If the command itself finds no confirming peer, the operator stops and names the old copy or, if there is none, the result of findLaggingVoterWithLateCommit.
 func (m *model) recoverByCommand(g *group, running serverSet) bool {
 	named := m.getServers() &^ running
 	r := m.newRun(g, running, true, named)
 	r.acceptsLoss = true
 	plan, err := m.planRun(&r, true)
-	if errors.Is(err, recovery.ErrNoWitness) {
+	if errors.Is(err, recovery.ErrNoConfirmingPeer) {
 		named |= cmp.Or(m.findOldCopies(g), m.findLaggingVoterWithLateCommit(g, running))
 		running &^= named
 		r = m.newRun(g, running, true, named)
@@ -329,7 +329,7 @@ func (m *model) recoverByCommand(g *group, running serverSet) bool {
 		}
 		plan, err = m.planRun(&r, true)
 	}
-	if errors.Is(err, recovery.ErrNoSurvivor) || err != nil && m.includes(withColdStarts) && m.reportsNoWitness(g, running) ||
+	if errors.Is(err, recovery.ErrNoSurvivor) || err != nil && m.includes(withColdStarts) && m.reportsNoConfirmingPeer(g, running) ||
 		slices.ContainsFunc(plan.NewerLogs, func(member recovery.Member) bool { return member.Report.Condition == recovery.ConditionIntact }) {
 		for i := range m.get(m.findNewestKnown(g, running)).voters.all() {
 			if !m.hasSyncedEntry(g, i, g.acknowledged) || !g.replicas[i].isIntact() {

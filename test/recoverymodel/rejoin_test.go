@@ -24,13 +24,13 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 	m.weakening.filterRejoin(m.rejoins[g.id][i], &rejoin, m.get(r.last).log)
 	m.rejoins[g.id][i] = &rejoin
 	if r.role == roleWaiting && rejoin.Stage != recovery.StageWaiting {
-		r.hasWitness, r.disk.mayBeRemoved, r.disk.declaredCounts = m.includes(withColdStarts), false, identityCounts{}
+		r.hasConfirmingPeer, r.disk.mayBeRemoved, r.disk.declaredCounts = m.includes(withColdStarts), false, identityCounts{}
 		if r.role = roleFollower; uint32(rejoin.Term) > r.disk.term {
 			r.disk.term, r.disk.hasVoted = uint32(rejoin.Term), m.weakening != votesInAdoptedTerm
 		}
 	}
 	// The digest leaves out what no later step reads, so that more states are equal.
-	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}, {Index: uint64(rejoin.Excused.Voter), Term: rejoin.Excused.Epoch}}
+	summary := [...]recovery.EntryID{rejoin.MissingCommit, rejoin.Floor, {Index: uint64(rejoin.Stage)}, {}, {Index: uint64(rejoin.Exempt.Voter), Term: rejoin.Exempt.Epoch}}
 	if rejoin.WasCurrent {
 		summary[2].Index |= 1 << 8
 	}
@@ -47,12 +47,12 @@ func (m *model) updateRejoin(g *group, i int, update func(*recovery.Rejoin)) {
 }
 
 // leaveRaft discards a replica's role, and what it has collected for S15.
-func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
+func (m *model) leaveRaft(g *group, i int, next role, exempt recovery.ExemptVoter) {
 	r := &g.replicas[i]
 	if next == roleWaiting && r.disk.isRetired {
 		next = roleRepaired
 	}
-	r.replicaProcess = replicaProcess{role: next, last: r.last, commit: m.roundCommit(r.commit), known: r.known, reportedCommit: r.reportedCommit, stopCount: r.stopCount, hasWitness: r.hasWitness}
+	r.replicaProcess = replicaProcess{role: next, last: r.last, commit: m.roundCommit(r.commit), known: r.known, reportedCommit: r.reportedCommit, stopCount: r.stopCount, hasConfirmingPeer: r.hasConfirmingPeer}
 	if m.weakening != votesInAdoptedTerm {
 		r.disk.hasVoted = true
 	}
@@ -60,15 +60,15 @@ func (m *model) leaveRaft(g *group, i int, next role, excused recovery.Excuse) {
 		delayed.isSuperseded = true
 	}
 	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) {
-		if rejoin.RestartAfterStop(excused); m.weakening == excusesBeforeRejoining {
-			rejoin.Excused = excused
+		if rejoin.RestartAfterStop(exempt); m.weakening == exemptsBeforeRejoining {
+			rejoin.Exempt = exempt
 		}
 	})
 }
 
 // evaluateResponses is what a replica does after any news.
 func (m *model) evaluateResponses(g *group, i int) {
-	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined && (m.getUnwitnessedTerm(g, i) == 0 || m.weakening == rejoinsWithoutWitness) {
+	if r := &g.replicas[i]; r.role >= roleWaiting && m.rejoins[g.id][i].Stage != recovery.StageRejoined && (m.getUnconfirmedTerm(g, i) == 0 || m.weakening == rejoinsWithoutConfirmingPeer) {
 		own := m.buildState(m.getView(g, i))
 		own.RecordedCommit = m.get(m.servers[i].fetchedRecords[g.id]).id
 		own = m.weakening.filterOwnState(own, r.disk.id)
@@ -153,13 +153,13 @@ func (m *model) drawSequence(g *group, i int) (sequence uint64) {
 func (m *model) receiveResponse(message rejoinMessage, sequence uint64) {
 	g, i, j := &m.groups[message.group], int(message.to), int(message.from)
 	r := &g.replicas[i]
-	if m.isCirculating(g, i, message.view) || m.refusesMembership(g, i, message.view.known) {
+	if m.isRelayedMembership(g, i, message.view) || m.refusesMembership(g, i, message.view.known) {
 		return
 	}
 	if m.learnMembership(g, i, message.view.known); r.role < roleWaiting {
 		return
 	}
-	m.observeWitness(g, i, j, message.view)
+	m.observeConfirmingPeer(g, i, j, message.view)
 	own, peer := m.buildState(m.getView(g, i)), m.buildState(message.view)
 	response := recovery.RejoinResponse{
 		Sequence: sequence, Term: peer.Term, LastEntry: peer.Log.GetLast(), Commit: peer.Commit,

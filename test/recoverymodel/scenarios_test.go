@@ -53,7 +53,7 @@ const (
 	// withPhases reaches long histories. A copy comes first, then the first leader's changes,
 	// then erasures, damage and a restore. Elections and recoveries follow the last two.
 	withPhases
-	// withColdStarts lets any election skip the terms of a cold start, and adds the witness rule (S28).
+	// withColdStarts lets any election skip the terms of a cold start, and adds the confirming peer rule (S28).
 	withColdStarts
 	// withRunCopy restarts every server once, and one voter on a copy that has run.
 	withRunCopy

@@ -63,8 +63,8 @@ type replicaProcess struct {
 	votes          serverSet
 	// token is nonzero while run number stoppingRun has the replica stopped.
 	token, stoppingRun, stopCount uint8
-	// hasWitness also holds once Raft has run in this process. Only withColdStarts sets it.
-	hasWitness bool
+	// hasConfirmingPeer also holds once Raft has run in this process. Only withColdStarts sets it.
+	hasConfirmingPeer bool
 }
 
 type replica struct {

@@ -34,10 +34,10 @@ type run struct {
 	views              [maxServerCount]serverView
 	surveyed, expected serverSet
 	// stops are the requests of the first plan, for the servers in members.
-	stops                   [maxServerCount]stopRequest
-	members                 serverSet
-	excusedID, excusedEpoch uint8
-	force                   forceRequest
+	stops                 [maxServerCount]stopRequest
+	members               serverSet
+	exemptID, exemptEpoch uint8
+	force                 forceRequest
 	// recorded is the group's record in the directory, which the run has read before its first survey.
 	recorded entryID
 	// namedCounts holds the identities that the operator has named.
@@ -85,7 +85,7 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 		view := &r.views[i]
 		report := recovery.ServerReport{
 			Address: getAddress(i), NodeID: keyspace.NodeID(makeID(i, view.disk.identity)), Process: recovery.ProcessID(makeID(i, view.restartCount)),
-			HasJoined: view.disk.hasJoined, MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
+			MetadataEpoch: uint64(view.disk.metadataEpoch), HeldRanges: m.listRanges(view.held),
 			HasDiskFault: m.includes(withDiskFaults) && view.replica.condition == recovery.ConditionDamaged,
 		}
 		if view.isUnsplit {
@@ -118,7 +118,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows, MayBeRemoved: view.mayBeRemoved,
-		Hearsay: m.buildHearsay(view), DeclaredNodes: view.declaredCounts.listNodes(),
+		RelayedCommits: m.buildRelayedCommits(view), DeclaredNodes: view.declaredCounts.listNodes(),
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})
@@ -181,8 +181,8 @@ func (m *model) planRun(r *run, isAtomic bool) (recovery.Plan, error) {
 		next.members, next.stops[i].id, next.stops[i].last = next.members|makeSet(i), uint8(member.ID), next.views[i].replica.last
 		next.stops[i].mayBeRemoved = slices.Contains(plan.ListRemoved(), member.ID)
 	}
-	if m.weakening != neverExcuses {
-		next.excusedID, next.excusedEpoch = uint8(plan.Excused.Voter), uint8(plan.Excused.Epoch)
+	if m.weakening != neverExempts {
+		next.exemptID, next.exemptEpoch = uint8(plan.Exempt.Voter), uint8(plan.Exempt.Epoch)
 	}
 	next.phase, next.expected, next.surveyed, next.views = phaseStopping, next.surveyed, 0, [maxServerCount]serverView{}
 	*r = next
@@ -202,7 +202,7 @@ func (m *model) stopReplica(r *run, i int) bool {
 	} else {
 		target.disk.mayBeRemoved = target.disk.mayBeRemoved || request.mayBeRemoved && m.weakening != forgetsPlannedRemoval
 		m.syncDisk(target)
-		m.leaveRaft(g, i, roleStopped, recovery.Excuse{Voter: keyspace.ReplicaID(r.excusedID), Epoch: uint64(r.excusedEpoch)})
+		m.leaveRaft(g, i, roleStopped, recovery.ExemptVoter{Voter: keyspace.ReplicaID(r.exemptID), Epoch: uint64(r.exemptEpoch)})
 	}
 	for j, count := range r.namedCounts {
 		target.disk.declaredCounts[j] = max(target.disk.declaredCounts[j], count)
@@ -219,7 +219,7 @@ func (m *model) resumeReplica(g *group, i int) bool {
 	if g.replicas[i].role != roleStopped {
 		return false
 	}
-	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Excused)
+	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Exempt)
 	m.evaluateResponses(g, i)
 	return true
 }
@@ -293,7 +293,7 @@ func (m *model) forceMembership(r *run) bool {
 	survivor.disk.term, r.phase = uint32(forced.id.Term), phaseIdle
 	m.syncDisk(survivor)
 	m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
-	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Excused)
+	m.leaveRaft(g, i, roleWaiting, m.rejoins[g.id][i].Exempt)
 	m.evaluateResponses(g, i)
 	return true
 }

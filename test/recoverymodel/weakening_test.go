@@ -45,8 +45,8 @@ const (
 	allowsOneVoter
 	allowsLaggingVoters
 	sendsToLearners
-	neverMutes
-	asksMutedVoter
+	neverSuppressesSends
+	asksLeavingVoter
 	acceptsRemovedSender
 
 	// S27.
@@ -68,8 +68,8 @@ const (
 	neverComparesLearners
 	ignoresPendingChanges
 	erasesWithoutWaiting
-	neverExcuses
-	excusesBeforeRejoining
+	neverExempts
+	exemptsBeforeRejoining
 	trustsRestartedVoter
 	neverRewritesEntry
 	ignoresUnsplitRanges
@@ -84,8 +84,8 @@ const (
 	ignoresNamedRemovedStore
 
 	// S28.
-	rejoinsWithoutWitness
-	recoversWithoutWitness
+	rejoinsWithoutConfirmingPeer
+	recoversWithoutConfirmingPeer
 	ignoresMissedColdStart
 	dropsReportOfGoneSource
 	dropsMembershipOfGoneSource
@@ -226,7 +226,7 @@ func (w weakening) filterSurvey(survey *recovery.Survey) {
 	}
 }
 
-// filterMembers hides the members whose lack of evidence the weakening takes for proof.
+// filterMembers hides the members whose silence or absence the weakening treats as proof.
 func (w weakening) filterMembers(membership *recovery.Membership, survey *recovery.Survey) {
 	if w != exemptsSkippedSplit && w != ignoresSilentLearner {
 		return
@@ -246,10 +246,10 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 		report.Condition = recovery.ConditionLost
 	case w == trustsRestartedVoter, w == neverRewritesEntry:
 		report.WasCurrent = w == trustsRestartedVoter
-	case w == recoversWithoutWitness:
+	case w == recoversWithoutConfirmingPeer:
 		report.History = recovery.History{}
 	case w == ignoresMissedColdStart:
-		report.Hearsay = &recovery.Hearsay{}
+		report.RelayedCommits = &recovery.RelayedCommits{}
 	case w == forgetsDeclaredNodes:
 		report.DeclaredNodes = nil
 	case w == ignoresPendingChanges:

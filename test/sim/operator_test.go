@@ -36,8 +36,8 @@ type operator struct {
 	silentAddresses []keyspace.Address
 	// lastResults is the outcome of the last round of a command.
 	lastResults []recovery.Result
-	// witnessedAt is the last time at which eraseOldCopy had no wait to end.
-	witnessedAt time.Duration
+	// confirmedAt is the last time at which eraseOldCopy had no wait to end.
+	confirmedAt time.Duration
 }
 
 func (o *operator) superviseShards() {
@@ -226,7 +226,7 @@ func (o *operator) isReportedAsAwaited(shard keyspace.ShardID, awaited *server) 
 	for _, s := range o.servers {
 		for _, status := range s.getReplicas() {
 			addresses := keyspace.ListAddresses(status.AwaitedVoters)
-			if silence, isSilence := errors.AsType[*recovery.SilenceError](status.Obstacle); isSilence {
+			if silence, isSilence := errors.AsType[*recovery.SilenceError](status.BlockingError); isSilence {
 				addresses = append(addresses, silence.Addresses...)
 			}
 			if s != awaited && status.Descriptor.ID == shard && slices.Contains(addresses, awaited.Address()) {

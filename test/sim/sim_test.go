@@ -48,7 +48,7 @@ var requiredPaths = []string{
 	"monitor_server_degraded", "monitor_request_relayed", "replica_degraded_leader_evicted",
 	"sim_feed_resolved", "watch_snapshot_renewed", "capture_too_late", "expiry_found_by_load", "expiry_found_among_changes", "expiry_retried",
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
-	"replica_lost", "recovery_voter_demoted", "recovery_leaving_voter_muted", "recovery_damaged_stop", "recovery_retired_store_deleted",
+	"replica_lost", "recovery_voter_demoted", "recovery_send_suppressed", "recovery_damaged_stop", "recovery_retired_store_deleted",
 	"recovery_log_retained", "recovery_retained_log_deleted",
 	"sim_old_disk", "sim_empty_disk", "sim_declare_lost", "sim_restart_beside_dead_server",
 	"sim_damage_flipped_bit", "sim_damage_zeroed_block", "sim_damage_truncation", "sim_damage_deletion", "sim_damage_misplacement",

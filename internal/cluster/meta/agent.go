@@ -204,8 +204,8 @@ func (a *agent) buildReport() nodeReport {
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
-		if status.Obstacle != nil {
-			hosted.Obstacle = fmt.Sprintf("%v; %s", status.Obstacle, recovery.GetRemedy(status.Obstacle))
+		if status.BlockingError != nil {
+			hosted.Obstacle = fmt.Sprintf("%v; %s", status.BlockingError, recovery.GetRemedy(status.BlockingError))
 		}
 		if status.IsLeader {
 			hosted.Leadership = newLeadershipReport(status)

@@ -129,7 +129,7 @@ func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
 func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
 	s.host.HandleRecovery(step, func(response recovery.Response) {
 		if membership := s.getMembership(); step.Survey != nil {
-			if response.Server.HasJoined = membership.ClusterID != 0; !response.Server.HasJoined {
+			if membership.ClusterID == 0 {
 				response.Server.Seeds = s.listOtherSeedAddresses()
 			}
 			hint := s.client.locator.getHint()

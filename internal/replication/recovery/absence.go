@@ -28,7 +28,7 @@ const (
 type HeldRange struct {
 	keyspace.Range
 	Replica keyspace.ReplicaID
-	// Term is that of the entry that gave Shard this range or its present members. Release 838b2c3 reports neither.
+	// Term is that of the entry that gave Shard this range or its present members.
 	Shard keyspace.ShardID `json:",omitzero"`
 	Term  uint64           `json:",omitzero"`
 }

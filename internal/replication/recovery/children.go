@@ -94,8 +94,8 @@ func (g *group) findSurvivingRange(shard keyspace.ShardID) keyspace.Range {
 	other := newGroup(shard, g.survey, g.authority, false)
 	survivor, _, isFound := other.chooseSurvivor(slices.Concat(other.members, other.listFallbackReplicas(), other.listRetainedLogs()))
 	if !isFound {
-		// The authority of that shard's plan may name fewer servers (Run.Overruled).
-		survivor, _, _ = other.chooseSurvivor(other.overruled)
+		// The authority of that shard's plan may name fewer servers (Run.NamedRunning).
+		survivor, _, _ = other.chooseSurvivor(other.namedMembers)
 	}
 	return survivor.Report.CommittedRange
 }

@@ -97,7 +97,7 @@ func (d *Declaration) resolveAddresses(survey *Survey) error {
 		case len(identities) > 0:
 			d.run.Authority.Named = append(d.run.Authority.Named, identities...)
 		case server != nil && isAwaited:
-			identities, d.run.Overruled = []keyspace.NodeID{server.NodeID}, append(d.run.Overruled, server.NodeID)
+			identities, d.run.NamedRunning = []keyspace.NodeID{server.NodeID}, append(d.run.NamedRunning, server.NodeID)
 		case server != nil:
 			err := fmt.Errorf("%w: the node at %s is running, and each of its shards has a leader", ErrInvalidDeclaration, address)
 			if len(d.Addresses) > 1 {

@@ -30,7 +30,7 @@ func TestUnknownAddressDoesNotBlockRecoveryOfTheDirectory(t *testing.T) {
 func TestDeclaredSeedIsNotAwaitedByAGroupThatDoesNotListIt(t *testing.T) {
 	declared := keyspace.Replica{ID: 4, NodeID: 4, Address: "declared"}
 	state, erased := newState(keyspace.MetaShardID, replicaA, replicaB, replicaC), newErasedReport(replicaC)
-	erased.HasJoined, erased.Seeds = false, []keyspace.Address{declared.Address}
+	erased.Seeds = []keyspace.Address{declared.Address}
 	second := &Survey{
 		Servers:  []ServerReport{newServerReport(replicaA, ConditionIntact, state), newServerReport(replicaB, ConditionIntact, state), erased},
 		Failures: map[keyspace.Address]error{declared.Address: ErrSilentServers},

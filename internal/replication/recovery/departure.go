@@ -28,11 +28,11 @@ func CheckDeparture(next keyspace.Descriptor, hasEveryCommit func(keyspace.Repli
 	}
 }
 
-// IsMuted reports whether a leader or candidate sends member id no Raft message
+// IsSendSuppressed reports whether a leader or candidate sends member id no Raft message
 // (S26). applied is the descriptor that its quorums use, and logged the newest in
 // its log. Raft counts a leaving voter until the change applies, so without this a
 // commit could rest on that voter and one other disk.
-func IsMuted(applied, logged keyspace.Descriptor, id keyspace.ReplicaID) bool {
+func IsSendSuppressed(applied, logged keyspace.Descriptor, id keyspace.ReplicaID) bool {
 	if logged.Epoch <= applied.Epoch || !applied.HasVoter(id) || logged.HasVoter(id) {
 		return false
 	}

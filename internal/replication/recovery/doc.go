@@ -5,7 +5,7 @@
 //   - ClassifyAbsence says whether a node may create a member that it lacks (S14).
 //   - Rejoin keeps a restarted replica out of Raft until its peers have told it
 //     what it may have promised (S15).
-//   - CheckDeparture and IsMuted let a voter leave without taking the second copy
+//   - CheckDeparture and IsSendSuppressed let a voter leave without taking the second copy
 //     of a commit with it (S26).
 //   - NewPlan chooses the survivor of a group that cannot elect a leader, and Run
 //     carries out that plan through the servers (S27).

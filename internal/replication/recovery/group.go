@@ -43,9 +43,9 @@ type group struct {
 	known     Membership
 	// isStoppedOnly marks the second survey.
 	isStoppedOnly bool
-	// members take part in the recovery. overruled have answered too, but the operator has named them.
-	members, overruled []Member
-	required           []keyspace.Replica
+	// members take part in the recovery. namedMembers have answered too, but the operator has named them.
+	members, namedMembers []Member
+	required              []keyspace.Replica
 	// missing and silent divide the required voters that are not in members.
 	missing, silent []keyspace.Replica
 }
@@ -59,7 +59,7 @@ func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isSto
 			continue
 		}
 		if member := (Member{Replica: replica, Process: server.Process, Report: *report}); g.isNamed(replica) {
-			g.overruled = append(g.overruled, member)
+			g.namedMembers = append(g.namedMembers, member)
 		} else if report.Token != 0 || !isStoppedOnly {
 			g.members, pending = append(g.members, member), append(pending, report.Pending...)
 		}
@@ -128,7 +128,7 @@ func (g *group) hasQuorumOf(replicas []keyspace.Replica) bool {
 // listDescriptors returns the known descriptor, and the newer ones in the logs of its replicas.
 func (g *group) listDescriptors() []keyspace.Descriptor {
 	descriptors := []keyspace.Descriptor{g.known.Descriptor}
-	for _, m := range slices.Concat(g.members, g.overruled) {
+	for _, m := range slices.Concat(g.members, g.namedMembers) {
 		for _, pending := range m.Report.Pending {
 			if pending.Epoch > g.known.Epoch {
 				descriptors = append(descriptors, pending)
@@ -160,25 +160,25 @@ func (g *group) awaitsMissingLearner() bool {
 
 // mayBeObsolete reports whether a newer membership could exist that no member reports. A lost
 // voter may have been replaced long ago, beside a member that is an old copy. And an earlier recovery may
-// have dropped a damaged member without telling it. An operator vouches only for the voters that the command names.
+// have dropped a damaged member without telling it. A command excludes that only for the voters that it names.
 func (g *group) mayBeObsolete() bool {
 	return slices.ContainsFunc(g.members, Member.isDamaged) || g.hasUnreplicatedEntry() ||
 		slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return !g.isNamed(voter) })
 }
 
 // needsEveryMember reports whether the learners must answer too. They need not if the operator has named the one missing voter,
-// its server is silent, and another voter is known to be no old copy. Naming a disk whose server reports its loss adds no evidence.
+// its server is silent, and another voter is known to be no old copy. Naming a disk whose server reports its loss proves nothing more.
 func (g *group) needsEveryMember() bool {
 	if len(g.missing) == 0 || g.mayBeObsolete() {
 		return g.mayBeObsolete()
 	}
-	// Only a stop with Plan.Excused preserves HasRejoined for the second survey.
+	// Only a stop with Plan.Exempt preserves HasRejoined for the second survey.
 	isCurrentVoter := func(m Member) bool { return !m.IsLearner && m.Report.HasRejoined }
 	return len(g.missing) > 1 || g.authority.AcceptsLoss || g.survey.findServer(g.missing[0].Address) != nil || !slices.ContainsFunc(g.members, isCurrentVoter)
 }
 
-// listSilentWitnesses returns the members and seeds that must answer, because they may know a newer membership.
-func (g *group) listSilentWitnesses() []keyspace.Address {
+// listSilentRequiredServers returns the members and seeds that must answer, because they may know a newer membership.
+func (g *group) listSilentRequiredServers() []keyspace.Address {
 	addresses := g.listSilentSeeds()
 	if g.needsEveryMember() {
 		addresses = append(addresses, g.listSilentMembers()...)

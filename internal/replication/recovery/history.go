@@ -135,7 +135,7 @@ func (h History) TrimTerms(termCount int) History {
 	return h
 }
 
-// checkHistories returns an ErrDiverged if a plan could overrule an intact replica with the membership or the
+// checkHistories returns an ErrDiverged if a plan could supersede an intact replica with the membership or the
 // log of another history. A damaged replica may have commits whose loss an operator has accepted.
 func (g *group) checkHistories() error {
 	var servers []*ServerReport
@@ -152,7 +152,7 @@ func (g *group) checkHistories() error {
 			}
 		}
 	}
-	return cmp.Or(g.checkColdStarts(), g.checkWitnesses())
+	return cmp.Or(g.checkColdStarts(), g.checkConfirmingPeers())
 }
 
 // compareServers returns an ErrDiverged that names the shard in which a and b differ. It also compares their other
@@ -177,5 +177,5 @@ func (g *group) compareServers(a, b *ServerReport) error {
 			return fmt.Errorf("%w: in shard %d, the commits at %s contradict those at %s", ErrDiverged, report.Membership.ID, a.Address, b.Address)
 		}
 	}
-	return cmp.Or(first.checkDispute(a.Address, second), second.checkDispute(b.Address, first))
+	return cmp.Or(first.checkConflict(a.Address, second), second.checkConflict(b.Address, first))
 }

@@ -12,7 +12,7 @@ import (
 var ErrIncompleteLogs = errors.New("damage has destroyed entries of the Raft logs, so commits may be missing")
 
 // MarkIncomplete turns r into the report of a replica whose log may have lost acknowledged entries.
-// Such a replica is lost to every rule, and to release 838b2c3, except that an accepted loss may continue from it.
+// Such a replica is lost to every rule, except that an accepted loss may continue from it.
 func (r *ReplicaReport) MarkIncomplete() {
 	if r.Condition == ConditionIntact {
 		r.Condition = ConditionRepaired

@@ -18,7 +18,7 @@ func TestMetadataEpochDoesNotResetTheNextReplicaID(t *testing.T) {
 	survivor := ReplicaReport{ID: 2, Condition: ConditionIntact, State: State{Term: 1, Log: Log{Start: entry}, Commit: entry, Membership: membership}}
 	plan, err := NewPlan(keyspace.MetaShardID, &Survey{Servers: []ServerReport{
 		{Address: "a", NodeID: 13, Process: 1, MetadataEpoch: 1},
-		{Address: "b", NodeID: 12, Process: 2, MetadataEpoch: 1, HasJoined: true, Replicas: []ReplicaReport{survivor}},
+		{Address: "b", NodeID: 12, Process: 2, MetadataEpoch: 1, Replicas: []ReplicaReport{survivor}},
 	}}, Authority{})
 	require.NoError(t, err)
 	require.Equal(t, []keyspace.Replica{membership.Replicas[1], {ID: 3, NodeID: 13, Address: "a"}}, plan.Force.Membership.Replicas)

@@ -11,8 +11,8 @@ import (
 // has them. They may be those of a copy that has run (S28). It wraps ErrCommitsMissing.
 var ErrSourceGone = fmt.Errorf("%w that a server has reported", ErrCommitsMissing)
 
-// Hearsay describes a replica that has heard of commits which its log lacks.
-type Hearsay struct {
+// RelayedCommits describes a replica that has heard of commits which its log lacks.
+type RelayedCommits struct {
 	// ColdStartTerm is the term of the last cold start among those commits, or zero if the log has reached that term.
 	ColdStartTerm uint64 `json:",omitzero"`
 	// LastEntry ends the replica's own log, and Descriptors holds the committed and the pending ones
@@ -21,11 +21,11 @@ type Hearsay struct {
 	Descriptors []keyspace.Descriptor `json:",omitzero"`
 }
 
-// getOwnLogEnd returns the fields of Hearsay that describe the disk, also of a replica that has heard of nothing else.
+// getOwnLogEnd returns the fields of RelayedCommits that describe the disk, also of a replica that has heard of nothing else.
 func (r *ReplicaReport) getOwnLogEnd() (EntryID, []keyspace.Descriptor) {
 	switch {
-	case r.Hearsay != nil:
-		return r.Hearsay.LastEntry, r.Hearsay.Descriptors
+	case r.RelayedCommits != nil:
+		return r.RelayedCommits.LastEntry, r.RelayedCommits.Descriptors
 	case r.Condition == ConditionIntact:
 		return r.Log.GetLast(), append([]keyspace.Descriptor{r.Membership.Descriptor}, r.Pending...)
 	default:
@@ -34,10 +34,10 @@ func (r *ReplicaReport) getOwnLogEnd() (EntryID, []keyspace.Descriptor) {
 }
 
 func (r *ReplicaReport) getColdStartTerm() uint64 {
-	if r.Hearsay != nil && r.Hearsay.ColdStartTerm != 0 {
-		return r.Hearsay.ColdStartTerm
+	if r.RelayedCommits != nil && r.RelayedCommits.ColdStartTerm != 0 {
+		return r.RelayedCommits.ColdStartTerm
 	}
-	return r.History.FindWitnessTerm(r.Membership)
+	return r.History.FindColdStartTerm(r.Membership)
 }
 
 // missedColdStart is a cold start that no quorum of the preceding voters can have committed, by what their disks
@@ -84,9 +84,9 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 			// R6 recovers a damaged log's commits beside an old copy.
 			return missed, false
 		case (report.HasRejoined || report.WasCurrent) && holder.getLastEntry().Term >= term:
-			// It has had a witness, and every voter of its membership has responded.
+			// It has had a confirming peer, and every voter of its membership has responded.
 			return missed, false
-		case report.Hearsay != nil && report.Hearsay.ColdStartTerm != 0:
+		case report.RelayedCommits != nil && report.RelayedCommits.ColdStartTerm != 0:
 			missed.listeners = append(missed.listeners, holder.Address)
 		case report.getColdStartTerm() == term || holder.getLastEntry().Term >= term:
 			missed.sources = append(missed.sources, holder.Address)
@@ -128,7 +128,7 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 func (s *Survey) listSilentVoters(shard keyspace.ShardID, descriptors []keyspace.Descriptor, authority Authority) (addresses []keyspace.Address) {
 	for _, descriptor := range descriptors {
 		for _, voter := range descriptor.ListVoters() {
-			// The directory excuses no voter, because it may have been recovered from the copy too.
+			// The directory exempts no voter, because it may have been recovered from the copy too.
 			isSilent := true
 			if server := s.findServer(voter.Address); server != nil {
 				report := server.findReplica(shard)
@@ -142,15 +142,15 @@ func (s *Survey) listSilentVoters(shard keyspace.ShardID, descriptors []keyspace
 	return addresses
 }
 
-// checkColdStarts keeps every recovery, an operator's too, from overruling the intact voters with a copy that has run.
+// checkColdStarts keeps every recovery, an operator's too, from superseding the intact voters with a copy that has run.
 func (g *group) checkColdStarts() error {
 	missed, isFound := g.survey.findMissedColdStart(g.shard, g.authority)
 	// An accepted loss compares the logs of the members only.
-	isPassedOver := func(replica keyspace.Replica) bool { return g.known.HasRemoved(replica.ID) }
+	isSkipped := func(replica keyspace.Replica) bool { return g.known.HasRemoved(replica.ID) }
 	switch {
 	case isFound && len(missed.sources) > 0:
 		return g.checkSources(g.shard, missed)
-	case isFound && (!g.authority.AcceptsLoss || slices.ContainsFunc(missed.lagging, isPassedOver)):
+	case isFound && (!g.authority.AcceptsLoss || slices.ContainsFunc(missed.lagging, isSkipped)):
 		return fmt.Errorf("%w: %v have heard of commits since a restart of all voters, and the intact replicas at %v have none of them",
 			ErrSourceGone, missed.listeners, keyspace.ListAddresses(missed.lagging))
 	default:
@@ -168,7 +168,7 @@ func (g *group) checkSources(shard keyspace.ShardID, missed missedColdStart) err
 		return g.newSilenceError(missed.silent)
 	default:
 		return fmt.Errorf("%w: in shard %d, %v have commits since a restart of all voters, and the earlier voters at %v have none of them",
-			ErrNoWitness, shard, missed.sources, keyspace.ListAddresses(missed.lagging))
+			ErrNoConfirmingPeer, shard, missed.sources, keyspace.ListAddresses(missed.lagging))
 	}
 }
 
@@ -182,8 +182,8 @@ func (g *group) checkOtherShards() error {
 		if m.Report.HasRejoined || m.Report.WasCurrent {
 			continue
 		}
-		if len(holders) == 1 && m.Report.Dispute != nil {
-			return &disputeError{*m.Report.Dispute, m.Address}
+		if len(holders) == 1 && m.Report.Conflict != nil {
+			return &conflictError{*m.Report.Conflict, m.Address}
 		}
 		for _, report := range g.survey.findServer(m.Address).Replicas {
 			shard := report.Membership.ID

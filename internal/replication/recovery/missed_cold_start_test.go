@@ -30,7 +30,7 @@ func TestUncommittedDemotionShowsNoMissedColdStart(t *testing.T) {
 
 	survey.Servers[1] = newServerReport(replicaB, ConditionIntact, state)
 	_, err = NewPlan(dataShardID, survey, Authority{IsOperator: true, AcceptsLoss: true})
-	require.ErrorIs(t, err, ErrNoWitness)
+	require.ErrorIs(t, err, ErrNoConfirmingPeer)
 }
 
 func TestDamagedLogWithAColdStartIsCopiedBesideAnOldCopy(t *testing.T) {
@@ -46,9 +46,9 @@ func TestDamagedLogWithAColdStartIsCopiedBesideAnOldCopy(t *testing.T) {
 func TestWaitForAnotherShardSaysSo(t *testing.T) {
 	idle := newState(dataShardID, replicaA, replicaB, replicaC)
 	survey := &Survey{Servers: []ServerReport{newColdStartReport(replicaA, idle), newServerReport(replicaB, ConditionIntact, idle), newColdStartReport(replicaC, idle)}}
-	survey.Servers[0].Replicas[0].Dispute = &Dispute{Shard: 7, Reason: "d has none of them", LacksWitness: true}
+	survey.Servers[0].Replicas[0].Conflict = &Conflict{Shard: 7, Reason: "d has none of them", LacksConfirmingPeer: true}
 	_, err := NewPlan(dataShardID, survey, Authority{})
-	require.ErrorIs(t, err, ErrNoWitness)
+	require.ErrorIs(t, err, ErrNoConfirmingPeer)
 	require.EqualError(t, err, "a shares no later commits while its shard 7 waits: d has none of them")
 
 	for i, history := range []History{buildHistory(1, 3), buildHistory(1, 4)} {

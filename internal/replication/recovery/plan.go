@@ -44,17 +44,17 @@ type Plan struct {
 	Survivor Member
 	// Force is sent to Survivor.
 	Force ForceRequest
-	// Excused, unless zero, is the one missing voter. Another voter will be the survivor, so a
+	// Exempt, unless zero, is the one missing voter. Another voter will be the survivor, so a
 	// stopped replica need not ask this one whether the plan is still in progress (Rejoin.Restart).
-	Excused Excuse
+	Exempt ExemptVoter
 	// NewerLogs holds the members that were not compared, and whose logs are newer than the chosen one.
 	NewerLogs []Member
 	// LosesCommits reports that the plan needs Authority.AcceptsLoss.
 	LosesCommits bool
 	// LacksKnownCommits reports a loss that the survey shows. Otherwise LosesCommits means that it cannot exclude one.
 	LacksKnownCommits bool
-	// PassesOverVoters reports a survivor that is compared only because commits are lost anyway.
-	PassesOverVoters bool
+	// SkipsVoters reports a survivor that is compared only because commits are lost anyway.
+	SkipsVoters bool
 	// Reverted is all of a plan that comes with ErrOnlySplitRows.
 	Reverted []Member
 }
@@ -103,7 +103,7 @@ func (g *group) plan() (Plan, error) {
 		return g.planWithoutSurvivor()
 	}
 	plan.Survivor, plan.Members = survivor, g.listReplicasToStop()
-	plan.PassesOverVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
+	plan.SkipsVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
 		!slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
 		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
@@ -120,7 +120,7 @@ func (g *group) plan() (Plan, error) {
 		return Plan{}, ErrNeedsDirectory
 	}
 	if len(g.missing) == 1 && !g.authority.AcceptsLoss {
-		plan.Excused = Excuse{g.missing[0].ID, g.known.Epoch}
+		plan.Exempt = ExemptVoter{g.missing[0].ID, g.known.Epoch}
 	}
 	var err error
 	plan.Force, err = g.buildForceRequest(survivor, source, plan.LosesCommits)
@@ -200,8 +200,8 @@ func (g *group) checkSurvey() error {
 			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
 		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
-	case len(g.listSilentWitnesses()) > 0:
-		return g.newSilenceError(g.listSilentWitnesses())
+	case len(g.listSilentRequiredServers()) > 0:
+		return g.newSilenceError(g.listSilentRequiredServers())
 	case !g.mayBeObsolete():
 		return nil
 	case g.shard == keyspace.MetaShardID:
@@ -323,7 +323,7 @@ func (g *group) isComplete(survivor, source Member, candidates []Member) bool {
 	}
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
 	return log.Contains(g.known.Entry) && logged.Epoch >= newest.Epoch && logged.Range.End <= newest.Range.End && !g.survey.hasChild(logged.Range) &&
-		!slices.ContainsFunc(slices.Concat(g.members, g.overruled), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.overruled), isNewer)
+		!slices.ContainsFunc(slices.Concat(g.members, g.namedMembers), lacksCommit) && !slices.ContainsFunc(slices.Concat(candidates, g.namedMembers), isNewer)
 }
 
 // getLogRange returns the keys that the survivor's store has once the log of source has applied.
@@ -348,7 +348,7 @@ func getLogRange(survivor, source Member, logged keyspace.Descriptor, losesCommi
 func (g *group) buildMembership(survivor, source Member, logged keyspace.Descriptor, lostChildren []keyspace.Descriptor, losesCommits bool) Membership {
 	next := Membership{Descriptor: keyspace.Descriptor{ID: g.known.ID}, Entry: source.getLastEntry()}
 	reported := append([]keyspace.Descriptor{g.survey.findNewestDescriptor(g.known.ID)}, lostChildren...)
-	for _, m := range slices.Concat(g.members, g.overruled, []Member{survivor, source}) {
+	for _, m := range slices.Concat(g.members, g.namedMembers, []Member{survivor, source}) {
 		next.Entry.Term, reported = max(next.Entry.Term, m.Report.Term), append(reported, m.Report.Pending...)
 	}
 	for _, descriptor := range reported {

@@ -32,14 +32,14 @@ func newState(shard keyspace.ShardID, members ...keyspace.Replica) State {
 
 func newServerReport(member keyspace.Replica, condition Condition, state State) ServerReport {
 	return ServerReport{
-		Address: member.Address, NodeID: member.NodeID, Process: 1, HasJoined: true,
+		Address: member.Address, NodeID: member.NodeID, Process: 1,
 		Replicas: []ReplicaReport{{ID: member.ID, Condition: condition, State: state, CommittedRange: state.Membership.Range}},
 	}
 }
 
 // newErasedReport returns the member's server after an empty disk has joined.
 func newErasedReport(member keyspace.Replica) ServerReport {
-	return ServerReport{Address: member.Address, NodeID: member.NodeID + 100, Process: 1, HasJoined: true}
+	return ServerReport{Address: member.Address, NodeID: member.NodeID + 100, Process: 1}
 }
 
 // The survivor may be an old copy from before the lost voter's replacement, whoever starts the run.

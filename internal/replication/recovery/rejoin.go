@@ -46,8 +46,8 @@ type Rejoin struct {
 	// InitialCommit is the entry of the membership under which StageWaiting ended, or
 	// the floor from before a Restart if that is newer.
 	InitialCommit EntryID
-	// Excused need not respond. Only Restart sets it.
-	Excused Excuse
+	// Exempt need not respond. Only Restart sets it.
+	Exempt ExemptVoter
 	// WasCurrent reports that a recovery has stopped this process while it could campaign, so that its disk is no old copy.
 	WasCurrent bool
 
@@ -56,8 +56,8 @@ type Rejoin struct {
 	responses                      []peerResponse
 }
 
-// Excuse is a voter of the membership at Epoch. The zero value is none.
-type Excuse struct {
+// ExemptVoter is a voter of the membership at Epoch. The zero value is none.
+type ExemptVoter struct {
 	Voter keyspace.ReplicaID
 	Epoch uint64
 }
@@ -69,19 +69,19 @@ type peerResponse struct {
 
 // Restart waits for the voters again, after the replica has been stopped (S27). A replica that had
 // rejoined has forgotten nothing, and only needs to know that no survivor still relies on its stop.
-// It does not wait for excused, so a recovery that is abandoned leaves the group as it found it.
-func (r *Rejoin) Restart(excused Excuse) {
+// It does not wait for exempt, so a recovery that is abandoned leaves the group as it found it.
+func (r *Rejoin) Restart(exempt ExemptVoter) {
 	next := Rejoin{MissingCommit: r.MissingCommit, lastSequence: r.lastSequence, obsoleteSequence: r.lastSequence}
-	if excused.Voter != 0 && (r.Stage == StageRejoined || r.Excused == excused) {
-		next.Excused, next.InitialCommit = excused, chooseNewer(r.Floor, r.InitialCommit)
+	if exempt.Voter != 0 && (r.Stage == StageRejoined || r.Exempt == exempt) {
+		next.Exempt, next.InitialCommit = exempt, chooseNewer(r.Floor, r.InitialCommit)
 	}
 	*r = next
 }
 
 // RestartAfterStop is Restart for a replica whose process has forgotten nothing.
-func (r *Rejoin) RestartAfterStop(excused Excuse) {
+func (r *Rejoin) RestartAfterStop(exempt ExemptVoter) {
 	wasCurrent := r.WasCurrent || r.MayCampaign()
-	r.Restart(excused)
+	r.Restart(exempt)
 	r.WasCurrent = wasCurrent
 }
 
@@ -148,7 +148,7 @@ func NeedsLearners(id keyspace.ReplicaID, log Log, m Membership) bool {
 func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, awaited []keyspace.Replica) {
 	getPending := func(id keyspace.ReplicaID) []keyspace.Descriptor { return r.findResponse(id, state).Pending }
 	voters := listRequiredVoters(state.Membership.Descriptor, state.Pending, getPending)
-	if r.Stage == StageWaiting && r.Excused == (Excuse{}) && NeedsLearners(self, state.Log, state.Membership) {
+	if r.Stage == StageWaiting && r.Exempt == (ExemptVoter{}) && NeedsLearners(self, state.Log, state.Membership) {
 		for _, member := range state.Membership.Replicas {
 			if !slices.ContainsFunc(voters, func(voter keyspace.Replica) bool { return voter.ID == member.ID }) {
 				voters = append(voters, member)
@@ -159,7 +159,7 @@ func (r *Rejoin) ListRequired(self keyspace.ReplicaID, state State) (required, a
 		if voter.ID == self {
 			continue
 		}
-		if required = append(required, voter); r.findResponse(voter.ID, state).Sequence == 0 && r.Excused != (Excuse{voter.ID, state.Membership.Epoch}) {
+		if required = append(required, voter); r.findResponse(voter.ID, state).Sequence == 0 && r.Exempt != (ExemptVoter{voter.ID, state.Membership.Epoch}) {
 			awaited = append(awaited, voter)
 		}
 	}
@@ -197,15 +197,15 @@ func (r *Rejoin) ObserveLog(log Log) {
 		r.MissingCommit = EntryID{}
 	}
 	if r.Stage == StageBelowFloor && CompareEntries(log.GetLast(), r.Floor) >= 0 {
-		r.Stage, r.Excused, r.responses = StageRejoined, Excuse{}, nil
+		r.Stage, r.Exempt, r.responses = StageRejoined, ExemptVoter{}, nil
 	}
 }
 
 // MayCampaign reports whether the replica's log has all that it may have promised or has heard of.
 func (r *Rejoin) MayCampaign() bool { return r.Stage == StageRejoined && r.MissingCommit == EntryID{} }
 
-// HasRejoined reports whether this process has finished S15, so that its disk is no old copy. A Restart without an excuse forgets that.
-func (r *Rejoin) HasRejoined() bool { return r.Stage == StageRejoined || r.Excused.Voter != 0 }
+// HasRejoined reports whether this process has finished S15, so that its disk is no old copy. A Restart without an exemption forgets that.
+func (r *Rejoin) HasRejoined() bool { return r.Stage == StageRejoined || r.Exempt.Voter != 0 }
 
 // MayVoteFor reports whether Raft may consider a candidate with the given last entry.
 func (r *Rejoin) MayVoteFor(lastEntry EntryID) bool {

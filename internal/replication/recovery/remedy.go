@@ -14,7 +14,7 @@ func GetRemedy(err error) string {
 		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address; name all that are gone in one command"
 	case errors.Is(err, ErrGivenUp):
 		return "no file has been deleted: once no other shard needs this disk, keep its directory and start the server on a new one"
-	case errors.Is(err, ErrNoWitness):
+	case errors.Is(err, ErrNoConfirmingPeer):
 		return "no file has been deleted: if the server that has those commits was started on a directory that has run in a copy of the cluster, stop it, keep that directory, and start it on its own one or on a new one; otherwise leave it running, because it may hold the only copy of confirmed orders, and give a new directory to the server that lacks them and was started on an old copy, or that has been declared lost"
 	case errors.Is(err, ErrDiverged):
 		return "no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a new one; if there is no such directory, give a new one to the server whose directory is an old copy"

@@ -39,9 +39,9 @@ type Run struct {
 	// Shards selects the groups. Empty means all.
 	Shards    []keyspace.ShardID
 	Authority Authority
-	// Overruled holds identities that the operator has named although they answer. They
+	// NamedRunning holds identities that the operator has named although they answer. They
 	// count as named only in a group whose best log is otherwise passed over.
-	Overruled []keyspace.NodeID
+	NamedRunning []keyspace.NodeID
 }
 
 // Result is what a Run did for one group.
@@ -162,9 +162,9 @@ func (r *Run) planGroups(survey *Survey) (results []Result) {
 
 func (r *Run) getAuthority(shard keyspace.ShardID, survey *Survey) Authority {
 	authority := r.Authority
-	if len(r.Overruled) > 0 {
-		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 || plan.PassesOverVoters {
-			authority.Named = slices.Concat(authority.Named, r.Overruled)
+	if len(r.NamedRunning) > 0 {
+		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 || plan.SkipsVoters {
+			authority.Named = slices.Concat(authority.Named, r.NamedRunning)
 		}
 	}
 	return authority
@@ -201,7 +201,7 @@ func (r *Run) Recover(first *Survey, done func([]Result)) {
 		for _, m := range result.Plan.Members {
 			request := &StopRequest{
 				Shard: result.Shard, Replica: m.ID, Process: m.Process, LastEntry: m.getLastEntry(), RunID: r.ID,
-				Excused: result.Plan.Excused, MayBeRemoved: slices.Contains(result.Plan.ListRemoved(), m.ID),
+				Exempt: result.Plan.Exempt, MayBeRemoved: slices.Contains(result.Plan.ListRemoved(), m.ID),
 				DeclaredNodes: result.authority.Named, HasLeader: first.HasLeader(result.Shard),
 			}
 			calls.start(m.Address, Request{Stop: request}, func(response Response, err error) {

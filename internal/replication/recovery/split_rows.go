@@ -27,7 +27,7 @@ func (g *group) planWithoutSurvivor() (plan Plan, err error) {
 			plan.Reverted, addresses = append(plan.Reverted, Member{Replica: replica, Process: server.Process}), append(addresses, replica.Address)
 		}
 	}
-	if len(addresses) == 0 || slices.ContainsFunc(slices.Concat(g.members, g.overruled), func(m Member) bool { return m.Report.canSurvive() }) {
+	if len(addresses) == 0 || slices.ContainsFunc(slices.Concat(g.members, g.namedMembers), func(m Member) bool { return m.Report.canSurvive() }) {
 		return Plan{}, g.explainNoSurvivor()
 	}
 	// Any silent member may have a store.

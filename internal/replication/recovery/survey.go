@@ -41,8 +41,8 @@ type StopRequest struct {
 	LastEntry EntryID
 	// RunID lets a repeated request keep the token that the first one drew.
 	RunID uint64
-	// Excused is Plan.Excused.
-	Excused Excuse `json:",omitzero"`
+	// Exempt is Plan.Exempt.
+	Exempt ExemptVoter `json:",omitzero"`
 	// MayBeRemoved is set for the replicas in Plan.ListRemoved.
 	MayBeRemoved bool `json:",omitzero"`
 	// DeclaredNodes is Authority.Named. The replica adds them to ReplicaReport.DeclaredNodes.
@@ -113,12 +113,12 @@ type ReplicaReport struct {
 	MissingCommit EntryID `json:",omitzero"`
 	// History has committed Membership.
 	History History `json:",omitzero"`
-	// Hearsay is nil unless the log lacks the entry of Membership, or a reported cold start.
-	Hearsay *Hearsay `json:",omitzero"`
+	// RelayedCommits is nil unless the log lacks the entry of Membership, or a reported cold start.
+	RelayedCommits *RelayedCommits `json:",omitzero"`
 	// FormerMembers holds the servers outside Membership that may show it to come from a copy that has run (S28). A survey asks them too.
 	FormerMembers []keyspace.Address `json:",omitzero"`
-	// Dispute is nil unless the replica has yet to rejoin, on a server that has another history of some shard, or no witness.
-	Dispute *Dispute `json:",omitzero"`
+	// Conflict is nil unless the replica has yet to rejoin, on a server that has another history of some shard, or no confirming peer.
+	Conflict *Conflict `json:",omitzero"`
 	// Excluded is nil unless the replica has heard of its removal from a peer without a leader, and has kept an intact
 	// store. It then holds the replica's own state, and Condition is ConditionLost.
 	Excluded *State `json:",omitzero"`
@@ -145,8 +145,6 @@ type ServerReport struct {
 	Address keyspace.Address
 	NodeID  keyspace.NodeID
 	Process ProcessID
-	// HasJoined is false for an empty disk that cannot be in the directory yet.
-	HasJoined bool
 	// Seeds is the --join list of a server that has not joined. It is all that such a server knows of the cluster.
 	Seeds []keyspace.Address `json:",omitzero"`
 	// MetadataEpoch is the newest epoch of the metadata group that the server has

@@ -16,7 +16,7 @@ func (g *group) findUnreplicatedPredecessor() (predecessor EntryID) {
 		return !slices.ContainsFunc(g.members, func(m Member) bool { return m.ID == voter.ID && !m.isDamaged() && m.Report.WasCurrent })
 	}
 	hasEntry := func(m Member) bool { return m.Report.Log.Contains(entry) }
-	if slices.ContainsFunc(g.members, hasEntry) || slices.ContainsFunc(g.overruled, hasEntry) || g.known.HasQuorum(mayHaveAcknowledged) {
+	if slices.ContainsFunc(g.members, hasEntry) || slices.ContainsFunc(g.namedMembers, hasEntry) || g.known.HasQuorum(mayHaveAcknowledged) {
 		return EntryID{}
 	}
 	for i := range g.survey.Servers {

@@ -12,7 +12,7 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 		h.send(e.getSender(), newMessage(kindMembershipRequest, e.reverse(), 0))
 	case kindSplitChild:
 		// The holder of the range may be any ancestor, whose floor says nothing about this split.
-		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
+		handleBodyWithHistory(e, readMembership, func(child membership, attached historyMetadata) {
 			for _, r := range h.listReplicas() {
 				if r.id == e.to && r.getPublishedState().heldRange.Overlaps(child.Range) {
 					r.loop.Post(func() { r.createChildWithoutStore(child, attached, recovery.Rejoin{}) })
@@ -20,10 +20,10 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 			}
 		})
 	case kindMembership:
-		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) {
+		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) {
 			// A predecessor with a lower ID must remove itself first.
 			if !h.postToReplica(m.ID, func(r *replica) { r.receiveMembership(e.getSender(), m, attached) }) && h.createReplica(m) == recovery.AbsenceLost {
-				h.send(e.getSender(), appendMembership(newMessage(kindGone, e.reverse(), 0), m))
+				h.send(e.getSender(), appendHistoryMetadata(appendMembership(newMessage(kindGone, e.reverse(), 0), m), historyMetadata{}))
 			}
 		})
 	}

@@ -35,7 +35,7 @@ func (c *cluster) isolateAfterForce(survivor *testNode) (forced membership) {
 
 // declareAfterUnseenRemoval lets node 2 force a membership with node 3, because only its log removes node 1. No other node hears of that
 // before it is declared lost. It returns the number of memberships that the command forces after node 2 has acknowledged a write.
-func (c *cluster) declareAfterUnseenRemoval(isRemovalRecorded bool) uint64 {
+func (c *cluster) declareAfterUnseenRemoval() uint64 {
 	erased, removed, declared, retained := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
@@ -45,11 +45,6 @@ func (c *cluster) declareAfterUnseenRemoval(isRemovalRecorded bool) uint64 {
 	erased.eraseDisk()
 	erased.start()
 	require.True(c.t, c.isolateAfterForce(declared).HasRemoved(removed.getStatus(firstShard).ReplicaID))
-	if r := removed.host.replicas[firstShard]; !isRemovalRecorded {
-		r.registration.mayBeRemoved = false
-		r.log.Append(raftlog.Write{Sync: true, Metadata: r.registration.encode()}, func() {})
-		c.RunFor(100 * time.Millisecond)
-	}
 	removed.LosePower()
 	removed.start()
 	c.RunFor(time.Second)
@@ -78,16 +73,11 @@ func (c *cluster) declareAfterUnseenRemoval(isRemovalRecorded bool) uint64 {
 
 func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
 	c := newCluster(t, clusterOptions{voterCount: 4})
-	require.Zero(t, c.declareAfterUnseenRemoval(true), "a membership was forced on a log that lacks an acknowledged write")
+	require.Zero(t, c.declareAfterUnseenRemoval(), "a membership was forced on a log that lacks an acknowledged write")
 	c.Intercept(nil)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	c.waitUntil("the deletion of the removed replica", func() bool { return c.nodes[1].host.tombstones[firstShard].id != 0 })
-}
-
-// It passes only while the bug exists. A server of release 838b2c3 neither requests nor records StopRequest.MayBeRemoved.
-func TestKnownBugRemovalByAnEarlierReleaseIsNotRecorded(t *testing.T) {
-	require.Positive(t, newCluster(t, clusterOptions{voterCount: 4}).declareAfterUnseenRemoval(false))
 }
 
 // Node 1 replaces the damaged nodes 0 and 2 with a spare on node 3. No other node hears of that before their stores are repaired.

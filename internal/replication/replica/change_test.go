@@ -139,7 +139,7 @@ func TestChildWaitsForLaggingParent(t *testing.T) {
 }
 
 func TestParentSnapshotThatSkipsSplit(t *testing.T) {
-	for name, isAnnounced := range map[string]bool{"yields the child": true, "loses the child if it is not announced": false} {
+	for name, isAnnounced := range map[string]bool{"creates the child": true, "loses the child if it is not announced": false} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{tune: useSmallLimits})
 			n := c.nodes[2]

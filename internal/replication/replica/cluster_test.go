@@ -57,20 +57,18 @@ type cluster struct {
 
 type testNode struct {
 	*simenv.Host
-	cluster   *cluster
-	id        keyspace.NodeID
-	hasJoined bool
-	host      *Host
-	machines  map[keyspace.ShardID]*listMachine
-	// isStray exempts the values of a node on another history's disk from the comparison with cluster.history.
-	isStray bool
+	cluster  *cluster
+	id       keyspace.NodeID
+	host     *Host
+	machines map[keyspace.ShardID]*listMachine
+	// hasOtherHistory exempts the values of a node on another history's disk from the comparison with cluster.history.
+	hasOtherHistory bool
 }
 
 // diskImage is a copy of a node's data directory, with the identity stored in it.
 type diskImage struct {
-	id        keyspace.NodeID
-	hasJoined bool
-	disk      *simenv.Disk
+	id   keyspace.NodeID
+	disk *simenv.Disk
 }
 
 type clusterOptions struct {
@@ -140,17 +138,17 @@ func (n *testNode) start() {
 
 func (n *testNode) isRunning() bool { return n.Process() != nil && !n.Process().IsPaused() }
 
-func (n *testNode) copyDisk() diskImage { return diskImage{n.id, n.hasJoined, n.Disk().Clone()} }
+func (n *testNode) copyDisk() diskImage { return diskImage{n.id, n.Disk().Clone()} }
 
 // restoreDisk kills the node and replaces its disk.
 func (n *testNode) restoreDisk(image diskImage) {
 	n.Kill()
-	n.id, n.hasJoined = image.id, image.hasJoined
+	n.id = image.id
 	n.ReplaceDisk(image.disk.Clone())
 }
 
 func (n *testNode) eraseDisk() {
-	n.restoreDisk(diskImage{keyspace.NodeID(n.cluster.Random().Uint64()), false, simenv.NewDisk()})
+	n.restoreDisk(diskImage{keyspace.NodeID(n.cluster.Random().Uint64()), simenv.NewDisk()})
 }
 
 // getStatus returns a zero Status if the node has no replica of shard.
@@ -236,7 +234,6 @@ func (c *cluster) write(position keyspace.Position) {
 	if !c.tryWrite(position, waitTimeout) {
 		require.FailNow(c.t, "no write was acknowledged", "position %d\n%s", position, c.describeState())
 	}
-	c.registerNodes()
 }
 
 func (c *cluster) writeMany(count int) {

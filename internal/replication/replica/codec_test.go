@@ -80,9 +80,8 @@ func FuzzDecoders(f *testing.F) {
 			return encodeRaftMessage(route{}, &m.Message)[sessionHeaderSize+4:]
 		})
 		requireRoundTrip(t, data, readHeartbeat, toEncoder(appendHeartbeat))
-		requireRoundTrip(t, data, readRejoinRequest, toEncoder(appendRejoinRequest))
+		requireRoundTrip(t, data, readHistoryMetadata, toEncoder(appendHistoryMetadata))
 		requireRoundTrip(t, data, readRejoinResponse, toEncoder(appendRejoinResponse))
-		requireRoundTrip(t, data, readRejoinResponseV1, toEncoder(appendRejoinResponseV1))
 		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))
 		requireRoundTrip(t, data, readChunk, toEncoder(appendChunk))
 		requireRoundTrip(t, data, readChunkAck, toEncoder(appendChunkAck))

@@ -39,8 +39,6 @@ type Config struct {
 	FetchCommitRecords func(ranges []keyspace.Range, done func(recovery.CommitRecords, error))
 	// HasJoined, if not nil, reports whether the node belongs to a cluster. Until then it hands over its leaderships.
 	HasJoined func() bool
-	// GetClusterVersion returns a version that every server supports. Default keyspace.LatestClusterVersion.
-	GetClusterVersion func() keyspace.ClusterVersion
 
 	// WriteBufferBytes is the budget for all machines' BufferedBytes. Default 1 GiB.
 	WriteBufferBytes int
@@ -77,9 +75,6 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	if c.GetClusterVersion == nil {
-		c.GetClusterVersion = func() keyspace.ClusterVersion { return keyspace.LatestClusterVersion }
-	}
 	c.WriteBufferBytes = cmp.Or(c.WriteBufferBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)

@@ -62,7 +62,7 @@ func startBesideCopy(t *testing.T, nodeCount int, exercise func(*cluster)) (*clu
 	c.RunFor(time.Second)
 	own := c.copyDisks()
 	c.nodes[0].restoreDisk(c.runCopy(own, func() { exercise(c) })[0])
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	for _, n := range c.nodes[:nodeCount] {
 		n.start()
 	}
@@ -79,7 +79,7 @@ func (c *cluster) requireNoAdviceToAcceptLoss(results ...recovery.Result) {
 	for _, n := range c.nodes {
 		if n.isRunning() {
 			for _, status := range n.host.GetReplicas() {
-				errs = append(errs, status.Obstacle)
+				errs = append(errs, status.BlockingError)
 			}
 		}
 	}
@@ -99,20 +99,20 @@ func (c *cluster) restartInTurn(nodes ...*testNode) {
 }
 
 // The operator names every server that is down. The machines fail the test if nodes 1 and 2 lose a value.
-func TestDeclarationBesideACopyOverrulesNoIntactReplica(t *testing.T) {
+func TestDeclarationBesideACopySupersedesNoIntactReplica(t *testing.T) {
 	for name, exercise := range membershipExercises {
 		for _, nodeCount := range []int{3, 5} {
 			for _, fate := range []string{"running", "stopped", "erased"} {
 				t.Run(fmt.Sprintf("%s/nodeCount=%d/%s", name, nodeCount, fate), func(t *testing.T) {
 					c, _ := startBesideCopy(t, nodeCount, exercise)
-					stray, expected := c.nodes[0], c.history
+					diverged, expected := c.nodes[0], c.history
 					c.requireNoAdviceToAcceptLoss()
 					if fate != "running" {
-						stray.Kill()
+						diverged.Kill()
 					}
 					if fate == "erased" {
-						stray.eraseDisk()
-						stray.start()
+						diverged.eraseDisk()
+						diverged.start()
 					}
 					named := slices.DeleteFunc(slices.Clone(c.nodes), (*testNode).isRunning)
 					for _, acceptsLoss := range []bool{false, true} {
@@ -127,9 +127,9 @@ func TestDeclarationBesideACopyOverrulesNoIntactReplica(t *testing.T) {
 						}
 					}
 
-					stray.isStray = false
+					diverged.hasOtherHistory = false
 					if fate != "erased" {
-						stray.eraseDisk()
+						diverged.eraseDisk()
 					}
 					for _, n := range c.nodes {
 						if !n.isRunning() {
@@ -144,11 +144,11 @@ func TestDeclarationBesideACopyOverrulesNoIntactReplica(t *testing.T) {
 	}
 }
 
-// Node 2 is down while the copy runs, so node 0 is not disputed, and node 1 keeps its commit.
+// Node 2 is down while the copy runs, so node 0 has no conflict, and node 1 keeps its commit.
 func TestCommitOfAStoppedCopyAdvisesARestart(t *testing.T) {
 	for _, acceptsLoss := range []bool{false, true} {
 		c, _ := startBesideCopy(t, 2, func(*cluster) {})
-		c.nodes[0].isStray = false
+		c.nodes[0].hasOtherHistory = false
 		c.nodes[0].eraseDisk()
 		for _, n := range slices.Concat(c.nodes[:1], c.nodes[2:]) {
 			n.start()
@@ -193,7 +193,7 @@ func TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	progress, _ := c.tryDeclareLost(false, dead)
 	require.Len(t, progress.Results, 1)
-	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrNoWitness)
+	require.ErrorIs(t, progress.Results[0].Err, recovery.ErrNoConfirmingPeer)
 
 	removed.Kill()
 	progress, _ = c.tryDeclareLost(false, dead)
@@ -277,8 +277,8 @@ func TestFormerVoterOfAnOldCopyCanBeDeclared(t *testing.T) {
 // Only node 0 has the copy's child, whose other voter looks lost.
 func TestNoRecoveryContinuesAChildOfACopy(t *testing.T) {
 	for name, changeParent := range map[string]func(*cluster){
-		"disputed":   func(*cluster) {},
-		"undisputed": func(c *cluster) { c.addVoter(c.nodes[4]) },
+		"with a conflict":    func(*cluster) {},
+		"without a conflict": func(c *cluster) { c.addVoter(c.nodes[4]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startBesideCopy(t, 5, func(c *cluster) {
@@ -316,7 +316,7 @@ func TestDeclarationDoesNotContinueFromACopyThatBeganWithAnAcceptedLoss(t *testi
 	c.RunFor(time.Second)
 
 	c.nodes[0].Kill()
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	for i, n := range c.nodes[1:] {
 		n.restoreDisk(own[i+1])
 	}
@@ -350,7 +350,7 @@ func TestDiskThatReturnsAfterAnAcceptedLossRecoversItsOtherShards(t *testing.T) 
 	c.nodes[3].start()
 	_, _ = c.tryDeclareLost(true, c.nodes[:3]...)
 	c.RunFor(5 * time.Second)
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].start()
 	c.RunFor(5 * time.Second)
 
@@ -376,7 +376,7 @@ func TestMissedElectionIsNotTakenForADeclaration(t *testing.T) {
 	c.RunFor(500 * time.Millisecond)
 	own := c.copyDisks()
 	c.nodes[0].restoreDisk(c.runCopy(own, func() { c.moveReplica(c.nodes[2], c.nodes[3]) })[0])
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].start()
 	c.nodes[1].start()
 	c.requireNoNewValue(15 * time.Second)

@@ -129,7 +129,7 @@ func TestStateRecordOfAnotherReplicaIsCorruption(t *testing.T) {
 func TestDamagedReplicasMakeAnOldDiskCreateItsInitialReplica(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)
-	c.nodes[2].restoreDisk(diskImage{c.nodes[2].id, true, simenv.NewDisk()})
+	c.nodes[2].restoreDisk(diskImage{c.nodes[2].id, simenv.NewDisk()})
 	for _, n := range c.nodes[:2] {
 		n.failMachine(firstShard, storage.ErrCorrupt)
 	}

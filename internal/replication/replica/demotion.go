@@ -39,9 +39,9 @@ func (r *replica) demoteFailedVoter() {
 	}
 }
 
-// isMuted reports whether this replica, as a leader or candidate, sends member id nothing.
-func (r *replica) isMuted(id keyspace.ReplicaID) bool {
-	return recovery.IsMuted(r.appliedMembership.Descriptor, r.logged, id)
+// isSendSuppressed reports whether this replica, as a leader or candidate, sends member id nothing.
+func (r *replica) isSendSuppressed(id keyspace.ReplicaID) bool {
+	return recovery.IsSendSuppressed(r.appliedMembership.Descriptor, r.logged, id)
 }
 
 // readLoggedDescriptor sets r.logged. It reports false if Raft has stopped.

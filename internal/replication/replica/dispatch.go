@@ -73,7 +73,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
-		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, evidence{history: removed.history})
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, historyMetadata{history: removed.history})
 	case r != nil && e.to < r.id:
 		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
 	default:
@@ -82,16 +82,16 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 }
 
 // replyGone answers a request, but never a reply, to a replica that is removed or lost.
-func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership, e evidence) {
+func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership, e historyMetadata) {
 	if kind == kindRaft || kind == kindRejoinRequest || kind == kindChunk {
-		h.send(sender, h.appendEvidence(appendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
+		h.send(sender, appendHistoryMetadata(appendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
 	}
 }
 
 // replyGone answers for this replica, or for one that it has succeeded on this node.
 func (r *replica) replyGone(sender keyspace.Replica, kind messageKind, request route) {
 	if r.phase < phaseRemoved {
-		r.host.replyGone(sender, kind, request, r.membership, r.getEvidence())
+		r.host.replyGone(sender, kind, request, r.membership, r.getHistoryMetadata())
 	}
 }
 
@@ -113,13 +113,9 @@ func (r *replica) receiveMessage(e envelope) {
 			m.Entries, m.Context = nil, nil
 		})
 	case kindRejoinRequest:
-		handleBody(e, readRejoinRequest, func(request rejoinRequest) { r.receiveRejoinRequest(sender, request) })
+		handleBody(e, (*wire.Reader).Uvarint, func(sequence uint64) { r.receiveRejoinRequest(sender, sequence) })
 	case kindRejoinResponse:
-		handleBodyWithEvidence(e, readRejoinResponse, func(response recovery.RejoinResponse, attached evidence) {
-			r.receiveRejoinResponse(sender, response, attached)
-		})
-	case kindRejoinResponseV1:
-		handleBodyWithEvidence(e, readRejoinResponseV1, func(response recovery.RejoinResponse, attached evidence) {
+		handleBodyWithHistory(e, readRejoinResponse, func(response recovery.RejoinResponse, attached historyMetadata) {
 			r.receiveRejoinResponse(sender, response, attached)
 		})
 	case kindLogRequest:
@@ -127,7 +123,7 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindLogChunk:
 		handleBody(e, readLogChunk, r.receiveLogChunk)
 	case kindSplitChild:
-		handleBodyWithEvidence(e, readMembership, func(child membership, attached evidence) {
+		handleBodyWithHistory(e, readMembership, func(child membership, attached historyMetadata) {
 			if child.ID != r.shard {
 				r.createChildWithoutStore(child, attached, r.startChildRejoin(child))
 			}
@@ -135,9 +131,9 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindMembershipRequest:
 		r.sendMembership(sender)
 	case kindGone:
-		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveGone(sender, m, attached) })
+		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveGone(sender, m, attached) })
 	case kindMembership:
-		handleBodyWithEvidence(e, readMembership, func(m membership, attached evidence) { r.receiveMembership(sender, m, attached) })
+		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveMembership(sender, m, attached) })
 	case kindChunk:
 		handleBody(e, readChunk, func(chunk snapshotChunk) { r.receiveChunk(sender, chunk) })
 	case kindChunkAck:

@@ -26,7 +26,7 @@ type divergence struct {
 }
 
 // compareHistory returns how the history that has committed m relates to this replica's.
-func (r *replica) compareHistory(m membership, e evidence) recovery.Relation {
+func (r *replica) compareHistory(m membership, e historyMetadata) recovery.Relation {
 	own := r.getHistory()
 	if r.reportedCommit.Index > r.getCommitIndex() && r.log.hasEntry(r.reportedCommit) {
 		own = r.getHistoryThrough(r.reportedCommit.Index)
@@ -89,7 +89,7 @@ func (r *replica) findDivergence(address keyspace.Address) *divergence {
 	return nil
 }
 
-func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e evidence) {
+func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e historyMetadata) {
 	delete(r.consistentPeers, peer.Address)
 	d := r.findDivergence(peer.Address)
 	if d == nil {
@@ -160,7 +160,7 @@ func (r *replica) checkDivergences() error {
 		}
 	}
 	if len(addresses) == 0 {
-		return r.checkWitness()
+		return r.checkConfirmingPeer()
 	}
 	return fmt.Errorf("%w: the commits at %v do not continue those at %s", recovery.ErrDiverged, addresses, r.config.Network.LocalAddress())
 }

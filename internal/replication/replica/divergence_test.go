@@ -105,35 +105,35 @@ var copyExercises = map[string]func(*cluster){
 }
 
 // The machines fail the test if a replica applies a value of the other history.
-func TestDivergedCopyOverrulesNoIntactReplica(t *testing.T) {
+func TestDivergedCopySupersedesNoIntactReplica(t *testing.T) {
 	for name, exercise := range copyExercises {
 		for _, restartsAll := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/restartsAll=%t", name, restartsAll), func(t *testing.T) {
 				c := newCluster(t, clusterOptions{nodeCount: 5})
 				copies := c.fork(func() { exercise(c) })
-				stray, own := c.nodes[0], c.nodes[0].copyDisk()
+				diverged, own := c.nodes[0], c.nodes[0].copyDisk()
 				if restartsAll {
 					for _, n := range c.nodes[1:] {
 						n.restartOn(n.copyDisk())
 					}
 				}
-				stray.isStray = true
-				stray.restartOn(copies[0])
+				diverged.hasOtherHistory = true
+				diverged.restartOn(copies[0])
 				c.tryWrite(0, time.Second)
 				c.RunFor(15 * time.Second)
 				c.requireFirstStores(c.nodes[1:3]...)
 				require.Zero(t, c.nodes[1].getStatus(3).ReplicaID, "node 1 has created the child of the copy's split")
 				if name != "tombstone" {
-					c.requireFirstStores(stray)
-					require.ErrorContains(t, stray.host.CheckReadiness(), "another history")
+					c.requireFirstStores(diverged)
+					require.ErrorContains(t, diverged.host.CheckReadiness(), "another history")
 				}
 
-				stray.Kill()
+				diverged.Kill()
 				if !restartsAll {
 					c.writeMany(positionCount)
 				}
-				stray.isStray = false
-				stray.restartOn(own)
+				diverged.hasOtherHistory = false
+				diverged.restartOn(own)
 				c.writeMany(positionCount)
 				c.waitForConvergence()
 			})
@@ -147,13 +147,13 @@ func TestDivergedLeaderReplacesNoStore(t *testing.T) {
 	copies := c.fork(func() { c.changeMember(Demote, c.nodes[2]) })
 	own := c.copyDisks()
 	for i, n := range c.nodes[:2] {
-		n.isStray = true
+		n.hasOtherHistory = true
 		n.restartOn(copies[i])
 	}
 	c.RunFor(15 * time.Second)
 	require.ErrorContains(t, c.nodes[2].host.CheckReadiness(), "another history")
 	for i, n := range c.nodes[:2] {
-		n.isStray = false
+		n.hasOtherHistory = false
 		n.restartOn(own[i])
 	}
 	c.writeMany(positionCount)
@@ -165,7 +165,7 @@ func TestRemovalWithoutALeaderDeletesNoStore(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	own := c.copyDisks()
 	copies := c.runCopy(own, c.moveOffNodes1And2)
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].restoreDisk(copies[0])
 	for _, n := range c.nodes {
 		n.start()
@@ -173,7 +173,7 @@ func TestRemovalWithoutALeaderDeletesNoStore(t *testing.T) {
 	c.RunFor(15 * time.Second)
 	c.requireFirstStores(c.nodes[:3]...)
 
-	c.nodes[0].isStray = false
+	c.nodes[0].hasOtherHistory = false
 	c.nodes[0].restoreDisk(own[0])
 	for _, n := range c.nodes {
 		n.restartOn(n.copyDisk())
@@ -210,7 +210,7 @@ func TestReplicaWithCommitsThatARecoveryLostKeepsItsStore(t *testing.T) {
 	require.NoError(t, err)
 	c.writeMany(positionCount)
 
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].restartOn(lastCopy)
 	c.RunFor(15 * time.Second)
 	c.requireFirstStores(c.nodes[0])
@@ -280,23 +280,23 @@ func (c *cluster) requireNoNewValue(duration time.Duration) {
 }
 
 // The group has committed nothing since the copy, so the two histories differ only once its leader commits again.
-func TestCopyOfAnIdleGroupDoesNotOverruleItsLeader(t *testing.T) {
+func TestCopyOfAnIdleGroupDoesNotSupersedeItsLeader(t *testing.T) {
 	for name, exercise := range copyExercises {
 		for seed := range uint64(20) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
 				c := newCluster(t, clusterOptions{nodeCount: 5, seed: seed})
 				c.changeMember(TransferLeadership, c.nodes[1])
 				c.RunFor(time.Second)
-				stray, commitIndex := c.nodes[0], c.nodes[1].getStatus(firstShard).CommitIndex
+				diverged, commitIndex := c.nodes[0], c.nodes[1].getStatus(firstShard).CommitIndex
 				copied := c.forkIdleCluster(func() { exercise(c) })
 				c.RunFor(time.Second)
 				require.Equal(t, commitIndex, c.nodes[1].getStatus(firstShard).CommitIndex)
-				stray.isStray = true
-				stray.restartOn(copied)
+				diverged.hasOtherHistory = true
+				diverged.restartOn(copied)
 				c.requireNoNewValue(15 * time.Second)
 				c.requireFirstStores(c.nodes[1:3]...)
 				require.Zero(t, c.nodes[1].getStatus(3).ReplicaID, "node 1 has created the child of the copy's split")
-				stray.Kill()
+				diverged.Kill()
 				c.writeMany(positionCount)
 			})
 		}
@@ -314,12 +314,12 @@ func TestDivergenceInOneShardProtectsAnIdleOne(t *testing.T) {
 	own := c.copyDisks()
 	// The comparison of the busy shard is late.
 	c.delayFirstShard(3 * time.Second)
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	for i, disk := range []diskImage{copied, own[1], own[2]} {
 		c.nodes[i].restartOn(disk)
 	}
 	c.requireNoNewValue(15 * time.Second)
-	c.nodes[0].isStray = false
+	c.nodes[0].hasOtherHistory = false
 	c.nodes[0].restartOn(own[0])
 	c.writeMany(positionCount)
 	c.waitForConvergence()
@@ -334,7 +334,7 @@ func TestLaggingReplicaDropsTheMembershipOfAnotherHistory(t *testing.T) {
 			copies := c.fork(func() { copyExercises[name](c) })
 			c.changeMember(Demote, c.nodes[0])
 			c.partition(c.nodes[0], c.nodes[2])
-			c.nodes[0].isStray = true
+			c.nodes[0].hasOtherHistory = true
 			c.nodes[0].restartOn(copies[0])
 			c.nodes[2].restartOn(old)
 			c.RunFor(time.Second)
@@ -370,7 +370,7 @@ func TestCopyFromThePeriodWithOneVoterStopsLeading(t *testing.T) {
 		c.changeMember(TransferLeadership, leader)
 		c.write(0)
 	}
-	n.isStray = true
+	n.hasOtherHistory = true
 	c.partition(n)
 	n.restartOn(old)
 	c.waitUntil("the copy's election", func() bool { return n.getStatus(firstShard).IsLeader })

@@ -119,7 +119,7 @@ func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
 	r.node.step(message)
 	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
 		skip := 1 + r.config.Runtime.Uint64()%recovery.ColdStartTermSkip
-		if !r.witness.isWarm {
+		if !r.coldStart.hasKnownLeader {
 			skip += recovery.ColdStartTermSkip - 1
 		}
 		r.callWithDiskReads(func() { r.node.campaignAfterTerm(status.GetTerm() + skip) })

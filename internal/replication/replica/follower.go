@@ -191,13 +191,13 @@ func (r *replica) retransmit() {
 }
 
 // countUnansweredHeartbeat detects a quorum whose nodes are live but whose replicas do not respond.
-// A muted voter gets no heartbeat to answer, although its pre-votes reset unansweredCount.
+// A leaving voter gets no heartbeat to answer, although its pre-votes reset unansweredCount.
 func (r *replica) countUnansweredHeartbeat() {
 	for _, f := range r.leadership.followers {
 		f.unansweredCount++
 	}
 	limit := int(2 * r.config.FailureTimeout / r.config.getRetryInterval())
-	if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return f.unansweredCount <= limit && !r.isMuted(f.ID) }) {
+	if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return f.unansweredCount <= limit && !r.isSendSuppressed(f.ID) }) {
 		r.stepDown("a quorum does not answer")
 	}
 }

@@ -31,7 +31,7 @@ func giveUpChild(t *testing.T, prepareChild func(*cluster)) *cluster {
 	for _, n := range c.nodes {
 		n.Kill()
 	}
-	c.history, c.nodes[3].isStray = retained, true
+	c.history, c.nodes[3].hasOtherHistory = retained, true
 	c.nodes[0].restoreDisk(beforeSplit)
 	c.nodes[0].start()
 	c.nodes[4].eraseDisk()
@@ -97,7 +97,7 @@ func TestChildKeepsItsKeysBesideAParentFromAnAbandonedHistory(t *testing.T) {
 	for _, n := range c.nodes[2:5] {
 		n.Kill()
 	}
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].start()
 	progress, err := c.tryDeclareLost(true, c.nodes[1:5]...)
 	require.NoError(t, err)

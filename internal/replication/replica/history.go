@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
@@ -13,17 +12,17 @@ const (
 	maxTombstoneTerms = 16
 )
 
-// evidence accompanies each membership that a replica sends, from cluster version 3 on (S28).
-type evidence struct {
+// historyMetadata accompanies each membership that a replica sends (S28).
+type historyMetadata struct {
 	history recovery.History
 	// isConfirmed reports that the sender has the membership's entry, and a leader that commits.
 	isConfirmed bool
 	// isRelayed reports that the sender has only heard of the membership and its history.
 	isRelayed bool
-	// isDisputed is the sender's result of isDisputed.
-	isDisputed bool
-	// isWarm is the sender's witnessState.isWarm.
-	isWarm bool
+	// hasConflict is the sender's result of hasConflict.
+	hasConflict bool
+	// hasKnownLeader is the sender's coldStartState.hasKnownLeader.
+	hasKnownLeader bool
 	// hasMissedColdStart reports that the sender's log lacks the last cold start of a history that it relays.
 	hasMissedColdStart bool
 }
@@ -36,32 +35,28 @@ func readHistory(reader *wire.Reader) recovery.History {
 	return recovery.History{Log: recovery.Log{Start: readEntryID(reader), TermEnds: readList(reader, readEntryID)}, IsTrimmed: reader.Byte() != 0}
 }
 
-// usesVersion3 reports whether every server reads the messages and state records of that version.
-func (h *Host) usesVersion3() bool { return h.config.GetClusterVersion() >= keyspace.ClusterVersion3 }
-
-// appendEvidence ends a message with e, unless a peer may be unable to read that.
-func (h *Host) appendEvidence(message []byte, e evidence) []byte {
-	if !h.usesVersion3() {
-		return message
-	}
+func appendHistoryMetadata(message []byte, e historyMetadata) []byte {
 	message = appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed)
-	return appendBool(appendBool(appendBool(message, e.isDisputed), e.isWarm), e.hasMissedColdStart)
+	return appendBool(appendBool(appendBool(message, e.hasConflict), e.hasKnownLeader), e.hasMissedColdStart)
 }
 
-// handleBodyWithEvidence is handleBody for a message that may end with evidence.
-func handleBodyWithEvidence[T any](e envelope, read func(*wire.Reader) T, handle func(T, evidence)) {
-	var attached evidence
+func readHistoryMetadata(reader *wire.Reader) historyMetadata {
+	readBool := func() bool { return reader.Byte() != 0 }
+	return historyMetadata{readHistory(reader), readBool(), readBool(), readBool(), readBool(), readBool()}
+}
+
+// handleBodyWithHistory is handleBody for a message that ends with historyMetadata.
+func handleBodyWithHistory[T any](e envelope, read func(*wire.Reader) T, handle func(T, historyMetadata)) {
+	var attached historyMetadata
 	handleBody(e, func(reader *wire.Reader) T {
 		body := read(reader)
-		if reader.Len() > 0 {
-			attached = evidence{readHistory(reader), reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0}
-		}
+		attached = readHistoryMetadata(reader)
 		return body
 	}, func(body T) { handle(body, attached) })
 }
 
 // getHistoryOf returns the history that has committed m. Without one in e, only the entry of m is known.
-func (e evidence) getHistoryOf(m membership) recovery.History {
+func (e historyMetadata) getHistoryOf(m membership) recovery.History {
 	if e.history.GetLast().Index == 0 {
 		return recovery.History{Log: recovery.Log{Start: m.Entry}}
 	}
@@ -91,20 +86,15 @@ type HistorySource interface {
 
 func (g *machineGroup) GetHistory() recovery.History { return g.replica.getHistory() }
 
-// getEvidence returns the history that has committed r.membership, whose entry the log may lack.
-func (r *replica) getEvidence() evidence {
+// getHistoryMetadata returns the history that has committed r.membership, whose entry the log may lack.
+func (r *replica) getHistoryMetadata() historyMetadata {
 	if own := r.getHistory(); own.Contains(r.membership.Entry) {
-		return evidence{history: own, isConfirmed: r.hasLeader(), isDisputed: r.isDisputed(), isWarm: r.witness.isWarm}
+		return historyMetadata{history: own, isConfirmed: r.hasLeader(), hasConflict: r.hasConflict(), hasKnownLeader: r.coldStart.hasKnownLeader}
 	}
-	return evidence{history: r.reportedHistory, isRelayed: true, isWarm: r.witness.isWarm, hasMissedColdStart: r.getMissedColdStartTerm() != 0}
+	return historyMetadata{history: r.reportedHistory, isRelayed: true, hasKnownLeader: r.coldStart.hasKnownLeader, hasMissedColdStart: r.getMissedColdStartTerm() != 0}
 }
 
-// newStateRecord returns the record of a checkpoint at applied. A snapshot carries it to
-// other servers, so it has no history before cluster version 3.
+// newStateRecord returns the record of a checkpoint at applied.
 func (r *replica) newStateRecord(applied entryID, m membership, machineState []byte) stateRecord {
-	record := stateRecord{applied: applied, membership: m, machineState: machineState}
-	if r.host.usesVersion3() {
-		record.history = r.getHistoryThrough(applied.Index)
-	}
-	return record
+	return stateRecord{applied: applied, membership: m, machineState: machineState, history: r.getHistoryThrough(applied.Index)}
 }

@@ -21,7 +21,7 @@ const (
 	maxClockDriftDivisor = 4
 )
 
-// continuity ends a heartbeat from cluster version 3 on. It is zero in an earlier one.
+// continuity is the part of a heartbeat that shows its recipient whether it has been resumed from an image.
 type continuity struct {
 	// round is the sender's, and roundEcho the highest that it has heard from the addressed process.
 	round, roundEcho uint64
@@ -32,16 +32,10 @@ type continuity struct {
 }
 
 func appendContinuity(buffer []byte, c continuity) []byte {
-	if c == (continuity{}) {
-		return buffer
-	}
 	return appendUvarints(buffer, c.round, c.roundEcho, uint64(c.firstIncarnation), uint64(c.sendTime))
 }
 
 func readContinuity(reader *wire.Reader) continuity {
-	if reader.Len() == 0 {
-		return continuity{}
-	}
 	return continuity{reader.Uvarint(), reader.Uvarint(), incarnation(reader.Uvarint()), time.Duration(reader.Uvarint())}
 }
 
@@ -76,9 +70,6 @@ func (h *Host) getProcessRecordLocked(address keyspace.Address) *processRecord {
 }
 
 func (h *Host) newContinuity(record *processRecord, recipient heardProcess) continuity {
-	if !h.usesVersion3() {
-		return continuity{}
-	}
 	return continuity{record.round, recipient.round, record.firstIncarnation, h.config.Runtime.Now()}
 }
 

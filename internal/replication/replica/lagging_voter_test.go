@@ -21,7 +21,7 @@ func (c *cluster) startCopyBesideLaggingNode(change ChangeKind) diskImage {
 	c.writeMany(positionCount)
 	own := c.nodes[0].copyDisk()
 	c.nodes[1].Kill()
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].restartOn(copies[0])
 	c.nodes[2].start()
 	return own
@@ -35,7 +35,7 @@ func TestLaggingVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c.nodes[1].start()
 	c.requireNoNewValue(15 * time.Second)
 
-	c.nodes[0].isStray = false
+	c.nodes[0].hasOtherHistory = false
 	c.nodes[0].restartOn(own)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
@@ -79,7 +79,7 @@ func TestRunningVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c.nodes[0].Kill()
 	c.partition(c.nodes[1])
 	c.RunFor(2 * time.Second)
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].restartOn(copied)
 	c.requireNoNewValue(15 * time.Second)
 }

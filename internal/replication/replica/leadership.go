@@ -228,5 +228,5 @@ func (r *replica) chooseSuccessor() (successor *follower) {
 
 func (r *replica) canSucceed(f *follower) bool {
 	status := r.host.getPeerStatus(f.Replica)
-	return !f.IsLearner && !r.isMuted(f.ID) && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
+	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
 }

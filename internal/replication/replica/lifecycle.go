@@ -79,7 +79,7 @@ func (r *replica) initialize(request initialization) {
 		switch {
 		case r.phase == phaseClosed:
 			complete(ErrClosed)
-		case r.yieldToChild(request.membership):
+		case r.removeForChild(request.membership):
 			r.host.loop.After(r.config.HeartbeatInterval, func() { r.host.initializeReplica(request) })
 			finish()
 		case r.id == request.id && r.phase == phaseLost && r.registration.parent != 0 && r.registration.membership.Entry == request.membership.Entry:
@@ -273,7 +273,7 @@ func (r *replica) remove() {
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
 	r.tombstone = registration{
 		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
-		history: r.getEvidence().history.TrimTerms(maxTombstoneTerms),
+		history: r.getHistoryMetadata().history.TrimTerms(maxTombstoneTerms),
 	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()

@@ -48,7 +48,7 @@ func (n *testNode) openMachine(process *simenv.Process, group Group, _ []byte, v
 	err := view.Scan(keyspace.Position(0).Key(), keyspace.Position(positionCount).Key(), func(cell storage.Cell) bool {
 		position := keyspace.GetPosition(cell.Key)
 		m.check(m.keys.Contains(position), "the store holds a cell outside the range")
-		if !n.isStray {
+		if !n.hasOtherHistory {
 			m.cluster.recordValue(position, int(cell.Version), binary.LittleEndian.Uint64(cell.Value))
 		}
 		m.lengths[position] = max(m.lengths[position], int(cell.Version)+1)
@@ -77,7 +77,7 @@ func (m *listMachine) Apply(data []byte) {
 		m.check(len(m.proposed) > 0 && m.proposed[0] == value, "a leader applies what it did not propose")
 		m.proposed = m.proposed[min(1, len(m.proposed)):]
 	}
-	if m.process.IsAlive() && !m.node.isStray {
+	if m.process.IsAlive() && !m.node.hasOtherHistory {
 		m.cluster.recordValue(position, m.lengths[position], value)
 	}
 	m.buffered = append(m.buffered, storage.Cell{Key: position.Key(), Version: uint64(m.lengths[position]), Value: data[1:9]})
@@ -104,7 +104,7 @@ func (m *listMachine) FinishCheckpoint(view storage.View) {
 func (m *listMachine) StartLeading() {
 	m.check(!m.isLeading && !m.isClosed, "StartLeading twice or after Close")
 	m.isLeading, m.proposed = true, nil
-	if !m.process.IsAlive() || m.node.isStray {
+	if !m.process.IsAlive() || m.node.hasOtherHistory {
 		return
 	}
 	_, term := m.group.Leader()

@@ -9,7 +9,7 @@ import (
 
 // sendMembership lets member's node create it, or delete it if it was removed.
 func (r *replica) sendMembership(member keyspace.Replica) {
-	r.host.send(member, r.host.appendEvidence(appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership), r.getEvidence()))
+	r.host.send(member, appendHistoryMetadata(appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership), r.getHistoryMetadata()))
 }
 
 func (r *replica) requestMembership(members ...keyspace.Replica) {
@@ -21,18 +21,18 @@ func (r *replica) requestMembership(members ...keyspace.Replica) {
 }
 
 // receiveGone handles the reply of a replica that is lost or was removed.
-func (r *replica) receiveGone(sender keyspace.Replica, m membership, e evidence) {
+func (r *replica) receiveGone(sender keyspace.Replica, m membership, e historyMetadata) {
 	r.goneReplicas[sender.ID] = true
 	r.receiveMembership(sender, m, e)
 }
 
 // receiveMembership is observeMembership for a peer's message. It reports whether m belongs to this
 // replica's history; otherwise nothing in that message counts (S28).
-func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evidence) (isAccepted bool) {
+func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e historyMetadata) (isAccepted bool) {
 	if r.processReady(); r.phase >= phaseRemoved || m.ID != r.shard {
 		return false
 	}
-	isCurrent := e.isConfirmed || m.NamedProcess == r.host.incarnation || !r.host.usesVersion3()
+	isCurrent := e.isConfirmed || m.NamedProcess == r.host.incarnation
 	isRemoval := m.Epoch >= r.membership.Epoch && r.isRemovedBy(m)
 	switch relation := r.compareHistory(m, e); {
 	case relation == recovery.RelationConsistent:
@@ -49,15 +49,15 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	}
 	// Two replicas would otherwise pass a stopped copy's removal to each other across their restarts.
 	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
-	isDisputed := r.rejectDisputedReport(e)
-	if !isCurrent && (r.deferToLeader(sender, m, e) || isDisputed || isRelayedRemoval || r.isCirculating(m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
+	hasConflict := r.rejectConflictingReport(e)
+	if !isCurrent && (r.deferToLeader(sender, m, e) || hasConflict || isRelayedRemoval || r.isRelayedMembership(m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
 		if e.isRelayed {
-			r.requestFirstHandReport(m)
+			r.requestDirectReport(m)
 		}
 		return false
 	}
 	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())
-	if heard := r.getEvidence(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
+	if heard := r.getHistoryMetadata(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
 		if !isCurrent && (!isInOwnLog || isRemoval || r.isCorrupt()) {
 			return false
 		}
@@ -71,7 +71,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
 		r.reportedHistory = e.history
 	}
-	r.reportedColdStartTerm = max(r.reportedColdStartTerm, e.history.FindWitnessTerm(m))
+	r.reportedColdStartTerm = max(r.reportedColdStartTerm, e.history.FindColdStartTerm(m))
 	isNewer := m.Epoch > r.membership.Epoch
 	if isRemoval && !isCurrent && !r.isCorrupt() && !r.log.hasEntry(m.Entry) {
 		r.exclude(m)
@@ -87,7 +87,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e evi
 // deferToLeader reports whether a peer without a leader claims commits that this replica's leader has not
 // sent. Either that leader sends them or fails soon, or they come from a copy of an idle group's disks.
 // The leader then commits an entry, which the copy's history lacks.
-func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e evidence) bool {
+func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e historyMetadata) bool {
 	leader, hasLeader := r.findContact(r.leaderID)
 	if !hasLeader || leader.Address == sender.Address || r.summarizeLog().Contains(e.getHistoryOf(m).GetLast()) {
 		return false
@@ -105,7 +105,7 @@ func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e evidenc
 // dropReportedMembership returns to the membership on the disk, as a restart would. What a peer has
 // reported since belongs to another history, or may.
 func (r *replica) dropReportedMembership(reason string) {
-	// A disputed and an undisputed peer may report the same membership in turn.
+	// Peers with and without a conflict may report the same membership in turn.
 	if r.droppedEpoch != r.membership.Epoch {
 		r.droppedEpoch = r.membership.Epoch
 		r.logger.Warn("dropping a reported membership", "reason", reason, "epoch", r.membership.Epoch)

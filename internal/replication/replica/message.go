@@ -16,8 +16,7 @@ type messageKind uint8
 const (
 	kindHeartbeat         messageKind = iota // heartbeat; the only kind between nodes, not replicas
 	kindRaft                                 // raftpb.Message
-	kindRejoinRequest                        // rejoinRequest
-	kindRejoinResponseV1                     // recovery.RejoinResponse without Commit, to and from release 71cff9e
+	kindRejoinRequest                        // the sequence of a round of requests (S15)
 	kindMembershipRequest                    // no body: the recipient of a message is absent or stopped
 	kindGone                                 // membership: the replica was removed or is lost
 	kindMembership                           // membership: creates or removes the recipient

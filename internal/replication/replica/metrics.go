@@ -57,7 +57,7 @@ var (
 	pathReplicaExcluded = coverage.NewPath("replica_excluded")
 
 	pathVoterDemoted        = coverage.NewPath("recovery_voter_demoted")
-	pathLeavingVoterMuted   = coverage.NewPath("recovery_leaving_voter_muted")
+	pathSendSuppressed      = coverage.NewPath("recovery_send_suppressed")
 	pathRecoveryStop        = coverage.NewPath("recovery_stop")
 	pathDamagedStopped      = coverage.NewPath("recovery_damaged_stop")
 	pathStoreRepaired       = coverage.NewPath("recovery_store_repaired")

@@ -43,7 +43,7 @@ func TestWaitBesideALaggingVoterEndsWithTheOldCopy(t *testing.T) {
 					n.start()
 				}
 				require.False(t, c.tryWrite(0, 15*time.Second))
-				require.ErrorIs(t, current.host.CheckReadiness(), recovery.ErrNoWitness)
+				require.ErrorIs(t, current.host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 
 				if restored.Kill(); isErased {
 					restored.eraseDisk()

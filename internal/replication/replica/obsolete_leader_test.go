@@ -12,7 +12,7 @@ import (
 )
 
 // Node 0 leads and is paused while the others commit in a later term. When it resumes, none of them answers its Raft messages.
-func TestObsoleteLeaderYieldsToRejoiningVoters(t *testing.T) {
+func TestRejoiningVotersDeposeAnObsoleteLeader(t *testing.T) {
 	restartNode := func(n *testNode) { n.Crash(simenv.CrashMode{IsSilent: true}); n.start() }
 	for name, testCase := range map[string]struct {
 		proposesDemotion bool
@@ -34,7 +34,7 @@ func TestObsoleteLeaderYieldsToRejoiningVoters(t *testing.T) {
 					epoch := obsolete.getStatus(firstShard).Descriptor.Epoch
 					obsolete.host.ApplyChange(Change{Kind: Demote, ShardID: firstShard, Epoch: epoch, NodeID: c.nodes[2].id}, ignoreResult)
 					c.waitUntil("the proposal", func() bool {
-						return obsolete.host.replicas[firstShard].isMuted(c.nodes[2].getStatus(firstShard).ReplicaID)
+						return obsolete.host.replicas[firstShard].isSendSuppressed(c.nodes[2].getStatus(firstShard).ReplicaID)
 					})
 				}
 				obsolete.Pause()

@@ -32,7 +32,7 @@ type peer struct {
 	// isSuspected holds from a broken connection until the next proof, so that
 	// messages still in flight from a dead process do not revive it.
 	isSuspected bool
-	// wasSilent is the verdict of the last tick.
+	// wasSilent is the result of the last tick.
 	wasSilent bool
 	// lastUseTick is the last tick at which a replica needed the session.
 	lastUseTick     int64
@@ -164,8 +164,8 @@ func (h *Host) acceptHeartbeat(e envelope, beat heartbeat) (reply []byte) {
 	defer h.mutex.Unlock()
 	p := h.getPeerLocked(e.address)
 	if refused, isRefused := p.record.findRefusal(e.fromIncarnation, beat.continuity); isRefused {
-		// The reply has no token, and gets none in return. Only a process of cluster version 3 can act on it.
-		if h.checkContinuityLocked(p.record, e, beat.continuity, false); beat.token == 0 || beat.continuity.round == 0 || !h.usesVersion3() {
+		// The reply has no token, and gets none in return.
+		if h.checkContinuityLocked(p.record, e, beat.continuity, false); beat.token == 0 {
 			return nil
 		}
 		return h.addressHeartbeatLocked(p, refused, heartbeat{condition: h.getCondition()})

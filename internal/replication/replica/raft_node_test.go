@@ -119,7 +119,7 @@ func TestStepDownKeepsTheTermAlthoughFollowersAreActive(t *testing.T) {
 	require.EqualValues(t, testTerm+1, n.BasicStatus().GetTerm())
 }
 
-func TestCommitWithoutLeaderEndsACampaignButYieldsToALeader(t *testing.T) {
+func TestCommitWithoutLeaderEndsACampaignUnlessALeaderIsKnown(t *testing.T) {
 	n := newTestFollower(t)
 	n.campaign()
 	require.True(t, n.commitWithoutLeader(2))

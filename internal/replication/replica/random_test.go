@@ -115,9 +115,6 @@ func (r *faultRun) injectFaults() {
 
 func (r *faultRun) injectFault(n *testNode) {
 	r.images[n] = append(r.images[n], n.copyDisk())
-	if r.DrawBool(0.1) {
-		r.registerNodes()
-	}
 	other := r.nodes[r.Random().IntN(len(r.nodes))]
 	mode := simenv.CrashMode{LosesPower: r.DrawBool(0.5), IsSilent: r.DrawBool(0.3)}
 	if n.Process() == nil {
@@ -207,7 +204,6 @@ func (r *faultRun) repair() {
 			r.recoverSkippedSplits()
 			r.write(position)
 		}
-		r.registerNodes()
 	}
 	r.waitUntil("the repair", func() bool {
 		r.RunFor(50 * time.Millisecond)
@@ -215,11 +211,11 @@ func (r *faultRun) repair() {
 	})
 }
 
-// eraseOldCopy is the operator for the documented wait of a replica without a witness, and reports whether
+// eraseOldCopy is the operator for the documented wait of a replica without a confirming peer, and reports whether
 // one says that it waits. Only an old disk may cause that. Every commit is still required afterwards.
 func (r *faultRun) eraseOldCopy() bool {
 	if !slices.ContainsFunc(r.nodes, func(n *testNode) bool {
-		return slices.ContainsFunc(n.host.GetReplicas(), func(status Status) bool { return errors.Is(status.Obstacle, recovery.ErrNoWitness) })
+		return slices.ContainsFunc(n.host.GetReplicas(), func(status Status) bool { return errors.Is(status.BlockingError, recovery.ErrNoConfirmingPeer) })
 	}) {
 		return false
 	}
@@ -237,7 +233,7 @@ func (r *faultRun) recoverSkippedSplits() {
 	waitingCount := 0
 	for _, n := range r.nodes {
 		for _, status := range n.host.GetReplicas() {
-			if !errors.Is(status.Obstacle, recovery.ErrNeedsOperator) {
+			if !errors.Is(status.BlockingError, recovery.ErrNeedsOperator) {
 				continue
 			}
 			waitingCount++

@@ -24,13 +24,13 @@ func (h *Host) CheckReadiness() error {
 		if state.divergence != nil {
 			return fmt.Errorf("shard %d waits: %w; %s", r.shard, state.divergence, recovery.GetRemedy(state.divergence))
 		}
-		obstacle := r.getObstacle(state)
-		if errors.Is(obstacle, recovery.ErrNeedsDirectory) && firstErr != nil {
+		blockingError := r.getBlockingError(state)
+		if errors.Is(blockingError, recovery.ErrNeedsDirectory) && firstErr != nil {
 			// firstErr may say what the metadata group waits for.
 			continue
 		}
-		if obstacle != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
-			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, obstacle, recovery.GetRemedy(obstacle))
+		if blockingError != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
+			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, blockingError, recovery.GetRemedy(blockingError))
 		}
 		if firstErr == nil {
 			firstErr = r.checkReadiness(state)
@@ -79,7 +79,7 @@ func (r *replica) checkReadiness(state publishedState) error {
 // listAwaitedServers returns the silent servers that the recovery of any local group waits for, except those in excluded.
 func (h *Host) listAwaitedServers(excluded []keyspace.Address) (addresses []keyspace.Address) {
 	for _, r := range h.listReplicas() {
-		addresses = append(addresses, listSilentServers(r.getObstacle(r.getPublishedState()), slices.Concat(excluded, addresses))...)
+		addresses = append(addresses, listSilentServers(r.getBlockingError(r.getPublishedState()), slices.Concat(excluded, addresses))...)
 	}
 	return addresses
 }
@@ -89,12 +89,12 @@ func (r *replica) isStalled(state publishedState) bool {
 	return !state.hasLeader && r.leaderlessTicks.Load() > r.host.countTicks(r.config.FailureTimeout)
 }
 
-func (r *replica) getObstacle(state publishedState) error {
+func (r *replica) getBlockingError(state publishedState) error {
 	if state.divergence != nil {
 		return state.divergence
 	}
-	if obstacle := r.obstacle.Load(); obstacle != nil && !state.hasLeader {
-		return *obstacle
+	if blockingError := r.blockingError.Load(); blockingError != nil && !state.hasLeader {
+		return *blockingError
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
 	r.node, r.term, r.commitIndex = &raftNode{node, r.scheduleFlush}, state.GetTerm(), state.GetCommit()
-	r.witness.isFound = true
+	r.coldStart.isFound = true
 	r.rejoin.ObserveCommit(r.membership.Entry, r.summarizeLog())
 	r.commitKnownEntry(r.membership.Entry)
 	r.startElectionTimer(0)
@@ -270,8 +270,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
-		if r.isMuted(member.ID) {
-			pathLeavingVoterMuted.Record()
+		if r.isSendSuppressed(member.ID) {
+			pathSendSuppressed.Record()
 			return
 		}
 	}
@@ -294,7 +294,7 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	switch {
 	case r.leaderID != 0:
 		r.stopElectionTimer()
-		r.election, r.needsUniqueTerm, r.witness.isWarm = election{degradation: r.election.degradation.withLeader(r.leaderID)}, false, true
+		r.election, r.needsUniqueTerm, r.coldStart.hasKnownLeader = election{degradation: r.election.degradation.withLeader(r.leaderID)}, false, true
 	case isNewTerm && (formerLeader != r.id || status.GetVote() != raft.None):
 		r.awaitElectionResult()
 	case formerLeader != 0:

@@ -94,7 +94,6 @@ func (n *testNode) serveRecovery(process *simenv.Process) {
 	process.Handle(transport.ChannelMetaRequest, func(from keyspace.Address, message []byte) {
 		call := n.cluster.decodeCall(message)
 		host.HandleRecovery(call.Request, func(response recovery.Response) {
-			response.Server.HasJoined = n.hasJoined
 			n.cluster.sendCall(process, from, transport.ChannelMetaReply, recoveryCall{ID: call.ID, Response: response})
 		})
 	})
@@ -142,13 +141,6 @@ func (c *cluster) requireRefusal(expected error, lost ...*testNode) {
 	progress, err := c.tryDeclareLost(false, lost...)
 	require.ErrorIs(c.t, err, recovery.ErrIncomplete)
 	require.ErrorIs(c.t, progress.Results[0].Err, expected)
-}
-
-// registerNodes plays the metadata group, which a running node joins once that has a leader.
-func (c *cluster) registerNodes() {
-	for _, n := range c.nodes {
-		n.hasJoined = n.hasJoined || n.isRunning()
-	}
 }
 
 // errUnclassified is neither corruption nor a read error.

@@ -100,7 +100,6 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	c.write(0)
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()
-	c.registerNodes()
 	c.nodes[0].restoreDisk(image)
 	c.partition(c.nodes[:2]...)
 	c.nodes[0].start()
@@ -197,24 +196,17 @@ func TestOpenDeletesTheDeclarationsOfFormatVersion1(t *testing.T) {
 }
 
 func TestSurvivorAwaitsADeclarationWhileDemotedLearnerIsDead(t *testing.T) {
-	for name, hasJoined := range map[string]bool{"before the empty disk has joined": false, "once the empty disk has joined": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, clusterOptions{})
-			c.nodes[2].Kill()
-			c.changeMember(Demote, c.nodes[2])
-			c.writeMany(positionCount)
-			c.nodes[1].eraseDisk()
-			c.nodes[1].start()
-			if hasJoined {
-				c.registerNodes()
-			}
-			require.False(t, c.tryWrite(0, 15*time.Second))
-			require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "the servers at [node-2] do not answer")
-			c.declareLost(c.nodes[2])
-			c.write(0)
-			c.requireVoters(c.nodes[:2]...)
-		})
-	}
+	c := newCluster(t, clusterOptions{})
+	c.nodes[2].Kill()
+	c.changeMember(Demote, c.nodes[2])
+	c.writeMany(positionCount)
+	c.nodes[1].eraseDisk()
+	c.nodes[1].start()
+	require.False(t, c.tryWrite(0, 15*time.Second))
+	require.ErrorContains(t, c.nodes[0].host.CheckReadiness(), "the servers at [node-2] do not answer")
+	c.declareLost(c.nodes[2])
+	c.write(0)
+	c.requireVoters(c.nodes[:2]...)
 }
 
 func TestDeclarationFailsAfterMissingAPausedVoter(t *testing.T) {

@@ -34,8 +34,8 @@ func (c *cluster) restartTogether(nodes ...*testNode) {
 	c.RunFor(time.Second)
 }
 
-// Node 1 is disputed until node 2 has answered as its witness in both shards. Node 0 needs that learner's response under the newest membership.
-func TestLearnerTakesAMembershipWhoseDisputeHasEnded(t *testing.T) {
+// Node 1 has a conflict until node 2 has answered as its confirming peer in both shards. Node 0 needs that learner's response under the newest membership.
+func TestLearnerTakesAMembershipWhoseConflictHasEnded(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newCluster(t, clusterOptions{seed: seed})
@@ -54,7 +54,7 @@ func TestLearnerTakesAMembershipWhoseDisputeHasEnded(t *testing.T) {
 	}
 }
 
-// Node 3 is node 1's witness. Nodes 0 and 2 both lack the cold start, so neither takes the membership from the other.
+// Node 3 is node 1's confirming peer. Nodes 0 and 2 both lack the cold start, so neither takes the membership from the other.
 func TestLearnerThatMissedAColdStartBlocksNoOldCopy(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -31,7 +31,7 @@ func (r *replica) restartRejoin() {
 	if r.phase == phaseLoaded || r.phase == phaseStopped {
 		r.resume()
 	}
-	r.rejoin.Restart(recovery.Excuse{})
+	r.rejoin.Restart(recovery.ExemptVoter{})
 }
 
 // repeatRejoinRequests also asks the voters that have responded: one may have lost
@@ -41,8 +41,8 @@ func (r *replica) repeatRejoinRequests() {
 		return
 	}
 	members := r.rejoin.required
-	if r.getUnwitnessedTerm() != 0 {
-		// A learner may be the witness.
+	if r.getUnconfirmedTerm() != 0 {
+		// A learner may be the confirming peer.
 		members = slices.Concat(members, slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return slices.Contains(members, member) }))
 	}
 	r.sendRejoinRequests(members)
@@ -55,17 +55,17 @@ func (r *replica) repeatRejoinRequests() {
 }
 
 func (r *replica) sendRejoinRequests(members []keyspace.Replica) {
-	request := rejoinRequest{sequence: r.rejoin.NextSequence(), acceptsCommit: true}
+	sequence := r.rejoin.NextSequence()
 	for _, member := range members {
 		if member.ID != r.id {
 			// A new identity at the address replies too: it may know a newer membership.
-			r.host.send(keyspace.Replica{Address: member.Address}, appendRejoinRequest(r.newMessage(kindRejoinRequest, member.ID, 0), request))
+			r.host.send(keyspace.Replica{Address: member.Address}, appendUvarints(r.newMessage(kindRejoinRequest, member.ID, 0), sequence))
 		}
 	}
 }
 
 // receiveRejoinRequest also responds while this replica waits for responses itself.
-func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRequest) {
+func (r *replica) receiveRejoinRequest(sender keyspace.Replica, sequence uint64) {
 	if r.phase == phaseStopped || r.phase == phaseLoading && r.hasFailed {
 		// The sender may be the survivor, whose membership ends the stop. A store that does not open may
 		// never do so, and the sender's other shards wait until it has heard from this replica (S28).
@@ -77,7 +77,7 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRe
 		return
 	}
 	response := recovery.RejoinResponse{
-		Sequence: request.sequence, Term: state.Term, LastEntry: state.Log.GetLast(), Commit: state.Commit,
+		Sequence: sequence, Term: state.Term, LastEntry: state.Log.GetLast(), Commit: state.Commit,
 		Membership: state.Membership, Pending: state.Pending,
 	}
 	if f := r.findFollower(sender.ID); f != nil {
@@ -88,17 +88,13 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, request rejoinRe
 			response.MatchEntry.Term = r.term
 		}
 	}
-	if request.acceptsCommit {
-		r.host.send(sender, r.host.appendEvidence(appendRejoinResponse(r.newMessage(kindRejoinResponse, sender.ID, 0), response), r.getEvidence()))
-	} else {
-		r.host.send(sender, appendRejoinResponseV1(r.newMessage(kindRejoinResponseV1, sender.ID, 0), response))
-	}
+	r.host.send(sender, appendHistoryMetadata(appendRejoinResponse(r.newMessage(kindRejoinResponse, sender.ID, 0), response), r.getHistoryMetadata()))
 }
 
-func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e evidence) {
+func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e historyMetadata) {
 	isAccepted := r.receiveMembership(sender, response.Membership, e)
-	r.witness.isWarm = r.witness.isWarm || isAccepted && e.isWarm
-	if r.observeWitness(sender, response, isAccepted); r.withholdLaterTerms(sender, response) || !isAccepted {
+	r.coldStart.hasKnownLeader = r.coldStart.hasKnownLeader || isAccepted && e.hasKnownLeader
+	if r.observeConfirmingPeer(sender, response, isAccepted); r.withholdLaterTerms(sender, response) || !isAccepted {
 		return
 	}
 	state, isValid := r.readLoadedState()
@@ -137,7 +133,7 @@ func (r *replica) evaluateRejoin() {
 	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
 		return
 	}
-	if r.getUnwitnessedTerm() != 0 || r.awaitsCommitRecord() {
+	if r.getUnconfirmedTerm() != 0 || r.awaitsCommitRecord() {
 		return
 	}
 	r.rejoin.Evaluate(r.id, state)

@@ -73,15 +73,15 @@ type replica struct {
 	reportedHistory recovery.History
 	// reportedColdStartTerm is the term of the last cold start in any history that a peer has reported, or zero.
 	reportedColdStartTerm uint64
-	// nextReportRequestTime is the earliest time at which requestFirstHandReport asks again.
+	// nextReportRequestTime is the earliest time at which requestDirectReport asks again.
 	nextReportRequestTime time.Duration
 	// droppedEpoch is the last that dropReportedMembership has logged.
 	droppedEpoch uint64
 	// reportedCommit is the newest entry of the log that a peer's history has shown to be committed.
 	reportedCommit entryID
-	// disputedTerm is the last term of a history that rejectDisputedReport has rejected, or zero.
-	disputedTerm uint64
-	divergences  []*divergence
+	// conflictingTerm is the last term of a history that rejectConflictingReport has rejected, or zero.
+	conflictingTerm uint64
+	divergences     []*divergence
 	// heardPeers holds the servers whose present process has answered this replica in S15,
 	// and consistentPeers those whose process has shown its history.
 	heardPeers, consistentPeers map[keyspace.Address]bool
@@ -116,8 +116,8 @@ type replica struct {
 	// bufferedBytes is this replica's part of Host.bufferedBytes.
 	bufferedBytes int
 
-	rejoin  rejoinState
-	witness witnessState
+	rejoin    rejoinState
+	coldStart coldStartState
 	// hasRecordedRange reports that Host.unsplit covers this replica.
 	hasRecordedRange bool
 	// stop is nil unless a recovery has stopped the replica.
@@ -151,8 +151,8 @@ type replica struct {
 	failedSnapshotIndex atomic.Uint64
 	// hasSplitRows reports the directory that keepSplitRows creates.
 	hasSplitRows atomic.Bool
-	// obstacle is why the group cannot recover by itself, or nil.
-	obstacle atomic.Pointer[error]
+	// blockingError is why the group cannot recover by itself, or nil.
+	blockingError atomic.Pointer[error]
 	// schedule and commitAtTick belong to the host loop.
 	schedule     checkpointSchedule
 	commitAtTick uint64
@@ -169,7 +169,7 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 		goneReplicas:    map[keyspace.ReplicaID]bool{},
 		heardPeers:      map[keyspace.Address]bool{},
 		consistentPeers: map[keyspace.Address]bool{},
-		witness:         witnessState{lastDenialTicks: map[keyspace.ReplicaID]int64{}},
+		coldStart:       coldStartState{lastDenialTicks: map[keyspace.ReplicaID]int64{}},
 		published:       publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
 	}
 	r.flushTask = r.flush

@@ -170,7 +170,7 @@ func TestOldCopyOfFirstVoterBesideEmptyDiskWaits(t *testing.T) {
 		n.start()
 	}
 	require.False(t, c.tryWrite(childPosition, waitTimeout))
-	require.ErrorIs(t, lagging.getStatus(child).Obstacle, recovery.ErrNeedsOperator)
+	require.ErrorIs(t, lagging.getStatus(child).BlockingError, recovery.ErrNeedsOperator)
 	restored.restoreDisk(currentImage)
 	restored.start()
 	c.write(childPosition)

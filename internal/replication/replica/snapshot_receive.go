@@ -31,7 +31,7 @@ func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshotChunk) {
 	if r.node == nil || chunk.transfer.term < r.term {
 		return
 	}
-	if r.host.usesVersion3() && !r.consistentPeers[sender.Address] {
+	if !r.consistentPeers[sender.Address] {
 		// Only a sender that has shown this replica's history may replace the store (S28). It repeats the chunk.
 		if r.requestMembership(sender); chunk.isLast || chunk.index <= r.commitIndex || r.findDivergence(sender.Address) != nil {
 			return

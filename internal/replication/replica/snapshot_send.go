@@ -104,7 +104,7 @@ func (r *replica) superviseSnapshot(f *follower) {
 // offerSnapshot starts a snapshot for f, which the log cannot bring up to date.
 func (r *replica) offerSnapshot(f *follower) {
 	// S26 withholds snapshots like entries.
-	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isMuted(f.ID) {
+	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isSendSuppressed(f.ID) {
 		return
 	}
 	// Transfers that keep failing must leave the limiter's slots to the others. A restart explains one abort.

@@ -120,20 +120,20 @@ func (r *replica) announceChildren(member keyspace.Replica) {
 
 // announceOwnSplit lets member create its replica of this shard, if its replica of an ancestor has yet to apply the split.
 func (r *replica) announceOwnSplit(member keyspace.Replica) {
-	if r.registration.parent != 0 && !r.isDisputed() {
+	if r.registration.parent != 0 && !r.hasConflict() {
 		r.announceChild(member, r.registration.membership)
 	}
 }
 
 // announceChild sends the first membership of this replica's child, or its own. Both share the history up to the split.
 func (r *replica) announceChild(member keyspace.Replica, child membership) {
-	shared := evidence{history: r.getHistory().TruncateAfter(child.Entry.Index)}
-	r.host.send(member, r.host.appendEvidence(appendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
+	shared := historyMetadata{history: r.getHistory().TruncateAfter(child.Entry.Index)}
+	r.host.send(member, appendHistoryMetadata(appendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
 }
 
 // createChildWithoutStore creates the child of a committed split that this replica may never
 // apply. The child gets its rows from its own leader, unless the split applies first.
-func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin recovery.Rejoin) {
+func (r *replica) createChildWithoutStore(child membership, e historyMetadata, rejoin recovery.Rejoin) {
 	member, isMember := child.FindMember(r.id)
 	if r.phase != phaseLoaded || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
@@ -148,7 +148,7 @@ func (r *replica) createChildWithoutStore(child membership, e evidence, rejoin r
 		return
 	}
 	// So may one from after a cold start that this replica lacks. The child would outlast that copy, and every restart.
-	if !hasLeader && r.lacksTerm(e.history.FindWitnessTerm(child)) {
+	if !hasLeader && r.lacksTerm(e.history.FindColdStartTerm(child)) {
 		return
 	}
 	r.host.mutex.Lock()

@@ -90,7 +90,6 @@ func TestChildThatAVoterNeverCreatedSurvivesOneDiskFault(t *testing.T) {
 			require.Len(t, c.nodes[1].getStatus(child).Descriptor.ListVoters(), 3)
 			faulty.start()
 			skipping.start()
-			c.registerNodes()
 			c.write(0)
 			c.recoverWithoutMajority(childPosition, c.nodes[1])
 		})

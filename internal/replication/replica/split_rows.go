@@ -67,7 +67,7 @@ func (r *replica) revertToSplitRows(request recovery.RevertRequest) {
 		r.logger.Warn("reverting to the rows from the time of the shard's split, because an operator has accepted a loss")
 		splitEntry := r.registration.membership.Entry
 		r.stopRaft(phaseLoading)
-		r.rejoin.Restart(recovery.Excuse{})
+		r.rejoin.Restart(recovery.ExemptVoter{})
 		r.registration.isCorrupt, r.commitIndex, r.readFailures = true, 0, readFailures{}
 		write := raftlog.Write{Metadata: r.registration.encode()}
 		if !r.isLogReadable {
@@ -114,9 +114,9 @@ func (r *replica) installSplitRows(directory string) (err error) {
 	return rows.Clone(directory, owner, loaded.record.membership.Range, loaded.record.encode())
 }
 
-// yieldToChild removes a replica without an intact store, once an accepted loss has created its shard again
+// removeForChild removes a replica without an intact store, once an accepted loss has created its shard again
 // with the first membership child. It reports whether this replica is gone or about to be.
-func (r *replica) yieldToChild(child membership) (isYielding bool) {
+func (r *replica) removeForChild(child membership) (isRemoved bool) {
 	if child.HasRemoved(r.id) && r.phase != phaseLoading && (r.isCorrupt() || !r.isInitialized()) {
 		r.observeMembership(child)
 	}

@@ -38,9 +38,9 @@ type Status struct {
 	IsOpening bool
 	// IsCorrupt reports that the replica's data is unusable.
 	IsCorrupt bool
-	// Obstacle is why a group without a leader cannot recover by itself, or nil.
+	// BlockingError is why a group without a leader cannot recover by itself, or nil.
 	// recovery.GetRemedy says what helps.
-	Obstacle error
+	BlockingError error
 	// Followers lists the other members, on a leader only.
 	Followers []FollowerStatus
 	// Child is the result of findAdjacentChild, on a leader only.
@@ -75,8 +75,8 @@ type publishedState struct {
 	hasLeader      bool
 	// divergence is the result of checkDivergences.
 	divergence error
-	// dispute and isGivenUp are the results of checkOwnDispute and isGivenUp.
-	dispute   error
+	// conflict and isGivenUp are the results of checkOwnConflict and isGivenUp.
+	conflict  error
 	isGivenUp bool
 	// hasMissedColdStart reports a replica outside Raft for which getMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
@@ -103,8 +103,8 @@ type publishedState struct {
 
 type publishedFollower struct {
 	keyspace.Replica
-	match                       uint64
-	isCaughtUp, isGone, isMuted bool
+	match                                uint64
+	isCaughtUp, isGone, isSendSuppressed bool
 }
 
 // hasLeader is false on a voter until its leader has committed an entry.
@@ -139,7 +139,7 @@ func (r *replica) publishState() {
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
 		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(), hasMissedColdStart: r.node == nil && r.getMissedColdStartTerm() != 0,
-		dispute: r.checkOwnDispute(), isGivenUp: r.isGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
+		conflict: r.checkOwnConflict(), isGivenUp: r.isGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		descriptorTerm: r.getHeldTerm(), parent: r.registration.parent, firstMembership: r.registration.membership, checkpointHistory: r.checkpoint.history,
@@ -151,7 +151,7 @@ func (r *replica) publishState() {
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID], r.isMuted(f.ID)})
+			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID)})
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
 		return
 	}
 	for _, f := range r.publishedFollowers {
-		if f.isMuted {
+		if f.isSendSuppressed {
 			continue
 		}
 		claims[f.Address] = append(claims[f.Address], leaderClaim{
@@ -204,7 +204,7 @@ func (h *Host) GetReplicas() []Status {
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
-			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, Obstacle: r.getObstacle(state),
+			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, BlockingError: r.getBlockingError(state),
 		}
 		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
 		if status.IsLeader {

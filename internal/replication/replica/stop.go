@@ -49,7 +49,7 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		if r.stop == nil || r.stop.runID != request.RunID {
 			pathRecoveryStop.Record()
 			r.stopRaft(phaseStopped)
-			r.rejoin.RestartAfterStop(request.Excused)
+			r.rejoin.RestartAfterStop(request.Exempt)
 			r.stop = &recoveryStop{token: r.host.drawToken(), runID: request.RunID, deadline: r.config.Runtime.Now() + r.config.ChangeTimeout}
 		}
 	default:

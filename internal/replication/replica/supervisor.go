@@ -59,7 +59,7 @@ func (h *Host) superviseGroups() {
 		state := r.getPublishedState()
 		if state.hasLeader {
 			r.leaderlessTicks.Store(0)
-			r.obstacle.Store(nil)
+			r.blockingError.Store(nil)
 			if r.hasSplitRows.Load() {
 				h.postToReplica(r.shard, (*replica).releaseSplitRows)
 			}
@@ -95,8 +95,8 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 			h.postToReplica(r.shard, func(r *replica) { r.sendMembershipTo(silence.Addresses) })
 		}
 		if recovery.GetRemedy(err) == "" {
-			r.obstacle.Store(nil)
-		} else if former := r.obstacle.Swap(&err); former == nil || isNewObstacle(err, *former) {
+			r.blockingError.Store(nil)
+		} else if former := r.blockingError.Swap(&err); former == nil || isNewBlockingError(err, *former) {
 			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
 		}
 	}
@@ -113,8 +113,8 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 	}
 }
 
-// isNewObstacle reports whether err has another kind than former, or names another silent server.
-func isNewObstacle(err, former error) bool {
+// isNewBlockingError reports whether err has another kind than former, or names another silent server.
+func isNewBlockingError(err, former error) bool {
 	return !errors.Is(former, getSentinel(err)) || len(listSilentServers(err, listSilentServers(former, nil))) > 0
 }
 

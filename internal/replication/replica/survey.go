@@ -149,15 +149,15 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 			report.State = state
 		}
 	}
-	if hearsay, err := r.describeHearsay(); err == nil {
-		report.Hearsay, report.FormerMembers = hearsay, r.listFormerMembers(hearsay)
+	if relayed, err := r.describeRelayedCommits(); err == nil {
+		report.RelayedCommits, report.FormerMembers = relayed, r.listFormerMembers(relayed)
 	} else {
 		r.handleLogFailure(err)
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
-	attached := r.getEvidence()
-	if report.History, report.HasRejoined = attached.history, r.rejoin.HasRejoined(); attached.isDisputed {
-		report.Dispute = r.describeDispute()
+	attached := r.getHistoryMetadata()
+	if report.History, report.HasRejoined = attached.history, r.rejoin.HasRejoined(); attached.hasConflict {
+		report.Conflict = r.describeConflict()
 	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
 	if r.phase == phaseLost && !r.isLogReadable && !r.registration.mayBeRemoved && r.log.checkWithoutStore() == nil {

@@ -85,6 +85,6 @@ func TestTrimmedHistoryIsConsistentOnlyAfterAComparableReportOfItsMembership(t *
 		"contradiction":            {whole, newHistory(entryID{Index: last.Index, Term: known.Entry.Term}, newer.Entry), known, recovery.RelationDiverged},
 	} {
 		r.membership, r.reportedHistory = known, test.earlier
-		require.Equal(t, test.expected, r.compareHistory(test.membership, evidence{history: test.received, isRelayed: true}), name)
+		require.Equal(t, test.expected, r.compareHistory(test.membership, historyMetadata{history: test.received, isRelayed: true}), name)
 	}
 }

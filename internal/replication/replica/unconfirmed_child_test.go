@@ -49,7 +49,7 @@ func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
 	require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: follower.NodeID}), ErrTimeout)
 }
 
-// Release 71cff9e does not know kindSplitChild.
+// Every announcement of the child to the follower is lost.
 func TestFollowerThatIgnoresAnnouncedChildrenLosesNothing(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(positionCount)

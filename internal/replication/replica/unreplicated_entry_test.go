@@ -117,7 +117,7 @@ func TestKnownBugSurvivorWithADeletedStoreLosesItsForcedEntry(t *testing.T) {
 	faulty.eraseDisk()
 	faulty.start()
 	require.False(t, c.tryWrite(childPosition, 30*time.Second))
-	require.ErrorIs(t, restarted.getStatus(child).Obstacle, recovery.ErrCommitsMissing)
+	require.ErrorIs(t, restarted.getStatus(child).BlockingError, recovery.ErrCommitsMissing)
 
 	_, err := c.tryDeclareLost(true)
 	require.NoError(t, err)

@@ -118,7 +118,7 @@ func TestEmptyDiskAwaitsTheSeedsThatNoMembershipLists(t *testing.T) {
 		g.requireNoRevival(func() {
 			for _, status := range g.restored.node.Host().GetReplicas() {
 				var silence *recovery.SilenceError
-				require.ErrorAs(t, status.Obstacle, &silence)
+				require.ErrorAs(t, status.BlockingError, &silence)
 				require.Equal(t, []keyspace.Address{c.servers[3].Address()}, silence.Addresses)
 			}
 		})

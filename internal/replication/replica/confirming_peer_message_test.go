@@ -11,9 +11,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-// startBesideOldCopyWithoutWitness starts node 1 on an old copy. It has no replica of the idle shard.
+// startBesideOldCopyWithoutConfirmingPeer starts node 1 on an old copy. It has no replica of the idle shard.
 // Node 3 has missed the last cold start there, and node 2 in the first shard.
-func startBesideOldCopyWithoutWitness(t *testing.T) *cluster {
+func startBesideOldCopyWithoutConfirmingPeer(t *testing.T) *cluster {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	restored := c.nodes[1]
 	c.splitShard(idlePosition, idleShard)
@@ -42,11 +42,11 @@ func startBesideOldCopyWithoutWitness(t *testing.T) *cluster {
 	return c
 }
 
-func TestEveryServerNamesTheVoterThatIsNoWitness(t *testing.T) {
-	c := startBesideOldCopyWithoutWitness(t)
+func TestEveryServerNamesTheVoterThatIsNoConfirmingPeer(t *testing.T) {
+	c := startBesideOldCopyWithoutConfirmingPeer(t)
 	for _, n := range c.nodes {
 		err := n.host.CheckReadiness()
-		require.ErrorIs(t, err, recovery.ErrNoWitness, "%s", n.Address())
+		require.ErrorIs(t, err, recovery.ErrNoConfirmingPeer, "%s", n.Address())
 		require.ErrorContains(t, err, "node-0 has commits since a restart of all voters, and [node-1] have none of them")
 		require.ErrorContains(t, err, "only copy of confirmed orders")
 	}
@@ -54,7 +54,7 @@ func TestEveryServerNamesTheVoterThatIsNoWitness(t *testing.T) {
 
 // This test passes while the limit exists. The disks are those of a cluster whose node 0 runs on a copy. The machines require every commit.
 func TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator(t *testing.T) {
-	c := startBesideOldCopyWithoutWitness(t)
+	c := startBesideOldCopyWithoutConfirmingPeer(t)
 	for _, position := range []keyspace.Position{0, idlePosition} {
 		require.False(t, c.tryWrite(position, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
 	}

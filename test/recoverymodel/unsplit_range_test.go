@@ -66,5 +66,5 @@ func (m *model) revertToSplitRows(g *group, i int) {
 	r.disk.isDamaged, r.disk.isRetired, r.disk.isIncomplete = false, true, true
 	m.syncDisk(r)
 	m.rejoins[g.id][i] = &recovery.Rejoin{}
-	m.leaveRaft(g, i, roleWaiting, recovery.Excuse{})
+	m.leaveRaft(g, i, roleWaiting, recovery.ExemptVoter{})
 }

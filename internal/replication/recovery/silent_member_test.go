@@ -26,7 +26,6 @@ func newOperator(named ...keyspace.Replica) Authority {
 func TestLostVoterAwaitsASilentLearner(t *testing.T) {
 	for _, shard := range []keyspace.ShardID{keyspace.MetaShardID, dataShardID} {
 		state, erased := newState(shard, replicaA, replicaB, learnerC), newErasedReport(replicaB)
-		erased.HasJoined = false
 		survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, state), erased}}
 		expected := &SilenceError{Addresses: []keyspace.Address{learnerC.Address}}
 		for _, authority := range []Authority{{}, newOperator(replicaD), newOperator(replicaB)} {
@@ -47,7 +46,6 @@ func TestLostVoterAwaitsASilentLearner(t *testing.T) {
 
 func TestEmptyDiskThatHasNotJoinedNeedsTheDirectory(t *testing.T) {
 	erased := newErasedReport(replicaB)
-	erased.HasJoined = false
 	survey := &Survey{Servers: []ServerReport{newServerReport(replicaA, ConditionIntact, newState(dataShardID, replicaA, replicaB)), erased}}
 	_, err := NewPlan(dataShardID, survey, Authority{})
 	require.ErrorIs(t, err, ErrNeedsDirectory)
@@ -56,7 +54,7 @@ func TestEmptyDiskThatHasNotJoinedNeedsTheDirectory(t *testing.T) {
 func TestSilentSeedIsAwaitedAlthoughAnotherGroupListsIt(t *testing.T) {
 	survivor, erased := newServerReport(replicaA, ConditionIntact, newState(keyspace.MetaShardID, replicaA, replicaB)), newErasedReport(replicaB)
 	survivor.Replicas = append(survivor.Replicas, newServerReport(replicaA, ConditionIntact, newState(dataShardID, replicaA, replicaC)).Replicas...)
-	erased.HasJoined, erased.Seeds = false, []keyspace.Address{replicaC.Address}
+	erased.Seeds = []keyspace.Address{replicaC.Address}
 	survey := &Survey{Servers: []ServerReport{survivor, erased}, Failures: map[keyspace.Address]error{replicaC.Address: assert.AnError}}
 	_, err := NewPlan(keyspace.MetaShardID, survey, Authority{})
 	require.Equal(t, &SilenceError{Addresses: erased.Seeds, Cause: assert.AnError}, err)

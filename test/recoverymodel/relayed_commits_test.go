@@ -15,26 +15,26 @@ func (m *model) findMissedColdStart(last, commit entryID) uint64 {
 	if commit == 0 {
 		return 0
 	}
-	if term := (recovery.History{Log: m.get(commit).log}).FindWitnessTerm(m.getMembership(m.get(commit).membership)); term > m.get(last).id.Term {
+	if term := (recovery.History{Log: m.get(commit).log}).FindColdStartTerm(m.getMembership(m.get(commit).membership)); term > m.get(last).id.Term {
 		return term
 	}
 	return 0
 }
 
-func (m *model) buildHearsay(view replicaView) *recovery.Hearsay {
+func (m *model) buildRelayedCommits(view replicaView) *recovery.RelayedCommits {
 	if view.reported == 0 && (!view.condition.HasLog() || m.hasEntry(view.last, view.known)) {
 		return nil
 	}
-	hearsay := &recovery.Hearsay{ColdStartTerm: m.findMissedColdStart(view.last, cmp.Or(view.reported, view.known))}
+	relayed := &recovery.RelayedCommits{ColdStartTerm: m.findMissedColdStart(view.last, cmp.Or(view.reported, view.known))}
 	if view.condition == recovery.ConditionIntact && view.last != 0 {
-		hearsay.LastEntry, hearsay.Descriptors = m.get(view.last).id, append(hearsay.Descriptors, m.getMembership(m.get(view.commit).membership).Descriptor)
-		hearsay.Descriptors = append(hearsay.Descriptors, m.buildState(view).Pending...)
+		relayed.LastEntry, relayed.Descriptors = m.get(view.last).id, append(relayed.Descriptors, m.getMembership(m.get(view.commit).membership).Descriptor)
+		relayed.Descriptors = append(relayed.Descriptors, m.buildState(view).Pending...)
 	}
-	return hearsay
+	return relayed
 }
 
-// isCirculating reports whether server i refuses the membership of sender, because both lack a cold start that precedes it.
-func (m *model) isCirculating(g *group, i int, sender replicaView) bool {
+// isRelayedMembership reports whether server i refuses the membership of sender, because both lack a cold start that precedes it.
+func (m *model) isRelayedMembership(g *group, i int, sender replicaView) bool {
 	r := &g.replicas[i]
 	return m.get(sender.known).epoch > m.get(r.known).epoch && r.last != 0 && m.findMissedColdStart(r.last, sender.known) != 0 &&
 		sender.condition.HasLog() && m.findMissedColdStart(sender.last, sender.known) != 0
@@ -47,7 +47,7 @@ func (m *model) keepsStore(g *group, i int, membership entryID) bool {
 }
 
 func (m *model) learnFromPeer(g *group, i, j int) bool {
-	return !m.isCirculating(g, i, m.getView(g, j)) && m.learnMembership(g, i, g.replicas[j].known)
+	return !m.isRelayedMembership(g, i, m.getView(g, j)) && m.learnMembership(g, i, g.replicas[j].known)
 }
 
 // dropReportsOf does nothing without a weakening. With one, the others forget what they have heard of a cold start when
@@ -62,7 +62,7 @@ func (m *model) dropReportsOf(g *group, source int) {
 			continue
 		}
 		r.known = m.get(r.commit).membership
-		m.leaveRaft(g, i, roleWaiting, recovery.Excuse{})
+		m.leaveRaft(g, i, roleWaiting, recovery.ExemptVoter{})
 		if m.weakening == dropsReportOfGoneSource {
 			m.updateRejoin(g, i, func(rejoin *recovery.Rejoin) { rejoin.MissingCommit = recovery.EntryID{} })
 		}
@@ -94,7 +94,7 @@ func TestCommandBesideAnOldCopyAndALaggingVoterMustNameTheOldCopy(t *testing.T) 
 	g, running := &m.groups[parentGroup], serverB|serverC|serverD
 	r := m.newRun(g, running, true, m.getServers()&^running)
 	_, err := m.planRun(&r, true)
-	require.ErrorIs(t, err, recovery.ErrNoWitness)
+	require.ErrorIs(t, err, recovery.ErrNoConfirmingPeer)
 	require.Equal(t, serverD, m.findOldCopies(g))
 }
 
@@ -121,11 +121,11 @@ func (m *model) findLaggingVoterWithLateCommit(g *group, running serverSet) serv
 	return 0
 }
 
-// commitWithoutLaggingVoter reports whether a group reports a missing witness because of findLaggingVoterWithLateCommit,
+// commitWithoutLaggingVoter reports whether a group reports a missing confirming peer because of findLaggingVoterWithLateCommit,
 // and every commit is kept once that server is stopped and named.
 func (m *model) commitWithoutLaggingVoter() bool {
 	for _, g := range m.getGroups() {
-		if lagging := m.findLaggingVoterWithLateCommit(g, m.getServers()); lagging != 0 && m.reportsNoWitness(g, m.getServers()) {
+		if lagging := m.findLaggingVoterWithLateCommit(g, m.getServers()); lagging != 0 && m.reportsNoConfirmingPeer(g, m.getServers()) {
 			return m.commitAll(m.getServers()&^lagging, m.recoverByCommand)
 		}
 	}
@@ -150,7 +150,7 @@ func TestWaitOfLaggingVotersBesideAnEmptyDiskEndsWithACommand(t *testing.T) {
 
 // It passes only while the bug exists. B, D and E have committed the removal of E after a cold start that A and C lack, and B is dead.
 // See journal/bugs/bug-lagging-voters-dispute-a-late-membership.md.
-func TestKnownBugLaggingVotersDisputeAColdStartThatCommittedTheirMembership(t *testing.T) {
+func TestKnownBugLaggingVotersRejectAColdStartThatCommittedTheirMembership(t *testing.T) {
 	c := weakenedCase{"known_membership_committed_in_cold_start", noWeakening, fiveVoterWalks.addColdStarts(), safety | reachability}
 	trace := c.loadTrace(t)
 	taken, violated := c.replayTrace(noWeakening, trace)
@@ -166,7 +166,7 @@ func TestKnownBugLaggingVotersDisputeAColdStartThatCommittedTheirMembership(t *t
 	r := m.newRun(g, running, true, serverB)
 	r.acceptsLoss = true
 	_, err := m.planRun(&r, true)
-	require.ErrorIs(t, err, recovery.ErrNoWitness)
+	require.ErrorIs(t, err, recovery.ErrNoConfirmingPeer)
 	require.Zero(t, m.findOldCopies(g))
 	require.Equal(t, serverA, m.findLaggingVoterWithLateCommit(g, running))
 }

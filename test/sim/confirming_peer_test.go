@@ -12,19 +12,19 @@ import (
 
 var pathOldCopyErased = coverage.NewPath("sim_old_copy_erased")
 
-// eraseOldCopy ends the wait of a replica that reports no witness, if another server's disk is an old copy for that shard.
+// eraseOldCopy ends the wait of a replica that reports no confirming peer, if another server's disk is an old copy for that shard.
 // A shorter wait than declarationDelay must end by itself.
 func (o *operator) eraseOldCopy() {
-	lacksWitness := func(status replica.Status) bool { return errors.Is(status.Obstacle, recovery.ErrNoWitness) }
-	if o.isActive || !slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), lacksWitness) }) {
-		o.witnessedAt = o.Now()
+	lacksConfirmingPeer := func(status replica.Status) bool { return errors.Is(status.BlockingError, recovery.ErrNoConfirmingPeer) }
+	if o.isActive || !slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), lacksConfirmingPeer) }) {
+		o.confirmedAt = o.Now()
 	}
-	if o.Now()-o.witnessedAt <= declarationDelay {
+	if o.Now()-o.confirmedAt <= declarationDelay {
 		return
 	}
 	for _, waiting := range o.servers {
 		for _, status := range waiting.getReplicas() {
-			if !lacksWitness(status) {
+			if !lacksConfirmingPeer(status) {
 				continue
 			}
 			o.updateDiskFaults()
@@ -36,7 +36,7 @@ func (o *operator) eraseOldCopy() {
 				pathOldCopyErased.Record()
 				s := o.servers[index]
 				o.logFault("erase old copy", "host", s.Address())
-				o.witnessedAt = o.Now()
+				o.confirmedAt = o.Now()
 				s.Kill()
 				s.replaceDisk(simenv.NewDisk())
 				// returnReplacedDisk takes the last disk, and the one that the old copy has replaced is newer.

@@ -22,19 +22,19 @@ func TestStoppedClusterTakesNoCommitsOfItsCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			c.writeMany(positionCount)
-			stray, own := c.nodes[0], c.copyDisks()
-			stray.restoreDisk(c.runCopy(own, func() { exercise(c) })[0])
-			stray.isStray = true
+			diverged, own := c.nodes[0], c.copyDisks()
+			diverged.restoreDisk(c.runCopy(own, func() { exercise(c) })[0])
+			diverged.hasOtherHistory = true
 			for _, n := range c.nodes {
 				n.start()
 			}
 			c.requireNoNewValue(15 * time.Second)
 			c.requireFirstStores(c.nodes[:3]...)
-			require.Error(t, stray.host.CheckReadiness())
+			require.Error(t, diverged.host.CheckReadiness())
 
 			var restarted []*testNode
-			stray.isStray = false
-			stray.restartOn(own[0])
+			diverged.hasOtherHistory = false
+			diverged.restartOn(own[0])
 			for _, n := range c.nodes[1:3] {
 				if c.RunFor(time.Second); n.host.replicas[firstShard].phase == phaseExcluded {
 					require.ErrorContains(t, n.host.CheckReadiness(), "restart this one")
@@ -57,9 +57,9 @@ func TestLaggingVoterJoinsNoCopyThatHasRemovedTheThird(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	own := c.startCopyBesideLaggingNode(Remove)
 	c.requireNoNewValue(15 * time.Second)
-	require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoWitness)
+	require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 
-	c.nodes[0].isStray = false
+	c.nodes[0].hasOtherHistory = false
 	c.nodes[0].restartOn(own)
 	c.nodes[1].start()
 	c.writeMany(positionCount)
@@ -104,14 +104,14 @@ func TestOnlyDiskWithAColdStartWaitsUntilTheOldCopyIsGone(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
 			c.restartBesideOldCopy(c.nodes[:2]...)
 			require.False(t, c.tryWrite(0, 15*time.Second))
-			require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoWitness)
+			require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 			endWait(c, c.nodes[1])
 			c.writeMany(positionCount)
 		})
 	}
 }
 
-func TestRestartOfOneVoterNeedsNoWitness(t *testing.T) {
+func TestRestartOfOneVoterNeedsNoConfirmingPeer(t *testing.T) {
 	for seed := range uint64(20) {
 		c := newCluster(t, clusterOptions{seed: seed})
 		c.restartBesideOldCopy(c.nodes[seed%2])
@@ -158,7 +158,7 @@ func TestElectionBesideAPromotedLearnerIsNoColdStart(t *testing.T) {
 	}
 }
 
-func TestLearnerIsAWitness(t *testing.T) {
+func TestLearnerIsAConfirmingPeer(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.changeMember(Demote, c.nodes[2])
 	old := c.nodes[1].copyDisk()
@@ -182,7 +182,7 @@ func TestKnownBugTwoServersOnACopyOverruleTheStoppedThird(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	copies := c.runCopy(c.copyDisks(), func() {})
 	for i, n := range c.nodes[:2] {
-		n.isStray = true
+		n.hasOtherHistory = true
 		n.restoreDisk(copies[i])
 	}
 	own := c.history
@@ -193,19 +193,19 @@ func TestKnownBugTwoServersOnACopyOverruleTheStoppedThird(t *testing.T) {
 	require.NotEqual(t, own, c.history, "the limit is gone; update docs/histories.md")
 }
 
-// This test passes while the limit exists. Each copy has voters that never respond, so nothing shows that it has no witness.
+// This test passes while the limit exists. Each copy has voters that never respond, so nothing shows that it has no confirming peer.
 // The restart of nodes 1 and 2, one at a time, is no part of the limit.
 func TestKnownBugMembershipOfAStoppedCopyNeedsARestart(t *testing.T) {
 	for name, exercise := range membershipExercises {
 		for _, isErased := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isErased=%t", name, isErased), func(t *testing.T) {
 				c, own := startBesideCopy(t, 3, exercise)
-				stray := c.nodes[0]
-				stray.isStray = false
-				if stray.restoreDisk(own); isErased {
-					stray.eraseDisk()
+				diverged := c.nodes[0]
+				diverged.hasOtherHistory = false
+				if diverged.restoreDisk(own); isErased {
+					diverged.eraseDisk()
 				}
-				for _, n := range []*testNode{stray, c.nodes[3], c.nodes[4]} {
+				for _, n := range []*testNode{diverged, c.nodes[3], c.nodes[4]} {
 					n.start()
 				}
 				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
@@ -256,7 +256,7 @@ func (c *cluster) meetCopyWithLeader(copies []diskImage) {
 	own := c.nodes[0].copyDisk()
 	c.partition(strays...)
 	for i, disk := range []diskImage{copies[0], copies[3], copies[4]} {
-		strays[i].isStray = true
+		strays[i].hasOtherHistory = true
 		strays[i].restartOn(disk)
 	}
 	c.RunFor(time.Second)
@@ -267,7 +267,7 @@ func (c *cluster) meetCopyWithLeader(copies []diskImage) {
 	}
 	for _, n := range strays {
 		n.Kill()
-		n.isStray = false
+		n.hasOtherHistory = false
 		n.eraseDisk()
 	}
 	c.nodes[0].restoreDisk(own)
@@ -315,7 +315,7 @@ func TestRemovalByAnAcceptedLossOutlastsItsSource(t *testing.T) {
 	c.writeMany(positionCount)
 
 	for i, n := range c.nodes[:2] {
-		n.isStray = true
+		n.hasOtherHistory = true
 		n.restartOn(disks[i])
 	}
 	c.RunFor(5 * time.Second)
@@ -341,13 +341,13 @@ func TestKnownBugReportOfAStoppedCopyNeedsARestart(t *testing.T) {
 			strays[0].restoreDisk(copies[0])
 			strays[1].restoreDisk(copies[3])
 			for _, i := range indexes {
-				c.nodes[i].isStray = slices.Contains(strays, c.nodes[i])
+				c.nodes[i].hasOtherHistory = slices.Contains(strays, c.nodes[i])
 				c.nodes[i].start()
 			}
 			c.requireNoNewValue(5 * time.Second)
 			for _, n := range strays {
 				n.Kill()
-				n.isStray = false
+				n.hasOtherHistory = false
 				n.eraseDisk()
 				n.start()
 			}

@@ -26,7 +26,7 @@ func (c *cluster) delayFirstShard(duration time.Duration) {
 }
 
 // The running replicas of the idle shard take the copy's membership before the first shard has shown its other history.
-func TestIdleShardDropsTheReportsOfADisputedServer(t *testing.T) {
+func TestIdleShardDropsTheReportsOfAServerWithAConflict(t *testing.T) {
 	for name, change := range map[string]ChangeKind{"demotion": Demote, "removal": Remove} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
@@ -36,22 +36,22 @@ func TestIdleShardDropsTheReportsOfADisputedServer(t *testing.T) {
 			copied := c.forkIdleCluster(func() { c.changeMemberAt(idlePosition, change, c.nodes[1]) })
 			c.write(0)
 			c.RunFor(time.Second)
-			stray := c.nodes[0]
-			own := stray.copyDisk()
-			stray.Kill()
+			diverged := c.nodes[0]
+			own := diverged.copyDisk()
+			diverged.Kill()
 			c.partition(c.nodes[1])
 			c.RunFor(2 * time.Second)
 			c.delayFirstShard(500 * time.Millisecond)
-			stray.isStray = true
-			stray.restartOn(copied)
+			diverged.hasOtherHistory = true
+			diverged.restartOn(copied)
 			c.RunFor(300 * time.Millisecond)
 			c.nodes[2].host.postToReplica(idleShard, func(r *replica) { r.requestMembership(r.membership.Replicas...) })
 			c.requireNoNewValue(6 * time.Second)
 			c.Heal()
 			c.requireNoNewValue(6 * time.Second)
 
-			stray.isStray = false
-			stray.restartOn(own)
+			diverged.hasOtherHistory = false
+			diverged.restartOn(own)
 			c.writeMany(positionCount)
 			c.waitForConvergence()
 		})
@@ -73,10 +73,10 @@ func TestDivergenceFromOtherServersProtectsAnIdleShard(t *testing.T) {
 			copied := c.forkIdleCluster(func() {})
 			c.write(0)
 			c.RunFor(time.Second)
-			stray := c.nodes[0]
-			own := stray.copyDisk()
-			stray.isStray = true
-			stray.restartOn(copied)
+			diverged := c.nodes[0]
+			own := diverged.copyDisk()
+			diverged.hasOtherHistory = true
+			diverged.restartOn(copied)
 			c.nodes[3].restartOn(c.nodes[3].copyDisk())
 			if c.nodes[4].Kill(); isDiskErased {
 				c.nodes[4].eraseDisk()
@@ -84,8 +84,8 @@ func TestDivergenceFromOtherServersProtectsAnIdleShard(t *testing.T) {
 			c.nodes[4].start()
 			c.requireNoNewValue(15 * time.Second)
 
-			stray.isStray = false
-			stray.restartOn(own)
+			diverged.hasOtherHistory = false
+			diverged.restartOn(own)
 			c.writeMany(positionCount)
 		})
 	}
@@ -108,22 +108,22 @@ func TestDirectoryAloneDeletesNoRetiredStore(t *testing.T) {
 	require.Len(t, n.listRetiredStores(), 1)
 }
 
-// Without any evidence of two histories, a restart of each server in turn ends what the copy has reported.
+// Without any sign of two histories, a restart of each server in turn ends what the copy has reported.
 func TestRestartsInTurnDropTheMembershipOfAStoppedCopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	own := c.copyDisks()
 	copies := c.runCopy(own, func() { c.changeMember(Remove, c.nodes[1]) })
-	// Node 0 gets no rejoin response, from which it would learn that it has no witness.
+	// Node 0 gets no rejoin response, from which it would learn that it has no confirming peer.
 	c.Intercept(func(message simenv.Message) bool {
 		return getKind(message) != kindRaft && (getKind(message) != kindRejoinResponse || message.To != c.nodes[0].Address())
 	})
-	c.nodes[0].isStray = true
+	c.nodes[0].hasOtherHistory = true
 	c.nodes[0].restoreDisk(copies[0])
 	for _, n := range c.nodes {
 		n.start()
 	}
 	c.RunFor(5 * time.Second)
-	c.nodes[0].isStray = false
+	c.nodes[0].hasOtherHistory = false
 	c.nodes[0].eraseDisk()
 	c.nodes[0].start()
 	c.Intercept(nil)

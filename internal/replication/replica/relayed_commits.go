@@ -20,7 +20,7 @@ func (r *replica) lacksTerm(term uint64) bool {
 // getMissedColdStartTerm returns the term of the last cold start among the reported commits, or zero if the log has reached it.
 func (r *replica) getMissedColdStartTerm() (term uint64) {
 	if !r.summarizeLog().Contains(r.membership.Entry) {
-		term = r.reportedHistory.FindWitnessTerm(r.membership)
+		term = r.reportedHistory.FindColdStartTerm(r.membership)
 	}
 	if r.rejoin.MissingCommit.Term >= r.reportedColdStartTerm {
 		term = max(term, r.reportedColdStartTerm)
@@ -31,52 +31,52 @@ func (r *replica) getMissedColdStartTerm() (term uint64) {
 	return term
 }
 
-// isCirculating reports a newer membership from after a cold start that both this replica and the sender lack.
+// isRelayedMembership reports a newer membership from after a cold start that both this replica and the sender lack.
 // The two would otherwise pass a stopped copy's membership to each other across their restarts.
-func (r *replica) isCirculating(m membership, e evidence) bool {
-	return e.hasMissedColdStart && m.Epoch > r.membership.Epoch && r.lacksTerm(e.history.FindWitnessTerm(m))
+func (r *replica) isRelayedMembership(m membership, e historyMetadata) bool {
+	return e.hasMissedColdStart && m.Epoch > r.membership.Epoch && r.lacksTerm(e.history.FindColdStartTerm(m))
 }
 
-// requestFirstHandReport asks the members of m, which this replica has refused to take from a relay. The relay may wait for
+// requestDirectReport asks the members of m, which this replica has refused to take from a relay. The relay may wait for
 // this replica, and a member that has m in its log sends it only once. A reply may be another relay, so the requests are paced.
-func (r *replica) requestFirstHandReport(m membership) {
+func (r *replica) requestDirectReport(m membership) {
 	if now := r.config.Runtime.Now(); m.Epoch > r.membership.Epoch && now >= r.nextReportRequestTime {
 		r.nextReportRequestTime = now + r.config.HeartbeatInterval
 		r.requestMembership(m.Replicas...)
 	}
 }
 
-// describeHearsay returns nil unless the log lacks the membership's entry or a reported cold start.
-func (r *replica) describeHearsay() (*recovery.Hearsay, error) {
-	hearsay := &recovery.Hearsay{ColdStartTerm: r.getMissedColdStartTerm()}
-	if hearsay.ColdStartTerm == 0 && r.summarizeLog().Contains(r.membership.Entry) {
+// describeRelayedCommits returns nil unless the log lacks the membership's entry or a reported cold start.
+func (r *replica) describeRelayedCommits() (*recovery.RelayedCommits, error) {
+	relayed := &recovery.RelayedCommits{ColdStartTerm: r.getMissedColdStartTerm()}
+	if relayed.ColdStartTerm == 0 && r.summarizeLog().Contains(r.membership.Entry) {
 		return nil, nil
 	}
 	if r.getCondition() != recovery.ConditionIntact && r.phase != phaseExcluded && !r.hasExcludedStore() || !r.isInitialized() {
-		return hearsay, nil
+		return relayed, nil
 	}
 	logged, err := r.log.listMemberships(r.applied.Index)
-	hearsay.LastEntry, hearsay.Descriptors = r.log.getLastEntry(), []keyspace.Descriptor{r.appliedMembership.Descriptor}
+	relayed.LastEntry, relayed.Descriptors = r.log.getLastEntry(), []keyspace.Descriptor{r.appliedMembership.Descriptor}
 	for _, m := range logged {
 		if m.Entry.Index <= r.getCommitIndex() {
-			hearsay.Descriptors = nil
+			relayed.Descriptors = nil
 		}
-		hearsay.Descriptors = append(hearsay.Descriptors, m.Descriptor)
+		relayed.Descriptors = append(relayed.Descriptors, m.Descriptor)
 	}
-	return hearsay, err
+	return relayed, err
 }
 
 // listFormerMembers returns the running servers outside r.membership that have contacted this replica in S15,
 // and those that its own log lists if it has missed a cold start.
-func (r *replica) listFormerMembers(hearsay *recovery.Hearsay) (addresses []keyspace.Address) {
+func (r *replica) listFormerMembers(relayed *recovery.RelayedCommits) (addresses []keyspace.Address) {
 	if r.node == nil {
 		// A server that has long been gone would only delay each survey.
 		addresses = slices.DeleteFunc(slices.Collect(maps.Keys(r.heardPeers)), func(address keyspace.Address) bool {
 			return r.host.getPeerStatus(keyspace.Replica{Address: address}).silentTicks > r.host.countTicks(r.config.FailureTimeout)
 		})
 	}
-	if hearsay != nil && hearsay.ColdStartTerm != 0 {
-		for _, descriptor := range hearsay.Descriptors {
+	if relayed != nil && relayed.ColdStartTerm != 0 {
+		for _, descriptor := range relayed.Descriptors {
 			addresses = append(addresses, keyspace.ListAddresses(descriptor.Replicas)...)
 		}
 	}

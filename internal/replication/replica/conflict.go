@@ -8,32 +8,32 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// isDisputed reports a replica that has yet to rejoin, on a server whose history of another shard differs from
-// a peer's, or has no witness (S28). The disk may be a copy that has run, whose commits look like later ones in a shard that has been idle.
-func (r *replica) isDisputed() bool {
-	return r.rejoin.Stage == recovery.StageWaiting && r.describeDispute() != nil
+// hasConflict reports a replica that has yet to rejoin, on a server whose history of another shard differs from
+// a peer's, or has no confirming peer (S28). The disk may be a copy that has run, whose commits look like later ones in a shard that has been idle.
+func (r *replica) hasConflict() bool {
+	return r.rejoin.Stage == recovery.StageWaiting && r.describeConflict() != nil
 }
 
-// describeDispute returns the first shard of this server that would make r disputed, or nil.
-func (r *replica) describeDispute() *recovery.Dispute {
-	shard, err := r.shard, r.checkWitness()
+// describeConflict returns the first shard of this server that would give r a conflict, or nil.
+func (r *replica) describeConflict() *recovery.Conflict {
+	shard, err := r.shard, r.checkConfirmingPeer()
 	for _, other := range r.host.listReplicas() {
 		if err == nil && other != r {
-			shard, err = other.shard, other.getPublishedState().dispute
+			shard, err = other.shard, other.getPublishedState().conflict
 		}
 	}
 	if err == nil {
 		return nil
 	}
-	return &recovery.Dispute{Shard: shard, Reason: err.Error(), LacksWitness: errors.Is(err, recovery.ErrNoWitness)}
+	return &recovery.Conflict{Shard: shard, Reason: err.Error(), LacksConfirmingPeer: errors.Is(err, recovery.ErrNoConfirmingPeer)}
 }
 
-// checkOwnDispute returns why this shard makes the server's other replicas disputed, or nil.
-func (r *replica) checkOwnDispute() error {
+// checkOwnConflict returns why this shard gives the server's other replicas a conflict, or nil.
+func (r *replica) checkOwnConflict() error {
 	if slices.ContainsFunc(r.divergences, func(d *divergence) bool { return r.isBlockedBy(d) && !d.isGivenUp }) {
 		return r.checkDivergences()
 	}
-	return r.checkWitness()
+	return r.checkConfirmingPeer()
 }
 
 // isGivenUp reports that a peer has left this replica's history by an accepted loss, and that no peer has diverged otherwise.
@@ -46,13 +46,13 @@ func (r *replica) hasOtherReplica(matches func(publishedState) bool) bool {
 }
 
 // withholdLaterTerms reports whether S15 must ignore response, because this replica has committed
-// in a term that the sender lacks, and is disputed or may be once the other shards have compared.
+// in a term that the sender lacks, and has a conflict or may have one once the other shards have compared.
 func (r *replica) withholdLaterTerms(sender keyspace.Replica, response recovery.RejoinResponse) bool {
-	if r.phase != phaseLoaded || r.rejoin.Stage != recovery.StageWaiting || !r.host.usesVersion3() || r.findDivergence(sender.Address) != nil ||
+	if r.phase != phaseLoaded || r.rejoin.Stage != recovery.StageWaiting || r.findDivergence(sender.Address) != nil ||
 		response.LastEntry.Term >= r.getHistory().GetLast().Term {
 		return false
 	}
-	if r.isDisputed() {
+	if r.hasConflict() {
 		// The sender may have taken this replica's reports already.
 		r.sendMembership(sender)
 		return true
@@ -63,25 +63,25 @@ func (r *replica) withholdLaterTerms(sender keyspace.Replica, response recovery.
 	})
 }
 
-// rejectDisputedReport reports whether e has terms that this replica's log lacks, from a disputed
-// replica or relayed from one. It drops what it has taken from that history before.
-func (r *replica) rejectDisputedReport(e evidence) bool {
+// rejectConflictingReport reports whether e has terms that this replica's log lacks, from a replica
+// with a conflict, or relayed from one. It drops what it has taken from that history before.
+func (r *replica) rejectConflictingReport(e historyMetadata) bool {
 	ownLast, term := r.summarizeLog().GetLast(), e.history.GetLast().Term
 	switch {
 	case ownLast.Index == 0 || ownLast.Term >= term || r.isCorrupt():
 		return false
 	case e.isRelayed:
-		return term == r.disputedTerm
-	case !e.isDisputed:
-		if term == r.disputedTerm {
-			r.disputedTerm = 0
+		return term == r.conflictingTerm
+	case !e.hasConflict:
+		if term == r.conflictingTerm {
+			r.conflictingTerm = 0
 		}
 		return false
 	}
-	r.disputedTerm = term
+	r.conflictingTerm = term
 	isTaken := func(entry entryID) bool { return entry.Term > ownLast.Term && e.history.Contains(entry) }
 	if isTaken(r.membership.Entry) && r.membership.Epoch > r.registration.membership.Epoch || isTaken(r.rejoin.MissingCommit) {
-		r.dropReportedMembership("its source has another history of some shard, or no witness")
+		r.dropReportedMembership("its source has another history of some shard, or no confirming peer")
 	}
 	return true
 }

@@ -10,31 +10,31 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// getUnwitnessedTerm returns the term that a witness of server i's replica must have reached, or zero if none is needed.
-func (m *model) getUnwitnessedTerm(g *group, i int) uint64 {
+// getUnconfirmedTerm returns the term that a confirming peer of server i's replica must have reached, or zero if none is needed.
+func (m *model) getUnconfirmedTerm(g *group, i int) uint64 {
 	r := &g.replicas[i]
-	if !m.includes(withColdStarts) || r.role != roleWaiting || r.hasWitness || r.last == 0 {
+	if !m.includes(withColdStarts) || r.role != roleWaiting || r.hasConfirmingPeer || r.last == 0 {
 		return 0
 	}
 	var splitEntry recovery.EntryID
 	if registered := m.get(r.disk.registered); registered.origin != 0 {
 		splitEntry = registered.id
 	}
-	return recovery.History{Log: m.get(r.commit).log}.FindRejoinWitnessTerm(m.getMembership(r.known), splitEntry)
+	return recovery.History{Log: m.get(r.commit).log}.FindRejoinColdStartTerm(m.getMembership(r.known), splitEntry)
 }
 
-// observeWitness takes in server j's response of S15. A replica is sure to ask only the members that it knows.
-func (m *model) observeWitness(g *group, i, j int, view replicaView) {
+// observeConfirmingPeer takes in server j's response of S15. A replica is sure to ask only the members that it knows.
+func (m *model) observeConfirmingPeer(g *group, i, j int, view replicaView) {
 	r := &g.replicas[i]
-	if term := m.getUnwitnessedTerm(g, i); term != 0 && m.get(r.known).replicaIDs[j] == view.id && m.get(view.last).id.Term >= term {
-		r.hasWitness = true
+	if term := m.getUnconfirmedTerm(g, i); term != 0 && m.get(r.known).replicaIDs[j] == view.id && m.get(view.last).id.Term >= term {
+		r.hasConfirmingPeer = true
 	}
 }
 
-// reportsNoWitness reports whether a running replica of g, or its automatic recovery, returns recovery.ErrNoWitness.
-func (m *model) reportsNoWitness(g *group, running serverSet) bool {
+// reportsNoConfirmingPeer reports whether a running replica of g, or its automatic recovery, returns recovery.ErrNoConfirmingPeer.
+func (m *model) reportsNoConfirmingPeer(g *group, running serverSet) bool {
 	for i := range running.all() {
-		isReported := m.getUnwitnessedTerm(g, i) != 0
+		isReported := m.getUnconfirmedTerm(g, i) != 0
 		for j := range (m.get(g.replicas[i].known).voters &^ makeSet(i)).all() {
 			isReported = isReported && running.has(j) && g.replicas[j].role >= roleWaiting && m.hasMember(g, g.replicas[i].known, j)
 		}
@@ -44,15 +44,15 @@ func (m *model) reportsNoWitness(g *group, running serverSet) bool {
 	}
 	r := m.newRun(g, running, false, 0)
 	_, err := m.planRun(&r, true)
-	return errors.Is(err, recovery.ErrNoWitness)
+	return errors.Is(err, recovery.ErrNoConfirmingPeer)
 }
 
-// commitWithoutOldCopy is the documented remedy for a reported wait for a witness. It reports whether
+// commitWithoutOldCopy is the documented remedy for a reported wait for a confirming peer. It reports whether
 // a server's disk is an old copy, and the groups keep every commit once that server has a new directory.
 func (m *model) commitWithoutOldCopy() bool {
 	running := m.getServers()
 	for i := range m.findFaultyServers().all() {
-		if m.servers[i].isRestored && slices.ContainsFunc(m.getGroups(), func(g *group) bool { return m.reportsNoWitness(g, running) }) {
+		if m.servers[i].isRestored && slices.ContainsFunc(m.getGroups(), func(g *group) bool { return m.reportsNoConfirmingPeer(g, running) }) {
 			m.replaceDisk(i)
 			return m.commitAll(running, m.recoverAutomatically)
 		}
@@ -112,8 +112,8 @@ func (m *model) hasTakenCopyEntry() bool {
 }
 
 // A alone has the commit of a cold start, and restarts beside an old copy of B.
-func TestWaitForAWitnessEndsWithANewDirectory(t *testing.T) {
-	c := weakenedCase{"no_witness_beside_old_copy", noWeakening, commandOldDisk.addColdStarts(), safety | reachability}
+func TestWaitForAConfirmingPeerEndsWithANewDirectory(t *testing.T) {
+	c := weakenedCase{"no_confirming_peer_beside_old_copy", noWeakening, commandOldDisk.addColdStarts(), safety | reachability}
 	c.scenario.limits.restarts = 1
 	trace := c.loadTrace(t)
 	taken, violated := c.replayTrace(noWeakening, trace)

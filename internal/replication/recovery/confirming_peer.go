@@ -5,12 +5,12 @@ import (
 	"slices"
 )
 
-// ErrNoWitness reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
-var ErrNoWitness = fmt.Errorf("%w, or another server runs on an old copy and needs a new directory", ErrDiverged)
+// ErrNoConfirmingPeer reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
+var ErrNoConfirmingPeer = fmt.Errorf("%w, or another server runs on an old copy and needs a new directory", ErrDiverged)
 
-// FindWitnessTerm returns the term of the last cold start in h, or zero if there is none or h ends with the forced entry of m.
+// FindColdStartTerm returns the term of the last cold start in h, or zero if there is none or h ends with the forced entry of m.
 // Another member's log must reach that term (R2), unless h is that of a copy that has run, or a disk is faulty.
-func (h History) FindWitnessTerm(m Membership) (term uint64) {
+func (h History) FindColdStartTerm(m Membership) (term uint64) {
 	previous, beforeLast := h.Start, h.Start
 	for _, end := range h.TermEnds {
 		if end.Term-previous.Term >= ColdStartTermSkip {
@@ -25,18 +25,18 @@ func (h History) FindWitnessTerm(m Membership) (term uint64) {
 	return term
 }
 
-// FindRejoinWitnessTerm is FindWitnessTerm for a replica in S15. splitEntry has created its group, or is zero.
-func (h History) FindRejoinWitnessTerm(m Membership, splitEntry EntryID) uint64 {
+// FindRejoinColdStartTerm is FindColdStartTerm for a replica in S15. splitEntry has created its group, or is zero.
+func (h History) FindRejoinColdStartTerm(m Membership, splitEntry EntryID) uint64 {
 	// A child without commits of its own may have its second copy in a replica of its parent.
 	if len(m.ListVoters()) < minVoterCount || h.GetLast() == splitEntry {
 		return 0
 	}
-	return h.FindWitnessTerm(m)
+	return h.FindColdStartTerm(m)
 }
 
-// checkWitnesses keeps an automatic recovery from passing a member without a witness, unless a missing voter's disk is empty or corrupt.
+// checkConfirmingPeers keeps an automatic recovery from passing a member without a confirming peer, unless a missing voter's disk is empty or corrupt.
 // A copy that has moved a replica lists a voter that is absent from the cluster's disks, and so looks lost.
-func (g *group) checkWitnesses() error {
+func (g *group) checkConfirmingPeers() error {
 	if g.authority.IsOperator || len(g.missing) != 1 {
 		return nil
 	}
@@ -47,13 +47,13 @@ func (g *group) checkWitnesses() error {
 		return nil
 	}
 	for _, m := range g.members {
-		term := m.Report.History.FindWitnessTerm(m.Report.Membership)
-		isWitness := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
+		term := m.Report.History.FindColdStartTerm(m.Report.Membership)
+		isConfirmingPeer := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
 		hasOtherLog := slices.ContainsFunc(g.members, func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Index > 0 })
 		// A new child has only its parent's commits, and a voter that has skipped the split is absent too.
 		mayBeNewChild := !hasOtherLog && m.Report.Commit == m.Report.Membership.Entry
-		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isWitness) {
-			return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and %s lacks replica %d", ErrNoWitness, m.Address, voter.Address, voter.ID)
+		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isConfirmingPeer) {
+			return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and %s lacks replica %d", ErrNoConfirmingPeer, m.Address, voter.Address, voter.ID)
 		}
 	}
 	return nil
