@@ -31,3 +31,4 @@ Three new weakenings have counterexamples: `declares_half_of_two`, `declares_hal
 | The simulated operator, `DeadVoterAndDeadLearnerAreBothDeclared`, `DeadVoterAndDeadPendingLearnerAreBothNamed` | The operator repeats a refused tie with `--accept-loss` once the faults have ended. The checker still requires every order. | The same |
 | The model's `leaving_voter` | Names one voter, not two | Two are half of the pending membership. |
 | The counterexamples `declares_majority`, `ignores_pending_changes`, `forgets_planned_removal` | Searched again, the first two in other scenarios | Their steps declared a tie. |
+| The trace `declared_survivor_has_a_higher_epoch` | One more step, in which B learns that the third voter's promotion has committed | Its second command declared a tie. |
