@@ -22,6 +22,7 @@ var testCommands = []Command{
 	{Op: OpPrewriteFast, Lock: Lock{
 		Mutation: Mutation{Kind: Insert, Key: testKey, Value: []byte("new"), Expected: []byte{}}, StartTS: 9, Priority: 9, Primary: []byte{}, BatchID: 9,
 	}},
+	{Op: OpCheck, Lock: Lock{Mutation: Mutation{Kind: Add, MayExhaust: true, Key: testKey, Delta: -1}, Primary: testKey}, AwaitsYoungerLocks: true},
 	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
 }
 
@@ -67,16 +68,6 @@ func TestInvalidCommandLeavesTheNextReadable(t *testing.T) {
 		require.NoError(t, actual.Decode(&reader))
 		require.Equal(t, testCommands[2], actual)
 	}
-}
-
-func TestStatusInvalidIsATimeoutForOlderRouters(t *testing.T) {
-	encoded := (&Reply{Status: StatusInvalid}).Append(nil, 7)
-	require.Equal(t, []byte{7, 13}, encoded)
-	var actual Reply
-	reader := wire.NewReader(encoded)
-	_, err := actual.Decode(&reader)
-	require.NoError(t, err)
-	require.Equal(t, Reply{Status: StatusInvalid}, actual)
 }
 
 func FuzzRequest(f *testing.F) {

@@ -46,9 +46,6 @@ const (
 	OpCollectGarbage
 	// OpGetStatistics returns the encoded ShardStatistics.
 	OpGetStatistics
-
-	// The operations below need keyspace.ClusterVersion2.
-
 	// OpCheck answers as OpPrewrite would, with StatusBlocked in place of any wait. It takes no lock.
 	OpCheck
 	// OpPrewriteFast is OpPrewrite for a fast attempt. The reply's CommitTS is the
@@ -67,12 +64,11 @@ const (
 	OpCloseOldAttempts
 	// OpSetExpiryCursor raises the shard's expiry cursor to StartTS, and returns the end of its range.
 	OpSetExpiryCursor
-
-	// The operation below needs keyspace.ClusterVersion3.
-
 	// OpWithdraw closes attempt StartTS, removes its lock on Key and answers StatusRolledBack. It answers
 	// StatusConflict if a recovery may have closed the attempt. Only its coordinator may use it (S30).
 	OpWithdraw
+	// OpCommitAwaited is an OpCommitSecondary for which a caller waits.
+	OpCommitAwaited
 	opCount
 )
 
@@ -84,7 +80,7 @@ func (o Op) HasMutation() bool { return o.IsPrewrite() || o == OpCheck }
 
 // IsCommit reports whether the operation carries a CommitTS.
 func (o Op) IsCommit() bool {
-	return o == OpCommitPrimary || o == OpCommitSecondary || o == OpCommitAnswered
+	return o == OpCommitPrimary || o == OpCommitSecondary || o == OpCommitAnswered || o == OpCommitAwaited
 }
 
 // IsRollback reports whether the operation rolls back a primary or a secondary.
@@ -94,11 +90,13 @@ func (o Op) IsRollback() bool {
 
 // IsSecondary reports whether the operation commits or rolls back a secondary.
 func (o Op) IsSecondary() bool {
-	return o == OpCommitSecondary || o == OpRollbackSecondary || o == OpWithdraw
+	return o == OpCommitSecondary || o == OpRollbackSecondary || o == OpWithdraw || o == OpCommitAwaited
 }
 
 // IsBackground reports whether the operation follows its transaction's answer.
-func (o Op) IsBackground() bool { return o.IsSecondary() || o == OpCommitAnswered }
+func (o Op) IsBackground() bool {
+	return o.IsSecondary() && o != OpCommitAwaited || o == OpCommitAnswered
+}
 
 // IsRead reports whether the operation returns rows of a snapshot.
 func (o Op) IsRead() bool { return o == OpRead || o == OpScan }
@@ -106,11 +104,11 @@ func (o Op) IsRead() bool { return o == OpRead || o == OpScan }
 // RequestID pairs a command with its reply, within one router session.
 type RequestID uint64
 
-// NoReply is the ID of a command that needs no reply. Version 1 replies anyway, and no request has this ID.
+// NoReply is the ID of a command that needs no reply. No request has this ID.
 const NoReply RequestID = 0
 
 // WaitNotice is set in the ID of a reply that only says that the command waits for
-// a lock. No request has such an ID, so a router that predates it ignores the reply.
+// a lock. No request has such an ID.
 const WaitNotice RequestID = 1 << 63
 
 // Command is a request to the shard that holds Key. Operations without a
@@ -122,6 +120,10 @@ type Command struct {
 	CommitTS keyspace.Timestamp
 	// HasWaited is set if one of the attempt's prewrites waited for a lock.
 	HasWaited bool
+	// AwaitsYoungerLocks keeps the locks of younger transactions from causing StatusReserved.
+	AwaitsYoungerLocks bool
+	// QueuedAtSequence is set by the leader to the sequence of its last lock when the command began to wait.
+	QueuedAtSequence uint64
 	// IsPushed is set by the leader once its commit floor is from after the command's arrival.
 	IsPushed bool
 	// EncodedLock is set by Decode for a prewrite.
@@ -133,19 +135,24 @@ const (
 	flagHasWaited = 0x40
 	// flagHasPayload marks a status that is followed by CommitTS and Value.
 	flagHasPayload = 0x80
+	// These two belong to an Op.
+	flagAwaitsYounger = 0x20
+	flagMayExhaust    = 0x80
+	opMask            = flagAwaitsYounger - 1
 )
 
-func encodeWait(isSet bool) byte {
+func encodeFlag(flag byte, isSet bool) byte {
 	if isSet {
-		return flagHasWaited
+		return flag
 	}
 	return 0
 }
 
 // Append appends the command's encoding.
 func (c *Command) Append(buffer []byte) []byte {
-	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op)|encodeWait(c.HasWaited))
+	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op)|encodeFlag(flagHasWaited, c.HasWaited))
 	if c.Op.HasMutation() {
+		buffer[len(buffer)-1] |= encodeFlag(flagAwaitsYounger, c.AwaitsYoungerLocks) | encodeFlag(flagMayExhaust, c.MayExhaust)
 		buffer, start := wire.BeginSection(buffer)
 		return wire.EndSection(c.Lock.Append(buffer), start)
 	}
@@ -164,11 +171,12 @@ var ErrInvalidCommand = errors.New("a command has a field outside its limits")
 // The error is ErrInvalidCommand, or wire.ErrMalformed if the command's end is unknown.
 func (c *Command) Decode(reader *wire.Reader) error {
 	id, op := RequestID(reader.Uvarint()), reader.Byte()
-	*c = Command{ID: id, Op: Op(op &^ flagHasWaited), HasWaited: op&flagHasWaited != 0}
+	*c = Command{ID: id, Op: Op(op & opMask), HasWaited: op&flagHasWaited != 0}
 	isValid := OpPrewrite <= c.Op && c.Op < opCount
 	switch {
 	case c.Op.HasMutation():
 		c.EncodedLock = reader.Section()
+		c.AwaitsYoungerLocks, c.MayExhaust = op&flagAwaitsYounger != 0, op&flagMayExhaust != 0
 		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil && c.MinCommitTS == 0 &&
 			(c.BatchID != 0) == (c.Op == OpPrewriteFast && len(c.Primary) == 0)
 	case c.Op.IsCommit():

@@ -40,7 +40,7 @@ func (l *Lock) GetPrimary() []byte {
 	return l.Primary
 }
 
-// Append appends the lock's encoding. Version 1 has neither BatchID nor MinCommitTS.
+// Append appends the lock's encoding. BatchID and MinCommitTS are omitted if they are zero.
 func (l *Lock) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(buffer, l.Key)
 	buffer = wire.AppendUint64(buffer, l.StartTS)

@@ -20,7 +20,7 @@ const (
 	Add
 	// AddOrCreate is Add on a counter that counts as 0 while it is absent. It ignores the Gate.
 	AddOrCreate
-	// SetGate replaces an existing counter's Gate with the encoded one in Value. It needs keyspace.ClusterVersion2.
+	// SetGate replaces an existing counter's Gate with the encoded one in Value.
 	SetGate
 )
 
@@ -35,15 +35,20 @@ type Mutation struct {
 	Kind MutationKind
 	// MayExhaust marks a counter that stays at its bound for many transactions.
 	// After its condition fails, the coordinator checks it before any prewrite,
-	// so a rejected transaction locks nothing.
+	// so a rejected transaction locks nothing. A command carries it; a stored lock does not.
 	MayExhaust bool
-	Key        []byte
-	Value      []byte
-	Expected   []byte
-	Delta      int64
+	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34). It is not encoded.
+	IsAwaited bool
+	Key       []byte
+	Value     []byte
+	Expected  []byte
+	Delta     int64
 	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
 	Bound int64
 }
 
 // IsIncrement reports a restock or a refund, which a counter's waiters need.
 func (m *Mutation) IsIncrement() bool { return m.Kind == Add && m.Delta > 0 }
+
+// IsStockDecrement reports a placement's decrement of stock, which may fail with StatusReserved.
+func (m *Mutation) IsStockDecrement() bool { return m.MayExhaust && m.Kind == Add && m.Delta < 0 }

@@ -69,7 +69,7 @@ const (
 )
 
 // AppendPushTS ends the Value of a read with the timestamp that later fast locks
-// must commit at or above (S18). Version 1 neither sends nor reads it.
+// must commit at or above (S18).
 func AppendPushTS(value []byte, pushTS keyspace.Timestamp) []byte {
 	return wire.AppendUint64(value, pushTS)
 }

@@ -16,19 +16,10 @@ type Reply struct {
 	Value     []byte
 }
 
-// encodedInvalid stands for StatusInvalid in a message, where StatusTimeout never
-// occurs. A router that predates StatusInvalid then reports an error; it would take
-// an unknown status for a success or for a failed condition.
-const encodedInvalid = StatusTimeout
-
 // Append appends the encoding of the reply to request id.
 func (r *Reply) Append(buffer []byte, id RequestID) []byte {
 	buffer = wire.AppendUvarint(buffer, id)
-	status := byte(r.Status)
-	if r.Status == StatusInvalid {
-		status = byte(encodedInvalid)
-	}
-	status |= encodeWait(r.HasWaited)
+	status := byte(r.Status) | encodeFlag(flagHasWaited, r.HasWaited)
 	if r.CommitTS == 0 && len(r.Value) == 0 {
 		return append(buffer, status)
 	}
@@ -40,9 +31,6 @@ func (r *Reply) Append(buffer []byte, id RequestID) []byte {
 func (r *Reply) Decode(reader *wire.Reader) (RequestID, error) {
 	id, status := RequestID(reader.Uvarint()), reader.Byte()
 	*r = Reply{Status: Status(status &^ (flagHasPayload | flagHasWaited)), HasWaited: status&flagHasWaited != 0}
-	if r.Status == encodedInvalid {
-		r.Status = StatusInvalid
-	}
 	if status&flagHasPayload != 0 {
 		r.CommitTS, r.Value = keyspace.Timestamp(reader.Uint64()), reader.Bytes()
 	}

@@ -10,7 +10,6 @@ import (
 type ExpiryFunc func(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.Timestamp, isPending bool)
 
 // ScanFilter narrows a scan of values, so that a shard can skip most of the others.
-// Any but the zero filter needs keyspace.ClusterVersion2.
 type ScanFilter struct {
 	// ChangedAfter selects the rows whose version at the snapshot has a higher commit_ts.
 	ChangedAfter keyspace.Timestamp

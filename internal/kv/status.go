@@ -39,4 +39,7 @@ const (
 	StatusInvalid
 	// StatusClosed means that the counter's Gate refuses the decrement.
 	StatusClosed
+	// StatusReserved means that a stock decrement fits only if other transactions' locks
+	// settle in its favor, and does not wait for them (S34).
+	StatusReserved
 )

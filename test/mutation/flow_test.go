@@ -13,9 +13,10 @@ const (
 	failoverTrace   = "test/sim/TestFailoverRefusesNothingAndItsBacklogYields"
 	batchingTrace   = "test/sim/TestCommandsShareMessagesAndEntriesUnderLoad"
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
-	slowCartsTrace  = "test/sim/TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork"
-	orphansTrace    = "test/sim/TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod"
-	restocksTrace   = "test/sim/TestKnownBugOrdersAreRefusedBesideSteadyRestocksOnASlowNetwork"
+	slowSaleTrace   = "test/sim/TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork"
+	sellingTrace    = "test/sim/TestOrdersForASellingItemWaitForNoLock"
+	returnTrace     = "test/sim/TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered"
+	stockModelTest  = "internal/kv/mvcc/TestStockAnswersMatchModel"
 	lateReplyTest   = "internal/kv/txn/TestLateReplyRejectsNoTransactionThatFollowsARestock"
 	inboxTest       = "internal/base/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
 	scanTest        = "internal/base/flow/TestScanLimitFollowsTheLatencyOfTransactions"
@@ -51,17 +52,22 @@ var flowRules = []struct {
 	{"future waiters count", contentionTrace, edit{"kv/txn/admission.go", "t.keyWindow = window", ""}},
 	{"a waiter is refused, not unknown", contentionTrace, edit{"kv/txn/admission.go", `unreachable", ErrOverloaded`, `unreachable", ErrUnavailable`}},
 	{"restocks pass the waiters", contentionTrace, edit{"kv/txn/admission.go", " && !t.Mutations[i].IsIncrement()", ""}},
-	{"restocks do not starve waiters", "internal/kv/txn/TestOverlappingRestocksDoNotStarveContenders", edit{"kv/mvcc/prewrite.go", "r.DefersIncrements &&", "false &&"}},
-	{"restocks pass a stale lock", "internal/kv/shard/TestIncrementWaitsOnePeriodBehindAStaleLock", edit{"kv/shard/settlement.go", "l.limitDeferral(queue)", ""}},
-	{"a key's window outlasts a deferral", restocksTrace, edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
+	{"a key's window outlasts its bursts", slowSaleTrace, edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
+	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "e.sales.isSelling(row, now) &&", "now < 0 &&"}},
+	{"S34 own locks reject no order", stockModelTest, edit{"kv/mvcc/stock_reserved.go", " - r.getUnitsByPrimary()[ownHash]", ""}},
+	{"S34 younger locks reject no cart", stockModelTest, edit{"kv/mvcc/stock_reserved.go", "!command.AwaitsYoungerLocks ||", "true ||"}},
+	{"S34 carts do not wait for scarce items", sellingTrace, edit{"kv/txn/attempt_commands.go", " && !a.hasScarceKey", ""}},
+	{"S34 increments do not starve waiters", "internal/kv/shard/TestOverlappingIncrementsDoNotStarveARejection", edit{"kv/mvcc/stock_reserved.go", "command.QueuedAtSequence != 0", "false"}},
+	{"S34 a failure settles stale locks", "internal/kv/shard/TestReservedFailureSettlesAnOrphanedLock", edit{"kv/shard/leader.go", "l.getQueue(row)", ""}},
+	{"S34 a return awaits its increments", returnTrace, edit{"kv/txn/attempt_outcome.go", "a.missingCommits++", ""}},
+	{"S34 so does its repeat", returnTrace, edit{"orders/order/returned_units.go", "len(lines) == 0", "true"}},
+	{"S34 failing orders lock no scarce unit", "internal/kv/txn/TestScarceKeyIsGuardedOnlyWhileItsTransactionsBreakOtherRules", edit{"kv/txn/scarce_keys.go", "now < s.guardedUntil", "false"}},
 	{"a resent prewrite is rolled back", "internal/kv/txn/TestResentPrewriteThatCrossesItsRejectionLeavesNoLock", edit{"kv/txn/attempt.go", "reply.WasResent &&", "false &&"}},
-	{"small carts go first", slowCartsTrace, edit{"kv/txn/attempt.go", "maxPriorityOffset = 2000", "maxPriorityOffset = 0"}},
-	{"rows share their periods", slowCartsTrace, edit{"kv/shard/deferral.go", "startTS-startTS%period", "startTS-min(startTS, period)"}},
-	{"a slow sale gets two periods", restocksTrace, edit{"kv/shard/deferral.go", "return 2 * deferralPeriod", "return deferralPeriod"}},
-	{"a key keeps a recent waiter", orphansTrace, edit{"base/flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},
+	{"small carts go first", "internal/kv/txn/TestSingleLineGetsTheLastUnitBeforeAnOlderCart", edit{"kv/txn/attempt.go", "maxPriorityOffset = 2000", "maxPriorityOffset = 0"}},
+	{"a key keeps a recent waiter", slowSaleTrace, edit{"base/flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},
 	{"a key's backlog yields", "internal/base/flow/TestQueueThatAKeyReleasesDoesNotOverloadAShard", edit{"base/flow/admission.go", "hasQueuedAtKey || ", ""}},
 	{"the lock timeout outlasts an orphan", "internal/kv/shard/TestLockTimeoutOutlastsTheWaitForAnOrphanedLock", edit{"kv/shard/lock_timeout.go", "2 * maxLockTimeout", "2 * lifetimeWindow"}},
-	{"a failure is shared", restocksTrace, edit{"kv/txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
+	{"a failure is shared", "internal/kv/txn/TestFailureOfALaterTransactionRejectsTheWaitersWithItsCondition", edit{"kv/txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
 	{"a prewrite's failure is dated by its send", lateReplyTest, edit{"kv/txn/attempt.go", "&a.Mutations[index], a.startedAt", "&a.Mutations[index], a.worker.now"}},
 	{"a check's failure is dated by its send", lateReplyTest, edit{"kv/txn/attempt_checks.go", "&a.Mutations[index], a.checkedAt", "&a.Mutations[index], a.worker.now"}},
 	{"a wait ends early", contentionTrace, edit{"base/flow/admission.go", "return timeout / 4", "return timeout"}},

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	traceSeedCount = 30
+	traceSeedCount     = 30
+	longTraceSeedCount = 2
 	// catalogSize is the number of items and of accounts.
 	catalogSize = 200
 	// scanCost is the service time of a scan, in commands.
@@ -42,8 +43,17 @@ type overload struct {
 
 // runOverload runs trace, and then requires that no order is unknown and that only those answered "committed" exist.
 func runOverload(t *testing.T, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
+	runOverloadOnSeeds(t, traceSeedCount, serverCount, gatewayCount, serviceTime, trace)
+}
+
+// runLongTrace runs a trace of three servers and one gateway, on fewer seeds unless -seeds is given.
+func runLongTrace(t *testing.T, trace func(*overload)) {
+	runOverloadOnSeeds(t, longTraceSeedCount, 3, 1, time.Microsecond, trace)
+}
+
+func runOverloadOnSeeds(t *testing.T, defaultSeedCount uint64, serverCount, gatewayCount int, serviceTime time.Duration, trace func(*overload)) {
 	t.Parallel()
-	firstSeed, seedCount := getSeedRange(traceSeedCount)
+	firstSeed, seedCount := getSeedRange(defaultSeedCount)
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runOverloadWithSeed(t, seed, serverCount, gatewayCount, serviceTime, trace) })
 	}

@@ -96,7 +96,9 @@ func TestWindowGrowsBeyondItsFloorOnASlowNetwork(t *testing.T) {
 }
 
 // holdLastUnit locks the last unit with an order that cannot settle until the interception ends.
-func (o *overload) holdLastUnit() {
+func (o *overload) holdLastUnit() { o.holdOrder(lastUnit, "shopper-0", 0) }
+
+func (o *overload) holdOrder(shape orderShape, shopperID string, amount int64) {
 	const name = "holder"
 	var lockedAt time.Duration
 	o.Intercept(func(message simenv.Message) bool {
@@ -109,34 +111,43 @@ func (o *overload) holdLastUnit() {
 	holder := &gateway{Host: o.AddHost(name)}
 	o.startGateway(holder)
 	o.RunFor(time.Second)
-	lines := slices.Concat(lastUnit(o), newItemShape("absent")(o))
-	holder.service.PlaceOrder(&jorvikv1.PlaceOrderRequest{OrderId: name, ShopperId: "shopper-0", Lines: lines}, ignoreAnswer)
+	lines := slices.Concat(shape(o), newItemShape("absent")(o))
+	holder.service.PlaceOrder(&jorvikv1.PlaceOrderRequest{OrderId: name, ShopperId: shopperID, Amount: amount, Lines: lines}, ignoreAnswer)
 	o.RunFor(200 * time.Millisecond)
 	holder.Kill()
 }
 
 func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
-	const duration = 4 * time.Second
-	for name, prepare := range map[string]func(*overload){
-		"burst of waiters": func(o *overload) {
+	const duration, contenderCount, depositCount = 4 * time.Second, 12_000, 200
+	for name, startContenders := range map[string]func(*overload) *orderStream{
+		"burst of waiters": func(o *overload) *orderStream {
+			o.holdLastUnit()
 			o.startStream(lastUnit, 1500, 0)
 			o.RunFor(time.Second)
+			return o.startStream(lastUnit, contenderCount, duration)
 		},
-		"queue that drains slowly": func(o *overload) {
-			const restockCount = 200
-			for index := range restockCount {
-				o.After(duration*time.Duration(index)/restockCount, func() {
-					o.gateways[0].service.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: formatID("restock", index), ItemId: "last unit", Delta: 1},
-						func(_ *jorvikv1.AdjustStockResponse, err error) { require.NoError(o.t, err) })
+		"queue that drains slowly": func(o *overload) *orderStream { // At a balance, since a selling item has no queue.
+			const shopperID = "last funds"
+			callService(o, (*order.Service).CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: []*jorvikv1.Account{{ShopperId: shopperID, Balance: 1}}})
+			o.holdOrder(oneLine, shopperID, 1)
+			for index := range depositCount {
+				o.After(duration*time.Duration(index)/depositCount, func() {
+					o.gateways[0].service.AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: formatID("deposit", index), ShopperId: shopperID, Delta: 1},
+						func(_ *jorvikv1.AdjustBalanceResponse, err error) { require.NoError(o.t, err) })
 				})
 			}
+			contenders := o.addStream(contenderCount)
+			for index := range contenderCount {
+				sentAt := duration * time.Duration(index) / contenderCount
+				request := &jorvikv1.PlaceOrderRequest{OrderId: formatID("contender", index), ShopperId: shopperID, Amount: 1, Lines: oneLine(o)}
+				o.After(sentAt, func() { contenders.sendOrder(request, sentAt) })
+			}
+			return contenders
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOverload(t, 3, 1, slowServiceTime/5, func(o *overload) {
-				o.holdLastUnit()
-				prepare(o)
-				contenders, others := o.startStream(lastUnit, 12_000, duration), o.startStream(oneLine, 2000, duration)
+				contenders, others := startContenders(o), o.startStream(oneLine, 2000, duration)
 				others.requireUnaffected(0, latencyTarget)
 				refused := contenders.getLatencies(0, codes.ResourceExhausted)
 				require.Less(o.t, slices.Max(refused), 6*time.Second, "slowest refusal")

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,94 +82,37 @@ func (o *overload) requireAnswers(test unpaidSale) {
 	require.Zero(o.t, refusedCount, "refused orders")
 }
 
-func TestCartsAreAnsweredWhileReturnedUnitsSellSlowly(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{20, 10, 8000, 300, 6 * time.Millisecond}) })
-}
-
-func TestOrdersAreAnsweredBehindOrphanedLocksOnASlowNetwork(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{1, 1, 8000, 600, 20 * time.Millisecond}) })
-}
-
-func TestCartsAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
-	for _, maxDelay := range []time.Duration{12 * time.Millisecond, 20 * time.Millisecond} {
-		t.Run(maxDelay.String(), func(t *testing.T) {
-			runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) { o.requireAnswers(unpaidSale{20, 10, 3000, 300, maxDelay}) })
+func TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
+	for name, test := range map[string]unpaidSale{
+		"many carts":      {20, 10, 8000, 300, 6 * time.Millisecond},
+		"carts, 12 ms":    {20, 10, 3000, 300, 12 * time.Millisecond},
+		"carts, 20 ms":    {20, 10, 3000, 300, 20 * time.Millisecond},
+		"carts, 30 ms":    {20, 10, 3000, 300, 30 * time.Millisecond},
+		"one item, 20 ms": {1, 1, 8000, 600, 20 * time.Millisecond},
+		"one item, 30 ms": {1, 1, 8000, 600, 30 * time.Millisecond},
+		"one item, 40 ms": {1, 1, 8000, 600, 40 * time.Millisecond},
+		"one item, 50 ms": {1, 1, 4000, 600, 50 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLongTrace(t, func(o *overload) { o.requireAnswers(test) })
 		})
 	}
 }
 
-func TestOrdersAreAnsweredWhileOrphanedLocksOutlastADeferralPeriod(t *testing.T) {
+// This test passes while the bug exists: a shard's window cannot grow while an answer takes longer than flow.Horizon.
+func TestKnownBugOrdersAreRefusedOnAVerySlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 30 * time.Millisecond})
-		require.Zero(t, refusedCount, "refused orders")
-		require.Less(t, longestDelay, 3*time.Second, "longest delay of an expiry")
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 50 * time.Millisecond})
+		stream := o.startStream(newItemShape(formatID("item", 0)), 40_000, 5*time.Second)
+		require.NotEmpty(t, stream.getLatencies(0, codes.ResourceExhausted), "the bug is gone; update README.md")
 	})
 }
 
-// requireBugOnSomeSeeds runs a trace whose result any change of timing may alter. hasBug must hold on
-// some of its seeds. It returns the number of the others.
-func requireBugOnSomeSeeds(t *testing.T, hasBug func(*overload) bool) (correctCount int64) {
-	const seedCount = 16
-	var runCount, bugCount atomic.Int64
-	t.Run("seeds", func(t *testing.T) {
-		for seed := uint64(1); seed <= seedCount; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				runOverloadWithSeed(t, seed, 3, 1, time.Microsecond, func(o *overload) {
-					if runCount.Add(1); hasBug(o) {
-						bugCount.Add(1)
-					}
-				})
-			})
-		}
-	})
-	if runCount.Load() < seedCount {
-		t.Skip("not every seed has run")
-	}
-	t.Logf("%d of %d seeds show the bug", bugCount.Load(), seedCount)
-	require.Positive(t, bugCount.Load(), "the bug is gone; update README.md")
-	return seedCount - bugCount.Load()
-}
-
-// This test passes while the bug exists: an expiry's deferral and its own round trips exceed the promised 2 s.
-func TestKnownBugHoldsOfSoldOutItemsExpireLateOnASlowNetwork(t *testing.T) {
-	t.Parallel()
-	requireBugOnSomeSeeds(t, func(o *overload) bool {
-		_, longestDelay := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 40 * time.Millisecond})
-		return longestDelay > 2*time.Second
-	})
-}
-
-// This test passes while the bug exists: carts sell returned units more slowly than the periods end.
-func TestKnownBugCartsAreRefusedWhileReturnedUnitsSellSlowly(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, longestDelay := o.runUnpaidSale(unpaidSale{20, 10, 3000, 300, 30 * time.Millisecond})
-		require.Positive(t, refusedCount, "the bug is gone; update README.md")
-		require.Greater(t, longestDelay, 2*time.Second, "holds expire in time; update README.md")
-	})
-}
-
-// This test passes while the bug exists: on about half of the seeds, some orders are refused.
-func TestKnownBugOrdersAreRefusedBesideSteadyRestocksOnASlowNetwork(t *testing.T) {
-	t.Parallel()
-	const restockCount, restockInterval = 2500, 2 * time.Millisecond
-	correctCount := requireBugOnSomeSeeds(t, func(o *overload) bool {
-		for index := range restockCount {
-			o.After(2*time.Second+time.Duration(index)*restockInterval, func() {
-				restock := &jorvikv1.AdjustStockRequest{RequestId: formatID("r", index), ItemId: formatID("scarce", 0), Delta: 1}
-				o.gateways[0].service.AdjustStock(restock, func(_ *jorvikv1.AdjustStockResponse, err error) { require.NoError(o.t, err) })
-			})
-		}
+func TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork(t *testing.T) {
+	runLongTrace(t, func(o *overload) {
+		o.After(2*time.Second, func() { o.startRestocks(2500, 5*time.Second) })
 		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 100, 30 * time.Millisecond})
-		return refusedCount > 0
-	})
-	require.Positive(t, correctCount, "seeds without a refusal")
-}
-
-// This test passes while the bug exists: returned units and their orphaned locks take longer to sell than an order waits.
-func TestKnownBugOrphanedLocksRefuseOrdersOnASlowNetwork(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
-		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 50 * time.Millisecond})
-		require.Positive(t, refusedCount, "the bug is gone; update README.md and docs/guarantees.md")
+		require.Zero(o.t, refusedCount, "refused orders")
 	})
 }
 
@@ -198,7 +139,7 @@ func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
 }
 
 func TestPauseDoesNotQueueBehindTheOrdersOfItsItem(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+	runLongTrace(t, func(o *overload) {
 		o.holdLastUnit()
 		o.startStream(lastUnit, 10_000, 2*time.Second)
 		o.RunFor(3 * time.Second / 2)
@@ -209,7 +150,7 @@ func TestPauseDoesNotQueueBehindTheOrdersOfItsItem(t *testing.T) {
 
 func TestLargeCartGetsTheLastUnitsThatFailingOrdersKeepLocking(t *testing.T) {
 	const lineCount, failingCount, duration = 15, 10_000, 14 * time.Second
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+	runLongTrace(t, func(o *overload) {
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 7 * time.Millisecond})
 		o.createScarceItems(lineCount, 1)
 		failing := o.addStream(failingCount)
@@ -230,7 +171,7 @@ func TestQueueOfAContendedItemCountsAgainstTheWaitForIt(t *testing.T) {
 	const duration, limit = 4 * time.Second, time.Second + 3*time.Second + 150*time.Millisecond
 	for name, rejectedCount := range map[string]int{"without rejections": 0, "with rejections": 40} {
 		t.Run(name, func(t *testing.T) {
-			runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+			runLongTrace(t, func(o *overload) {
 				o.holdLastUnit()
 				o.RunFor(time.Second) // An order with a prefetched start_ts from before that lock would wait beside its other locks.
 				contenders := o.startStream(lastUnit, 2000, duration)

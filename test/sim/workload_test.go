@@ -44,6 +44,7 @@ type workload struct {
 func newWorkload(c *cluster) *workload {
 	w := &workload{simulation: c.simulation, cluster: c}
 	w.history.SnapshotsMayExpire = w.scenario.expiresSnapshots()
+	w.history.GetTime = w.Now
 	w.mix = append(drawMix(w.Random(), []weightedAction{
 		{8, w.placeNewOrder},
 		{2, w.placeDuplicateOrder},

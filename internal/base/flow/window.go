@@ -28,7 +28,7 @@ const (
 	// only its sales count: more waiters would get no unit, and their checks and resends would slow those that do.
 	rejectionCredit    = 5
 	maxRejectionCredit = 2048
-	// rejectionMemory is how long the next burst is expected, and outlasts two of the longest deferrals.
+	// rejectionMemory is how long the next burst is expected.
 	rejectionMemory = 6 * time.Second
 	// maxKeyStartInterval keeps a recent waiter at a key that may sell out. The rejections
 	// of older ones would answer none of the transactions that have queued since.

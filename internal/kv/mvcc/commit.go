@@ -44,6 +44,7 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 			panic(fmt.Sprintf("delta %d moved counter %q to %d, past its bound %d", lock.Delta, row.key, value, lock.Bound))
 		}
 		e.commits.add(row, lock.StartTS, commitTS, now)
+		e.sales.addCommit(lock, now)
 	}
 	if lock.Kind == kv.SetGate {
 		e.commitGate(lock, commitTS, now)

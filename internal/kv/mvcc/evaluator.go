@@ -15,6 +15,7 @@ type Evaluator struct {
 	rows     rowTable
 	counters counterCache
 	commits  recentCommits
+	sales    recentSales
 	Floors   Floors
 
 	locks        lockList
@@ -42,6 +43,7 @@ func NewEvaluator(state *State, counterCacheSize int, now time.Duration) *Evalua
 		rows:         rowTable{buckets: make([]*Row, 16)},
 		counters:     newCounterCache(counterCacheSize),
 		commits:      recentCommits{floor: state.maxCommitTS, rotatedAt: now},
+		sales:        recentSales{},
 		slotCount:    slotIndex(len(state.locks)),
 		safePoint:    state.safePoint,
 		collectPoint: state.collectPoint,
@@ -149,10 +151,10 @@ func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) k
 	case kv.OpPrewrite, kv.OpPrewriteFirst, kv.OpPrewriteFast:
 		return e.prewrite(row, command, now)
 	case kv.OpCheck:
-		return e.checkCondition(row, command)
+		return e.checkCondition(row, command, now)
 	case kv.OpCommitPrimary, kv.OpCommitAnswered:
 		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
-	case kv.OpCommitSecondary:
+	case kv.OpCommitSecondary, kv.OpCommitAwaited:
 		return e.commitSecondary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpRollbackPrimary:
 		if row.hasFastLock() && row.locks.first.StartTS == command.StartTS {

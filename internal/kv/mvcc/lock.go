@@ -92,6 +92,7 @@ func (e *Evaluator) addLock(row *Row, lock *Lock, request *kv.Lock, now time.Dur
 	e.locks.add(lock, inShard)
 	if lock.Kind.IsEscrow() {
 		row.reserve.add(&lock.Mutation)
+		row.addPrimaryUnits(lock, lock.getDecrement())
 	}
 }
 
@@ -115,6 +116,7 @@ func (e *Evaluator) removeLock(lock *Lock) {
 	}
 	if lock.Kind.IsEscrow() {
 		row.reserve.remove(&lock.Mutation)
+		row.addPrimaryUnits(lock, -lock.getDecrement())
 	}
 	row.locks.remove(lock, inRow)
 	e.locks.remove(lock, inShard)

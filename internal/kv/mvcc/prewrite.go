@@ -18,7 +18,6 @@ const maxComparedLockCount = 1024
 
 var (
 	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
-	pathIncrementDeferred     = coverage.NewPath("increment_deferred")
 	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
 )
 
@@ -27,8 +26,7 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 	if lock := e.FindLock(row, command.StartTS); lock != nil {
 		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
 	}
-	reply := e.checkLock(row, &command.Lock)
-	reply.Status = e.applyGate(row, command, reply.Status)
+	reply := e.checkCommand(row, command, &command.Lock, now)
 	if reply.Status == kv.StatusOK {
 		lock := e.allocateLock()
 		e.addLock(row, lock, &command.Lock, now)
@@ -45,14 +43,23 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) k
 }
 
 // checkCondition evaluates command for an attempt that is newer than all others.
-func (e *Evaluator) checkCondition(row *Row, command *kv.Command) kv.Reply {
+func (e *Evaluator) checkCondition(row *Row, command *kv.Command, now time.Duration) kv.Reply {
 	request := command.Lock
 	request.StartTS = math.MaxUint64
-	reply := e.checkLock(row, &request)
-	if reply.Status = e.applyGate(row, command, reply.Status); reply.Status != MustWait {
+	if reply := e.checkCommand(row, command, &request, now); reply.Status != MustWait {
 		return reply
 	}
 	return kv.Reply{Status: kv.StatusBlocked}
+}
+
+// checkCommand applies the condition of request, then the gate, and then the alternative to a wait.
+func (e *Evaluator) checkCommand(row *Row, command *kv.Command, request *kv.Lock, now time.Duration) kv.Reply {
+	reply := e.checkLock(row, request)
+	reply.Status = e.applyGate(row, command, reply.Status)
+	if reply.Status == MustWait && e.failsAsReserved(row, command, now) {
+		reply.Status = kv.StatusReserved
+	}
+	return reply
 }
 
 func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {
@@ -112,9 +119,6 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return MustWait
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
-	case isGrantable && row.IsDeferring(request):
-		pathIncrementDeferred.Record()
-		return MustWait
 	case isGrantable:
 		return kv.StatusOK
 	case isFeasible:
@@ -123,16 +127,10 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 	return kv.StatusOutOfBounds
 }
 
-// IsDeferring reports whether request is an increment that waits for the row's decrements.
-func (r *Row) IsDeferring(request *kv.Lock) bool {
-	return r.DefersIncrements && request.IsIncrement() && request.Priority > r.ExemptPriority
-}
-
-// mustYield reports whether command may wait only without other locks. A deferred increment
-// would otherwise keep the waiters of its cart's other items from being rejected.
+// mustYield reports whether command may wait only without other locks.
 func mustYield(row *Row, command *kv.Command) bool {
 	request := &command.Lock
-	return row.IsDeferring(request) || row.isBehindGateChange(request) ||
+	return row.isBehindGateChange(request) ||
 		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
 }
 

@@ -35,6 +35,7 @@ func (e *Evaluator) rollbackSecondary(row *Row, startTS keyspace.Timestamp) kv.R
 }
 
 func (e *Evaluator) rollbackLock(lock *Lock) {
+	e.sales.addRollback(lock)
 	e.effects.addUnlock(lock.slot)
 	e.removeLock(lock)
 }

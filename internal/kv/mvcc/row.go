@@ -19,11 +19,8 @@ type Row struct {
 	isLoaded bool
 	// IsLoadQueued belongs to the caller, which reads the row once for all the commands that wait for it.
 	IsLoadQueued bool
-	// These four belong to the caller, which keeps the row's wait queue.
-	DefersIncrements bool
-	WaiterCount      int32
-	// DefersIncrements applies only to priorities above ExemptPriority.
-	ExemptPriority keyspace.Timestamp
+	// These two belong to the caller, which keeps the row's wait queue.
+	WaiterCount int32
 	// GateChangePriority is that of the oldest waiting SetGate, or zero.
 	GateChangePriority keyspace.Timestamp
 
@@ -35,6 +32,8 @@ type Row struct {
 	// QueuedPrewriteCount belongs to the caller, and counts the prewrites in its load queue.
 	QueuedPrewriteCount int32
 	reserve             reservation
+	// unitsByPrimary, unless nil, sums the locked decrements by the hash of their primary key.
+	unitsByPrimary map[uint64]uint64
 	// inlineKey holds a key of typical size, in the cache lines of its row.
 	inlineKey [64]byte
 }

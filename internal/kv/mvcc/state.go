@@ -9,8 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// stateFormat versions the state record, the cells and the log entries. Format 2 adds expiryState. A shard
-// in which no key has an expiry keeps format 1, which a server of cluster version 1 can receive.
+// stateFormat versions the state record, the cells and the log entries. Format 1, which is only read, lacks expiryState.
 const stateFormat = 2
 
 // maxSlotIndex rejects a state record that would allocate without bound.
@@ -81,12 +80,9 @@ func (s *State) decodeRecord(record []byte) error {
 }
 
 func (s *State) encodeRecord() []byte {
-	record := wire.AppendUint64([]byte{1}, s.safePoint)
+	record := wire.AppendUint64([]byte{stateFormat}, s.safePoint)
 	record = wire.AppendUint64(wire.AppendUint64(record, s.collectPoint), s.maxCommitTS)
-	if s.maxExpiry != 0 {
-		record[0] = stateFormat
-		record = wire.AppendUint64(wire.AppendUint64(record, s.expiryCursor), s.maxExpiry)
-	}
+	record = wire.AppendUint64(wire.AppendUint64(record, s.expiryCursor), s.maxExpiry)
 	for slot, encoded := range s.locks {
 		if encoded != nil {
 			record = wire.AppendBytes(wire.AppendUvarint(record, slot), encoded)

@@ -216,6 +216,9 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 		return false
 	}
 	l.finishEvaluation(r, reply)
+	if reply.Status == kv.StatusReserved {
+		l.getQueue(row) // Otherwise an orphaned lock would hold its units until the sweep.
+	}
 	if r.Op == kv.OpRollbackSecondary {
 		delete(l.unpushedCounts, r.StartTS)
 	}

@@ -121,28 +121,6 @@ func TestWaiterThatFitsPassesOneThatDoesNot(t *testing.T) {
 	h.requireNoReply(large)
 }
 
-func TestOverlappingIncrementsDoNotStarveARejection(t *testing.T) {
-	h := newHarness(t, 0)
-	h.send(newIncrement(10))
-	winner, loser := h.send(newDecrement(20, 1)), h.send(newDecrement(40, 1))
-	olderIncrement, youngerIncrement := h.send(newIncrement(30)), h.send(newIncrement(50))
-	h.send(newCommit(stockKey, 10, 60))
-	h.requireStatus(kv.StatusOK, winner)
-	h.requireNoReply(loser, olderIncrement, youngerIncrement)
-	h.send(newCommit(stockKey, 20, 70))
-	h.requireStatus(kv.StatusOutOfBounds, loser)
-	h.requireStatus(kv.StatusOK, olderIncrement)
-	h.requireStatus(kv.StatusOK, youngerIncrement)
-}
-
-func TestDeferredIncrementIsGrantedOnceNoDecrementWaits(t *testing.T) {
-	h := newHarness(t, 1)
-	increment := h.send(newDecrement(10, 1), newDecrement(20, 1), newIncrement(30))
-	h.requireNoReply(increment)
-	h.send(newRollback(stockKey, 20))
-	h.requireStatus(kv.StatusOK, increment)
-}
-
 func TestRollbackRemovesAQueuedPrewrite(t *testing.T) {
 	h := newHarness(t, 0)
 	queued := h.send(newInsert(10), newInsert(20))

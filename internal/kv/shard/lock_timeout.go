@@ -4,30 +4,45 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 const (
 	minLockTimeout = 20 * time.Millisecond
 	maxLockTimeout = flow.SweepAge
 
-	// The timeout is lifetimeFactor times the 99th percentile of the healthy lock
-	// lifetimes in the last one or two windows that had any.
-	lifetimeFactor     = 2
+	// The timeouts follow the healthy lock lifetimes in the last one or two windows that had any.
 	lifetimeWindow     = 500 * time.Millisecond
 	lifetimeResolution = 4 * time.Millisecond
-	lifetimeBuckets    = maxLockTimeout / lifetimeFactor / lifetimeResolution
+	lifetimeBuckets    = maxLockTimeout / 2 / lifetimeResolution
 	// lifetimeMemory keeps the timeout through a time without samples, such as the wait for an
 	// orphaned lock. The minimum would roll back the live attempts that follow it.
 	lifetimeMemory = 2 * maxLockTimeout
 )
+
+// lockTimeouts are the ages at which a blocking lock is settled.
+type lockTimeouts struct {
+	// classic is twice the 99th percentile, because the settlement rolls back a live classic attempt.
+	classic time.Duration
+	// fast is 1.25 times the 90th percentile. The settlement commits a live fast attempt that has all its locks (S24).
+	fast time.Duration
+}
+
+// getFor returns the timeout of lock.
+func (t lockTimeouts) getFor(lock *kv.Lock) time.Duration {
+	if lock.MinCommitTS != 0 {
+		return max(t.fast, getMinimumTimeout(lock.RetryCount))
+	}
+	return max(t.classic, getMinimumTimeout(lock.RetryCount))
+}
 
 // lockTimeout adapts the age at which a blocking lock is settled.
 type lockTimeout struct {
 	counts      [lifetimeBuckets]uint32
 	total       uint32
 	windowStart time.Duration
-	// previous is the timeout that the last window's samples gave.
-	previous time.Duration
+	// previous is what the last window's samples gave.
+	previous lockTimeouts
 }
 
 // getMinimumTimeout doubles with each retry. Otherwise a jump in latency would
@@ -44,9 +59,13 @@ func (t *lockTimeout) add(lifetime, now time.Duration) {
 	t.total++
 }
 
-func (t *lockTimeout) get(now time.Duration) time.Duration {
+func (t *lockTimeout) get(now time.Duration) lockTimeouts {
 	t.advanceWindow(now)
-	return max(minLockTimeout, t.previous, t.computeCurrent())
+	current := t.computeCurrent()
+	return lockTimeouts{
+		classic: max(minLockTimeout, t.previous.classic, current.classic),
+		fast:    max(minLockTimeout, t.previous.fast, current.fast),
+	}
 }
 
 func (t *lockTimeout) advanceWindow(now time.Duration) {
@@ -58,10 +77,14 @@ func (t *lockTimeout) advanceWindow(now time.Duration) {
 	}
 }
 
-func (t *lockTimeout) computeCurrent() time.Duration {
-	bucketCount := 0
-	for covered := uint32(0); covered < t.total-t.total/100; bucketCount++ {
+func (t *lockTimeout) computeCurrent() lockTimeouts {
+	return lockTimeouts{classic: 2 * t.getPercentile(99), fast: t.getPercentile(90) * 5 / 4}
+}
+
+func (t *lockTimeout) getPercentile(percent uint64) time.Duration {
+	coveredLimit, bucketCount := t.total-uint32(uint64(t.total)*(100-percent)/100), 0
+	for covered := uint32(0); covered < coveredLimit; bucketCount++ {
 		covered += t.counts[bucketCount]
 	}
-	return time.Duration(lifetimeFactor*bucketCount) * lifetimeResolution
+	return time.Duration(bucketCount) * lifetimeResolution
 }

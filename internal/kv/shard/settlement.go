@@ -31,8 +31,6 @@ type settlement struct {
 	timeout           lockTimeout
 	settlingCount     int
 	reportedLockCount int
-	// orphanForgottenAt is lifetimeMemory after the last settlement.
-	orphanForgottenAt time.Duration
 
 	isBlockerTimerSet, isSweepTimerSet bool
 }
@@ -60,23 +58,22 @@ func (l *leader) setTimer(isSet *bool, delay time.Duration, task func(*leader)) 
 }
 
 func (l *leader) settleBlockers() {
-	timeout := l.timeout.get(l.now)
+	timeouts := l.timeout.get(l.now)
 	// settleIfStale reports whether younger locks can be stale too.
 	settleIfStale := func(lock *mvcc.Lock) bool {
 		age := l.now - lock.GrantedAt
-		if age >= max(timeout, getMinimumTimeout(lock.RetryCount)) {
+		if age >= timeouts.getFor(&lock.Lock) {
 			l.settleLock(lock)
 		}
-		return age >= timeout
+		return age >= timeouts.fast
 	}
-	l.pruneQueues()
 	for _, queue := range l.queues {
 		lock := queue.row.OldestLock()
 		for lock != nil && settleIfStale(lock) {
 			lock = lock.NextInRow()
 		}
-		l.limitDeferral(queue)
 	}
+	l.pruneQueues()
 	for i := range l.blockedReads {
 		for lock := range l.getBlockers(&l.blockedReads[i]) {
 			if !settleIfStale(lock) {
@@ -116,7 +113,7 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	if lock.IsFastPrimary() && lock.Sequence > l.appliedLockSequence {
 		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
 	}
-	lock.IsSettling, l.orphanForgottenAt = true, l.now+lifetimeMemory
+	lock.IsSettling = true
 	l.settlingCount++
 	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
 	done := func(commitTS keyspace.Timestamp, err error) {

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -21,12 +20,7 @@ type waitQueues struct {
 	queues     []*waitQueue
 	queueByRow map[*mvcc.Row]*waitQueue
 	// settledQueues have had a lock settle since their waiters were evaluated.
-	settledQueues     []*waitQueue
-	joinsPeriodsUntil time.Duration
-	// cartLead is the number of recent waiters of carts, less that of single items.
-	cartLead int
-	// hasCartsUntil is two periods after a cart last began to wait at maxCartLead.
-	hasCartsUntil time.Duration
+	settledQueues []*waitQueue
 }
 
 type waitQueue struct {
@@ -36,38 +30,39 @@ type waitQueue struct {
 	isSettled bool
 	// rolledBack holds the start_ts of the rollbacks since the waiters were evaluated.
 	rolledBack map[keyspace.Timestamp]bool
-	// deferralStart is the last time at which no increment was deferred.
-	deferralStart time.Duration
-	// newestStartTS is the highest of all waiters so far, and tells the current deferral period.
-	newestStartTS keyspace.Timestamp
 }
 
-func (l *leader) addWaiter(row *mvcc.Row, r *request) {
-	l.countWaiter(r)
+// getQueue returns the queue of row, which it creates if needed. Even an empty queue gets the row's stale locks settled once.
+func (l *leader) getQueue(row *mvcc.Row) *waitQueue {
 	queue := l.queueByRow[row]
 	if queue == nil {
-		queue = &waitQueue{row: l.evaluator.Pin(row.Key()), deferralStart: l.now}
-		l.exemptEarlierPeriods(row, r.StartTS)
+		queue = &waitQueue{row: l.evaluator.Pin(row.Key())}
 		if l.queueByRow == nil {
 			l.queueByRow = map[*mvcc.Row]*waitQueue{}
 		}
 		l.queues, l.queueByRow[row] = append(l.queues, queue), queue
 	}
-	queue.newestStartTS = max(queue.newestStartTS, r.StartTS)
+	return queue
+}
+
+func (l *leader) addWaiter(row *mvcc.Row, r *request) {
+	queue := l.getQueue(row)
 	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, kv.Reply{Status: kv.StatusOK})
 	added := new(*r)
 	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))
 	})
 	if isRepeated {
+		added.QueuedAtSequence = queue.waiters[index].QueuedAtSequence
 		queue.waiters[index] = added
 		return
 	}
+	added.QueuedAtSequence = l.evaluator.LockSequence()
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
-	if added.isDecrement() && !row.DefersIncrements || added.isGateChange() {
-		l.updateDeferral(queue)
+	if added.isGateChange() {
+		l.updateGateChangePriority(queue)
 	}
 }
 
@@ -76,22 +71,17 @@ func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 	q.row.WaiterCount = int32(len(q.waiters))
 }
 
-func (r *request) isDecrement() bool { return r.Op.IsPrewrite() && r.Kind.IsEscrow() && r.Delta < 0 }
-
 func (r *request) isGateChange() bool { return r.Op.IsPrewrite() && r.Kind == kv.SetGate }
 
-// updateDeferral makes new increments wait while decrements do. A waiter cannot be rejected while an
-// increment is locked, so overlapping restocks would keep it forever (journal/storms.md).
-// A waiting SetGate defers all that is younger.
-func (l *leader) updateDeferral(queue *waitQueue) {
+// updateGateChangePriority makes all requests that are younger than a waiting SetGate wait behind it.
+func (l *leader) updateGateChangePriority(queue *waitQueue) {
 	row := queue.row
-	wasDeferring, formerPriority := row.DefersIncrements, row.GateChangePriority
+	formerPriority := row.GateChangePriority
 	row.GateChangePriority = 0
 	if index := slices.IndexFunc(queue.waiters, (*request).isGateChange); index >= 0 {
 		row.GateChangePriority = queue.waiters[index].Priority
 	}
-	row.DefersIncrements = slices.ContainsFunc(queue.waiters, (*request).isDecrement)
-	if (wasDeferring && !row.DefersIncrements || formerPriority != 0 && row.GateChangePriority != formerPriority) && len(queue.waiters) > 0 {
+	if formerPriority != 0 && row.GateChangePriority != formerPriority && len(queue.waiters) > 0 {
 		l.scheduleEvaluation(queue)
 	}
 }
@@ -149,7 +139,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 		return reply.Status != mvcc.MustWait
 	})
 	queue.rolledBack = nil
-	l.updateDeferral(queue)
+	l.updateGateChangePriority(queue)
 }
 
 // pruneQueues drops expired waiters and reads, and empty queues.
@@ -159,7 +149,7 @@ func (l *leader) pruneQueues() {
 		waiterCount := len(queue.waiters)
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
 		if len(queue.waiters) < waiterCount {
-			l.updateDeferral(queue)
+			l.updateGateChangePriority(queue)
 		}
 		if len(queue.waiters) > 0 {
 			return false

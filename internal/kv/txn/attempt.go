@@ -30,10 +30,14 @@ type transaction struct {
 	spentKeyWait time.Duration
 	heldWindows
 	// priority is computed from the start_ts of the first attempt.
-	priority    keyspace.Timestamp
-	fence       []byte
-	isFinished  bool
-	abandonment abandonment
+	priority keyspace.Timestamp
+	// stockKeyCount counts the MayExhaust mutations.
+	stockKeyCount int
+	// hasScarceKey is set if one of those had recently lacked units when the transaction started.
+	hasScarceKey bool
+	fence        []byte
+	isFinished   bool
+	abandonment  abandonment
 	// positions are those of the keys, so that routing does not read the keys.
 	positions       []keyspace.Position
 	inlinePositions [inlineKeyCount]keyspace.Position
@@ -44,6 +48,9 @@ func (t *transaction) initialize(request Transaction) {
 	t.Transaction, t.positions = request, t.inlinePositions[:0]
 	for i := range t.Mutations {
 		t.positions = append(t.positions, keyspace.GetPosition(t.Mutations[i].Key))
+		if t.Mutations[i].MayExhaust {
+			t.stockKeyCount++
+		}
 	}
 }
 
@@ -52,13 +59,7 @@ func (t *transaction) getDeadline() time.Duration { return t.submittedAt + t.wor
 // computePriority ranks a transaction behind those with fewer MayExhaust keys. A large cart that is granted
 // one scarce unit usually yields it at another key, so the last units would pass through all such carts unsold.
 func (t *transaction) computePriority(startTS keyspace.Timestamp) keyspace.Timestamp {
-	var keyCount keyspace.Timestamp
-	for i := range t.Mutations {
-		if t.Mutations[i].MayExhaust {
-			keyCount++
-		}
-	}
-	return startTS + maxPriorityOffset - maxPriorityOffset/max(keyCount, 1)
+	return startTS + maxPriorityOffset - maxPriorityOffset/keyspace.Timestamp(max(t.stockKeyCount, 1))
 }
 
 // finish reports the first result. Later ones come from attempts that settle their locks.
@@ -113,6 +114,10 @@ type attempt struct {
 	missingLocks int
 	// missingChecks counts the unanswered checks.
 	missingChecks int
+	// missingCommits counts the unanswered commits of IsAwaited keys.
+	missingCommits int
+	// hasCheckedAll is set once checkKeysExcept has run.
+	hasCheckedAll bool
 	// keys has, per mutation, its unanswered prewrite, keyLocked, or zero.
 	keys       []kv.RequestID
 	inlineKeys [inlineKeyCount]kv.RequestID
@@ -127,7 +132,7 @@ func (t *transaction) start() {
 	if t.LocksPrimaryFirst {
 		a.firstKey = 0
 	}
-	if !a.applySharedFailure() && !a.checkExhaustedKey() {
+	if !a.applySharedFailure() && !a.checkScarceKeys() {
 		a.takeStartTS()
 	}
 }

@@ -10,36 +10,66 @@ import (
 
 var (
 	pathExhaustedCheck = coverage.NewPath("exhausted_key_checked")
+	pathGuardedCheck   = coverage.NewPath("guarded_keys_checked")
 	pathCheckFailed    = coverage.NewPath("check_failed")
 )
 
-// checkExhaustedKey reports whether it has sent checks, because a key was at its bound.
-func (a *attempt) checkExhaustedKey() bool {
-	index := a.worker.exhausted.find(a.Mutations)
-	if index == noKey || !a.worker.hasVersion2() {
+// checkScarceKeys reports whether it has sent checks, because a key has lacked units.
+func (a *attempt) checkScarceKeys() bool {
+	w, isGuarded := a.worker, false
+	if len(w.scarceKeys) == 0 {
 		return false
 	}
-	if a.worker.router.HasRecentWaiter(a.Mutations[index].Key) { // Its own check would only answer StatusBlocked.
-		a.firstKey = index
-		return a.checkOtherKeys()
+	for i := range a.Mutations {
+		known := w.scarceKeys.find(&a.Mutations[i])
+		if !known.isScarce(w.now) {
+			continue
+		}
+		a.hasScarceKey, isGuarded = true, isGuarded || known.isGuarded(w.now)
+		// The key's own check would only answer StatusBlocked.
+		if a.firstKey == noKey && (known.isExhausted || isGuarded) && w.router.HasRecentWaiter(a.Mutations[i].Key) {
+			a.firstKey = i
+		}
 	}
-	pathExhaustedCheck.Record()
-	a.sendCheck(index)
-	return true
+	switch {
+	case !a.hasScarceKey:
+	case a.firstKey != noKey:
+		a.checkOtherKeys()
+	case isGuarded:
+		pathGuardedCheck.Record()
+		a.checkKeysExcept(0) // The primary's condition is no business rule.
+	default:
+		a.checkExhaustedKeys()
+	}
+	return a.missingChecks > 0
+}
+
+func (a *attempt) checkExhaustedKeys() {
+	for i := range a.Mutations {
+		if known := a.worker.scarceKeys.find(&a.Mutations[i]); known != nil && known.isExhausted {
+			pathExhaustedCheck.Record()
+			a.sendCheck(i)
+		}
+	}
 }
 
 // checkOtherKeys reports whether it has sent checks of the keys besides firstKey, whose
 // own prewrite fails at once if its condition does.
 func (a *attempt) checkOtherKeys() bool {
-	if a.firstKey == noKey || a.missingChecks > 0 || !a.worker.hasVersion2() {
+	if a.firstKey == noKey || a.missingChecks > 0 {
 		return false
 	}
+	a.checkKeysExcept(a.firstKey)
+	return a.missingChecks > 0
+}
+
+func (a *attempt) checkKeysExcept(skippedIndex int) {
+	a.hasCheckedAll = true
 	for i := range a.Mutations {
-		if i != a.firstKey && a.Mutations[i].Kind != kv.InsertDependent {
+		if i != skippedIndex && a.Mutations[i].Kind != kv.InsertDependent {
 			a.sendCheck(i)
 		}
 	}
-	return a.missingChecks > 0
 }
 
 func (a *attempt) sendCheck(index int) {
@@ -55,9 +85,11 @@ func (a *attempt) handleCheck(index int, reply kv.Reply) {
 	switch reply.Status {
 	case kv.StatusOK, kv.StatusBlocked:
 		if reply.Status == kv.StatusOK {
-			a.worker.exhausted.remove(&a.Mutations[index])
+			a.worker.scarceKeys.markAvailable(&a.Mutations[index])
 		} else if a.firstKey == noKey { // Prewriting every key would only find the same lock.
 			a.firstKey = index
+		}
+		if !a.hasCheckedAll {
 			a.checkOtherKeys()
 		}
 		if a.state == stateChecking && a.missingChecks == 0 {

@@ -37,10 +37,7 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID
 
 // expiresOnSilence reports whether the silence of a prewrite's shard keeps others from settling the attempt's locks.
 func (a *attempt) expiresOnSilence(op kv.Op, index int) bool {
-	if op == kv.OpPrewriteFast {
-		return index > 0 || a.canWithdraw()
-	}
-	return op == kv.OpPrewrite && index == 0 && len(a.keys) > 1
+	return op == kv.OpPrewriteFast || op == kv.OpPrewrite && index == 0 && len(a.keys) > 1
 }
 
 // FillCommand implements router.Handler.
@@ -55,6 +52,8 @@ func (a *attempt) FillCommand(tag int, command *kv.Command) {
 		return
 	}
 	command.Mutation, command.Priority, command.RetryCount, command.Primary = a.Mutations[index], a.priority, a.retryCount, nil
+	// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
+	command.AwaitsYoungerLocks = a.stockKeyCount > 1 && !a.hasScarceKey
 	if command.BatchID = 0; index > 0 {
 		command.Primary = a.Mutations[0].Key
 	} else if command.Op == kv.OpPrewriteFast {
@@ -71,7 +70,13 @@ func (a *attempt) Prefetch(tag int) {
 // HandleReply implements router.Handler. A prewrite is cancelled when its
 // attempt moves on, so its reply belongs to the current state.
 func (a *attempt) HandleReply(tag int, reply kv.Reply) {
-	switch op := kv.Op(tag); {
+	op := kv.Op(tag)
+	if op.HasMutation() { // Also a check that another failure has overtaken shows that failing transactions continue.
+		a.worker.scarceKeys.recordReply(a.Mutations, tag>>opBits, reply.Status, a.worker.now)
+	}
+	switch {
+	case op == kv.OpCommitAwaited:
+		a.handleAwaitedCommit(tag>>opBits, reply)
 	case a.state == stateEnded || a.abandonment.hasBegun:
 	case op == kv.OpCheck:
 		if a.state < stateLocking {

@@ -16,9 +16,6 @@ var (
 
 // handleFailedCondition ends the transaction with the primary's answer (S7).
 func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
-	if reply.Status == kv.StatusOutOfBounds {
-		a.worker.exhausted.add(&a.Mutations[index])
-	}
 	if index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced) {
 		a.handleDecision(reply)
 		return
@@ -60,7 +57,7 @@ func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
 		}
 	}
 	a.send(op, 0, deadline)
-	if a.awaitsRollback = !op.IsCommit() && a.canWithdraw(); a.awaitsRollback && !a.reviewRollback() {
+	if a.awaitsRollback = !op.IsCommit() && a.isFast(); a.awaitsRollback && !a.reviewRollback() {
 		a.worker.watchAttempt(a)
 	}
 }
@@ -71,10 +68,7 @@ func (a *attempt) handleDecision(reply kv.Reply) {
 	switch reply.Status {
 	case kv.StatusCommitted:
 		a.commitTS = reply.CommitTS
-		for i := 1; i < len(a.keys); i++ {
-			a.send(kv.OpCommitSecondary, i, a.worker.getDeadline())
-		}
-		a.finish(newResult(reply))
+		a.commitSecondaries()
 	case kv.StatusRolledBack:
 		if a.missingLocks == 0 {
 			pathCommitRefused.Record()
@@ -88,6 +82,29 @@ func (a *attempt) handleDecision(reply kv.Reply) {
 	default:
 		// The attempt may still commit, so its locks are left to the primary (S3).
 		a.finish(Result{Err: a.describeTimeout("decision", 0)})
+	}
+}
+
+// commitSecondaries reports the commit once every IsAwaited key has settled.
+func (a *attempt) commitSecondaries() {
+	for i := 1; i < len(a.keys); i++ {
+		op := kv.OpCommitSecondary
+		if a.Mutations[i].IsAwaited {
+			op = kv.OpCommitAwaited
+			a.missingCommits++
+		}
+		a.send(op, i, a.worker.getDeadline())
+	}
+	if a.missingCommits == 0 {
+		a.finish(Result{Status: kv.StatusCommitted, CommitTS: a.commitTS})
+	}
+}
+
+func (a *attempt) handleAwaitedCommit(index int, reply kv.Reply) {
+	if a.missingCommits--; reply.Status != kv.StatusOK {
+		a.finish(Result{Err: a.describeTimeout("commit", index)})
+	} else if a.missingCommits == 0 {
+		a.finish(Result{Status: kv.StatusCommitted, CommitTS: a.commitTS})
 	}
 }
 

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -10,10 +9,6 @@ import (
 // stay locked until the primary's shard returns (S30).
 
 var pathWithdrawn = coverage.NewPath("fast_attempt_withdrawn")
-
-func (a *attempt) canWithdraw() bool {
-	return a.isFast() && a.worker.config.Directory.GetClusterVersion() >= keyspace.ClusterVersion3
-}
 
 // reviewRollback is only for an attempt that has sent its primary an abort or a fence, and so will never send a commit.
 func (a *attempt) reviewRollback() (hasEnded bool) {

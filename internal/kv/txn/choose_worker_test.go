@@ -34,5 +34,3 @@ func TestWorkersRotateUnlessALargeClusterHasAnIdleOne(t *testing.T) {
 		require.ElementsMatch(t, test.expected, chosen, name)
 	}
 }
-
-func (sizedDirectory) GetClusterVersion() keyspace.ClusterVersion { return keyspace.ClusterVersion1 }

@@ -39,7 +39,6 @@ type cluster struct {
 	*simenv.Simulator
 	t           *testing.T
 	routes      []keyspace.Route
-	version     keyspace.ClusterVersion
 	timestamp   keyspace.Timestamp
 	batches     map[keyspace.Timestamp]keyspace.Timestamp
 	oracleDelay time.Duration
@@ -47,7 +46,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, config simenv.Config) *cluster {
-	c := &cluster{Simulator: simenv.New(1, config), t: t, version: keyspace.LatestClusterVersion, timestamp: 1}
+	c := &cluster{Simulator: simenv.New(1, config), t: t, timestamp: 1}
 	c.batches = map[keyspace.Timestamp]keyspace.Timestamp{}
 	for _, table := range tables {
 		process := c.AddHost(keyspace.Address(fmt.Sprint("server-", table))).Start()
@@ -77,8 +76,6 @@ func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *
 }
 
 func (c *cluster) GetRoutes() ([]keyspace.Route, uint64) { return c.routes, 1 }
-
-func (c *cluster) GetClusterVersion() keyspace.ClusterVersion { return c.version }
 
 func (c *cluster) Refresh(keyspace.Position) {}
 

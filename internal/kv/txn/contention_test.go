@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -130,21 +129,4 @@ func TestOverlappingRestocksDoNotStarveContenders(t *testing.T) {
 	counts := c.countCommands()
 	require.Equal(t, map[kv.Status]int{kv.StatusCommitted: 10}, c.countStatuses(submitMany(c.coordinator, 10, takeUnit)...))
 	require.Zero(t, counts[kv.OpCheck]+counts[kv.OpPrewriteFirst])
-}
-
-func TestVersion1ClusterGetsNoNewCommand(t *testing.T) {
-	c := newStockedCluster(t, simenv.Config{}, 4)
-	c.version = keyspace.ClusterVersion1
-	counts := c.countCommands()
-	for round := range 3 {
-		var outcomes []*outcome
-		for i := range 50 {
-			outcomes = append(outcomes, submitTransaction(c.coordinator, fmt.Sprint(round, "-", i), takeUnit))
-		}
-		require.Zero(t, c.countStatuses(outcomes...)[0])
-	}
-	require.Positive(t, counts[kv.OpPrewriteFirst])
-	for op := range counts {
-		require.LessOrEqual(t, op, kv.OpGetStatistics)
-	}
 }

@@ -22,17 +22,11 @@ const (
 	busyWorkerOpenCount = 4096
 )
 
-// Directory tells where the shards are, and which commands they all know.
-type Directory interface {
-	router.Directory
-	GetClusterVersion() keyspace.ClusterVersion
-}
-
 // Config holds the dependencies and settings of a Coordinator.
 type Config struct {
 	Runtime   loop.Runtime
 	Network   transport.Network
-	Directory Directory
+	Directory router.Directory
 	Oracle    Oracle
 	// IsSlow is that of router.Config.
 	IsSlow func(keyspace.Address) bool

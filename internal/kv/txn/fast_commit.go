@@ -33,12 +33,11 @@ func (a *attempt) joinBatch() {
 	if !a.MayCommitFast || a.retryCount > 0 || w.config.IsFastCommitDisabled {
 		return
 	}
-	if w.openBatch == nil && w.hasVersion2() {
+	if w.openBatch == nil {
 		w.openBatch = &batch{}
 	}
-	if a.batch = w.openBatch; a.isFast() {
-		a.batch.id = max(a.batch.id, a.startTS)
-	}
+	a.batch = w.openBatch
+	a.batch.id = max(a.batch.id, a.startTS)
 }
 
 // closeBatch must precede the flush that sends the batch's prewrites.

@@ -31,7 +31,7 @@ func (f boundFailures) add(mutation *kv.Mutation, sentAt time.Duration) {
 	if !mutation.MayExhaust || sentAt <= f.getSendTime(mutation) {
 		return
 	}
-	if len(f) >= maxExhaustedKeys {
+	if len(f) >= maxScarceKeyCount {
 		clear(f)
 	}
 	f[boundCondition{string(mutation.Key), mutation.Delta, mutation.Bound}] = sentAt

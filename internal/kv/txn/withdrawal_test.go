@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -73,16 +72,6 @@ func TestAttemptWhoseCommitWasSentIsNotWithdrawn(t *testing.T) {
 	outage.release()
 	commit.release()
 	s.requireCommit(order, takeUnit, redeem)
-}
-
-func TestVersion2ClusterGetsNoWithdrawal(t *testing.T) {
-	s := newScript(t, 0)
-	s.version = keyspace.ClusterVersion2
-	s.cutOffPrimary()
-	withdrawal := s.holdCommands(valueTable, kv.OpWithdraw)
-	s.submitOrder(takeUnit, redeem)
-	s.RunFor(time.Minute)
-	require.Empty(t, withdrawal.messages)
 }
 
 func TestLocksPrimaryFirstSendsNoOtherPrewriteUntilThen(t *testing.T) {

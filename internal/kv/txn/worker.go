@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/router"
@@ -28,9 +27,9 @@ type worker struct {
 	timestamps
 	slowAttempts
 	// openBatch is nil until a fast attempt joins it.
-	openBatch *batch
-	exhausted exhaustedKeys
-	failures  boundFailures
+	openBatch  *batch
+	scarceKeys scarceKeys
+	failures   boundFailures
 
 	starts           flow.RateMeter
 	flushedAt        time.Duration
@@ -38,7 +37,7 @@ type worker struct {
 }
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
-	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), exhausted: exhaustedKeys{}, failures: boundFailures{}}
+	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), scarceKeys: scarceKeys{}, failures: boundFailures{}}
 	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
@@ -97,7 +96,3 @@ func (w *worker) flush() {
 
 // getDeadline returns the deadline of a call that starts now.
 func (w *worker) getDeadline() time.Duration { return w.now + w.config.Timeout }
-
-func (w *worker) hasVersion2() bool {
-	return w.config.Directory.GetClusterVersion() >= keyspace.ClusterVersion2
-}

@@ -56,6 +56,7 @@ const (
 
 // adjustment is the txn.Handler of an Adjust call.
 type adjustment struct {
+	coordinator           Coordinator
 	kind                  ledgerKind
 	requestID, identifier string
 	delta                 int64
@@ -69,6 +70,7 @@ func (s *Service) startAdjustment(a *adjustment) {
 		a.done(0, err)
 		return
 	}
+	a.coordinator = s.Coordinator
 	var keys arena
 	primary := keys.buildKey(TableAdjustment, a.requestID)
 	s.Coordinator.Read(0, [][]byte{keys.buildTaggedKey(a.kind.table, a.identifier, tagInitial)}, func(result txn.ReadResult) {
@@ -102,7 +104,9 @@ func (a *adjustment) buildMutations(primary []byte, initial int64) []kv.Mutation
 	if a.delta < 0 {
 		counter.Kind = kv.AddOrCreate // It exists, and an item's availability does not apply.
 	}
-	return []kv.Mutation{{Kind: kv.Insert, Key: primary, Value: a.encodeResult(adjustmentApplied)}, counter, adjusted}
+	mutations := []kv.Mutation{{Kind: kv.Insert, Key: primary, Value: a.encodeResult(adjustmentApplied)}, counter, adjusted}
+	awaitStockIncrements(mutations)
+	return mutations
 }
 
 func (a *adjustment) encodeResult(result adjustmentResult) []byte {
@@ -123,7 +127,11 @@ func (a *adjustment) Finish(result txn.Result) {
 	case result.Status != kv.StatusExists && result.Status != kv.StatusFenced:
 		a.done(0, convertFailure(result))
 	case bytes.Equal(result.Value, a.encodeResult(adjustmentApplied)):
-		a.done(result.CommitTS, nil)
+		var restocked []*jorvikv1.Item
+		if a.kind.table == TableStock && a.delta > 0 {
+			restocked = append(restocked, &jorvikv1.Item{ItemId: a.identifier})
+		}
+		settleStock(a.coordinator, restocked, func(err error) { a.done(result.CommitTS, err) })
 	case bytes.Equal(result.Value, a.encodeResult(adjustmentNotFound)):
 		a.done(0, status.Errorf(codes.NotFound, "request_id %q failed: %s %q did not exist", a.requestID, a.kind.identifierField, a.identifier))
 	case bytes.Equal(result.Value, a.encodeResult(adjustmentOutOfBounds)):

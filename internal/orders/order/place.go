@@ -189,6 +189,8 @@ func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, f
 		switch failure {
 		case kv.StatusNotFound:
 			return ifAbsent
+		case kv.StatusReserved:
+			return jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED
 		case kv.StatusClosed:
 			return jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE
 		default:

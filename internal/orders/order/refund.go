@@ -132,7 +132,13 @@ func (r *refund) handleRows(orderRow, refundRow kv.Row) {
 	case err != nil:
 		r.done(nil, err)
 	case isApplied:
-		r.done(&jorvikv1.RefundOrderResponse{Order: order, CommitTs: uint64(refundRow.CommitTS)}, nil)
+		settleStock(r.service.Coordinator, r.request.ReturnedLines, func(err error) {
+			if err != nil {
+				r.done(nil, err)
+				return
+			}
+			r.done(&jorvikv1.RefundOrderResponse{Order: order, CommitTs: uint64(refundRow.CommitTS)}, nil)
+		})
 	case order.State != stateCaptured:
 		r.recordFailure(refundOrderNotCaptured)
 	case !addRefund(order, r.request):
@@ -182,6 +188,7 @@ func (r *refund) submit(stored kv.Row, refunded *jorvikv1.Order) {
 			mutations = appendLineReturn(mutations, &a, refunded, line, quantity)
 		}
 	}
+	awaitStockIncrements(mutations)
 	r.service.Coordinator.Submit([]txn.Transaction{{Mutations: mutations, Handler: unfencedHandler(func(result txn.Result) {
 		if result.Err != nil {
 			r.fail(result.Err)

@@ -92,7 +92,12 @@ func (t *transition) handleLookup(result txn.Result) {
 		return
 	}
 	switch decided := decodeDecision(t.orderID, result); {
-	case decided.record == nil || decided.record.State == t.target || decided.record.State == stateExpired && t.target == stateCancelled:
+	case decided.record.GetState().IsReleased() && t.target == stateCancelled:
+		settleStock(t.service.Coordinator, decided.record.Lines, func(err error) {
+			decided.err = err
+			t.done(decided)
+		})
+	case decided.record == nil || decided.record.State == t.target:
 		t.done(decided)
 	case decided.record.State != stateHeld:
 		t.done(decision{err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.record.State)})
@@ -112,6 +117,7 @@ func (t *transition) handleLookup(result txn.Result) {
 			Mutations: buildTransition(new(arena), decided.record, kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}, t.target),
 			Handler:   unfencedHandler(func(result txn.Result) { t.handleResult(decided, result) }),
 		}
+		awaitStockIncrements(change.Mutations)
 		if t.admit != nil {
 			change.Class = txn.ClassBatched
 		}

@@ -145,7 +145,10 @@ func TestAbandonedAttemptsChangeStockOnce(t *testing.T) {
 	require.True(t, slices.ContainsFunc(faulty.streamOrders(orders), func(result *jorvikv1.PlaceOrderResult) bool {
 		return codes.Code(result.ErrorCode) == codes.Unavailable
 	}))
-	require.Equal(t, 150, countCommitted(f.placeOrders(orders)))
+	// An order that meets the orphaned locks of others may get STOCK_RESERVED, and leave their units to new orders.
+	unsoldCount := 150 - countCommitted(f.placeOrders(orders))
+	f.requireCatalog(int64(unsoldCount), int64(8500+10*unsoldCount))
+	require.Equal(t, unsoldCount, countCommitted(f.placeOrders(newOrders("new", 200))))
 	f.requireCatalog(0, 8500)
 }
 

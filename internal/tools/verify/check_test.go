@@ -165,6 +165,18 @@ func (s *scenario) setError(name string, code codes.Code) {
 	s.named[name].Response, s.named[name].Code = nil, code
 }
 
+func (s *scenario) setStockReserved(name, itemID string) {
+	for _, call := range newIndex(s.Calls).ordersByID[s.named[name].Request.(*jorvikv1.PlaceOrderRequest).OrderId].calls {
+		call.getOutcome().RejectReason, call.getOutcome().ItemId = jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED, itemID
+	}
+}
+
+func TestCheckAcceptsStockReservedAfterAnOrderForTheLastUnit(t *testing.T) {
+	s := recordScenario(t)
+	s.setStockReserved("sold out", "lamp")
+	assert.True(t, Check(&s.History).Passed)
+}
+
 // moveBefore makes a call start and end just before another.
 func (s *scenario) moveBefore(name, otherName string) {
 	start := s.named[otherName].Start
@@ -237,6 +249,7 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"true_rejections", "item exists", func(s *scenario) {
 			s.named["sold out"].getOutcome().RejectReason = jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND
 		}},
+		{"true_rejections", "reserved beside free units", func(s *scenario) { s.setStockReserved("coupon redeemed", "desk") }},
 		{"resolution", "unknown stays unknown", func(s *scenario) { s.setError("place e", codes.Unavailable) }},
 		{"hold_expiry", "early expiry", func(s *scenario) { s.getFinalRecord("short").ExpiresAt.Seconds++ }},
 		{"hold_expiry", "no expiry", func(s *scenario) { s.getFinalRecord("short").State = jorvikv1.OrderState_ORDER_STATE_HELD }},

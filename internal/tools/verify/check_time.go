@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/tools/reservation"
 )
 
 // event is a commit or a fresh snapshot, which received its timestamp after firstSend.
@@ -112,15 +113,25 @@ func checkRealTime(a *analysis, result *Result) {
 // checkRejections checks that the reason of each rejection was true at some moment between the first
 // send and the first answer.
 func checkRejections(a *analysis, result *Result) {
+	evidence := collectReservationEvidence(a.calls)
 	for _, order := range a.orders {
 		outcome := order.getOutcome()
 		if outcome.GetStatus() != jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED {
 			continue
 		}
-		low, high := a.clock.getBounds(findFirstSend[*jorvikv1.PlaceOrderRequest](order.calls), order.answer.End)
+		firstSend := findFirstSend[*jorvikv1.PlaceOrderRequest](order.calls)
+		low, high := a.clock.getBounds(firstSend, order.answer.End)
 		wasTrue := slices.ContainsFunc(order.calls, func(call *Call) bool {
 			request, ok := call.Request.(*jorvikv1.PlaceOrderRequest)
-			return ok && call.Code != codes.AlreadyExists && a.wasReasonTrue(request, outcome, low, high)
+			if !ok || call.Code == codes.AlreadyExists {
+				return false
+			}
+			line := findLine(request, outcome.ItemId)
+			if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED {
+				rejection := reservation.Rejection{OrderID: order.id, Line: line, FirstSend: firstSend, AnsweredAt: order.answer.End}
+				return a.getItem(line.ItemId, high) != nil && evidence.IsPossible(rejection, a.catalog.Stock[line.ItemId])
+			}
+			return a.wasReasonTrue(request, line, outcome, low, high)
 		})
 		result.expect(wasTrue, "the reason is false at timestamps %d to %d: %v", low, high, order.answer)
 	}
@@ -135,11 +146,23 @@ func checkRejections(a *analysis, result *Result) {
 	}
 }
 
-func (r *replay) wasReasonTrue(request *jorvikv1.PlaceOrderRequest, outcome *jorvikv1.Outcome, low, high uint64) bool {
-	line := &jorvikv1.OrderLine{}
-	if index := slices.IndexFunc(request.Lines, func(line *jorvikv1.OrderLine) bool { return line.ItemId == outcome.ItemId }); index >= 0 {
-		line = request.Lines[index]
+func collectReservationEvidence(calls []*Call) *reservation.Evidence {
+	converted := make([]reservation.Call, len(calls))
+	for i, call := range calls {
+		converted[i] = reservation.Call{Request: call.Request, Response: call.Response, Start: call.Start, End: call.End}
 	}
+	return reservation.CollectEvidence(converted)
+}
+
+// findLine returns an empty line if request has none for itemID.
+func findLine(request *jorvikv1.PlaceOrderRequest, itemID string) *jorvikv1.OrderLine {
+	if index := slices.IndexFunc(request.Lines, func(line *jorvikv1.OrderLine) bool { return line.ItemId == itemID }); index >= 0 {
+		return request.Lines[index]
+	}
+	return &jorvikv1.OrderLine{}
+}
+
+func (r *replay) wasReasonTrue(request *jorvikv1.PlaceOrderRequest, line *jorvikv1.OrderLine, outcome *jorvikv1.Outcome, low, high uint64) bool {
 	switch outcome.RejectReason {
 	case jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
 		return r.getItem(line.ItemId, high) != nil &&

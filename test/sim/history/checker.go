@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/tools/reservation"
 )
 
 // Promise names what a Violation breaks.
@@ -44,6 +45,7 @@ type checker struct {
 	adjustments map[string]*adjustment
 	entities    map[entityKey]*entity
 	timeline    timeline
+	evidence    *reservation.Evidence
 	violations  []Violation
 }
 
@@ -116,6 +118,7 @@ func (c *checker) checkReplay() {
 }
 
 func (c *checker) checkAnswers() {
+	c.collectReservationEvidence()
 	for _, call := range c.history.Calls {
 		switch request := call.Request.(type) {
 		case *jorvikv1.WatchOrdersRequest:

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,7 @@ type fixture struct{ History }
 
 func newFixture() *fixture {
 	f := &fixture{}
+	f.GetTime = func() time.Duration { return time.Duration(f.now) * time.Millisecond }
 	f.addCall(&jorvikv1.CreateItemsRequest{Items: []*jorvikv1.Item{{ItemId: "item", Stock: 2}}}, &jorvikv1.CreateItemsResponse{})
 	f.addCall(&jorvikv1.CreateAccountsRequest{Accounts: []*jorvikv1.Account{{ShopperId: "shopper", Balance: 100}}}, &jorvikv1.CreateAccountsResponse{})
 	f.addCall(&jorvikv1.CreateCouponsRequest{CouponCodes: []string{"coupon"}}, &jorvikv1.CreateCouponsResponse{})
@@ -92,6 +94,7 @@ func TestCheckAcceptsValidHistory(t *testing.T) {
 	f.commitOrder(newOrder("a", 10))
 	f.commitOrder(newOrder("b", 20))
 	f.rejectOrder("c", jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT)
+	f.rejectOrder("reserved", jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED)
 	f.addCall(f.rejectCart("cart"), newRejection(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT))
 	// The reason of this rejection holds only at its start.
 	concurrent := f.StartCall(getContents(newOrder("d", 0)), "")
@@ -120,6 +123,7 @@ var invalidHistories = []struct {
 		f.commitOrder(newOrder("b", 20))
 	}},
 	{"item on sale rejected", TrueRejection, func(f *fixture) { f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE) }},
+	{"free unit reported as reserved", TrueRejection, func(f *fixture) { f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED) }},
 	{"overdraft", NoOverselling, func(f *fixture) {
 		record := newOrder("b", 20)
 		record.Amount = 91

@@ -10,6 +10,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,6 +30,8 @@ type Call struct {
 	Response   proto.Message // Nil unless Err is nil and the call has ended.
 	Err        error         // A gRPC status.
 	Start, End Instant
+	// startTime and endTime are from History.GetTime.
+	startTime, endTime time.Duration
 	// Label says where and when the call ran. It appears in violations.
 	Label string
 }
@@ -58,14 +61,16 @@ func IsRetryable(err error) bool {
 type History struct {
 	// SnapshotsMayExpire permits OUT_OF_RANGE for a past snapshot.
 	SnapshotsMayExpire bool
-	Calls              []*Call
-	now                Instant
+	// GetTime returns the simulated time.
+	GetTime func() time.Duration
+	Calls   []*Call
+	now     Instant
 }
 
 // StartCall records that request is being sent.
 func (h *History) StartCall(request proto.Message, label string) *Call {
 	h.now++
-	call := &Call{Request: request, Start: h.now, End: never, Label: label}
+	call := &Call{Request: request, Start: h.now, End: never, startTime: h.GetTime(), Label: label}
 	h.Calls = append(h.Calls, call)
 	return call
 }
@@ -73,7 +78,7 @@ func (h *History) StartCall(request proto.Message, label string) *Call {
 // EndCall records the answer to call.
 func (h *History) EndCall(call *Call, response proto.Message, err error) {
 	h.now++
-	call.End, call.Err = h.now, err
+	call.End, call.endTime, call.Err = h.now, h.GetTime(), err
 	if err == nil {
 		call.Response = response
 	}

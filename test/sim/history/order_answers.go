@@ -7,6 +7,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/tools/reservation"
 )
 
 // checkOrderErrors checks the parts of an order's answers that are not its outcome.
@@ -66,6 +67,14 @@ func (o *order) findBrokenPromise(call *Call) Promise {
 	return ""
 }
 
+func (c *checker) collectReservationEvidence() {
+	var calls []reservation.Call
+	for _, call := range c.history.Calls {
+		calls = append(calls, reservation.Call{Request: call.Request, Response: call.Response, Start: call.startTime, End: call.endTime})
+	}
+	c.evidence = reservation.CollectEvidence(calls)
+}
+
 func (c *checker) checkOrderRejection(o *order) {
 	if o.outcome.Status != statusRejected {
 		return
@@ -97,6 +106,9 @@ func (c *checker) isRejectionTrue(o *order, placement *Call) bool {
 	switch o.outcome.RejectReason {
 	case jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT:
 		return wasBelow(item, line.Quantity)
+	case jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED:
+		rejection := reservation.Rejection{OrderID: o.id, Line: line, FirstSend: placement.startTime, AnsweredAt: o.outcomeCall.endTime}
+		return c.getEntity(item).knownInstant != never && c.evidence.IsPossible(rejection, c.getEntity(item).initial)
 	case jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:
 		return wasBelow(coupon, 1)
 	case jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS:

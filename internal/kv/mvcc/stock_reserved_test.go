@@ -1,0 +1,117 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// stockModel is one counter's committed value and locks, beside an Evaluator that gets the same commands.
+type stockModel struct {
+	*harness
+	random *rand.Rand
+	clock  ts
+	value  int64
+	locks  []kv.Lock
+}
+
+// TestStockAnswersMatchModel requires each answer to be true of the model, and the locks of a selling counter to delay no single line.
+func TestStockAnswersMatchModel(t *testing.T) {
+	statusCounts := map[kv.Status]int{}
+	for seed := range uint64(200) {
+		m := stockModel{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0)), clock: 10, value: 20}
+		m.evaluate(createCounter(1, m.value))
+		m.evaluate(commit(1, 2))
+		for range 500 {
+			switch choice := m.random.IntN(200); {
+			case choice == 0:
+				m.changeLeader()
+			case choice < 110:
+				statusCounts[m.sendDecrement()]++
+			case choice < 135:
+				m.sendIncrement()
+			case len(m.locks) > 0:
+				m.settleLock(m.random.IntN(len(m.locks)))
+			}
+			m.apply()
+		}
+	}
+	for _, status := range []kv.Status{ok, kv.StatusOutOfBounds, kv.StatusReserved, kv.StatusBlocked, MustWait} {
+		require.Greater(t, statusCounts[status], 500, "answers with status %d", status)
+	}
+}
+
+func (m *stockModel) sendIncrement() {
+	m.clock += 2
+	command := increment(m.clock, 1+m.random.Int64N(3))
+	require.Equal(m.t, ok, m.evaluate(command).Status)
+	m.locks = append(m.locks, command.Lock)
+}
+
+func (m *stockModel) sendDecrement() kv.Status {
+	m.clock += 2
+	quantity := 1 + m.random.Int64N(3)
+	command := decrement(m.clock, quantity)
+	command.Op = []kv.Op{kv.OpCheck, kv.OpPrewrite, kv.OpPrewriteFirst}[m.random.IntN(3)]
+	command.Primary, command.Priority = makeKey(fmt.Sprint("order ", m.random.IntN(4))), m.clock-ts(m.random.IntN(10))
+	command.MayExhaust, command.AwaitsYoungerLocks = m.random.IntN(10) > 0, m.random.IntN(2) == 0
+	var decrements, competing, increments int64
+	for _, lock := range m.locks {
+		decrements, increments = decrements-min(lock.Delta, 0), increments+max(lock.Delta, 0)
+		if !slices.Equal(lock.Primary, command.Primary) && (!command.AwaitsYoungerLocks || isOlder(&lock, &command.Lock)) {
+			competing -= min(lock.Delta, 0)
+		}
+	}
+	isSelling := m.evaluator.sales.isSelling(&Row{hash: hashKey(ruleKey)}, 0)
+	expected := []kv.Status{kv.StatusBlocked, MustWait}
+	switch {
+	case m.value-decrements >= quantity:
+		expected = []kv.Status{ok}
+	case m.value+increments < quantity:
+		expected = []kv.Status{kv.StatusOutOfBounds}
+	case command.MayExhaust && isSelling && m.value-competing < quantity:
+		expected = []kv.Status{kv.StatusReserved}
+	}
+	actual := m.evaluate(command).Status
+	require.Contains(m.t, expected, actual, "%+v with value %d and locks %+v", command, m.value, m.locks)
+	if actual == ok && command.Op != kv.OpCheck {
+		m.locks = append(m.locks, command.Lock)
+	}
+	return actual
+}
+
+func (m *stockModel) settleLock(index int) {
+	lock := m.locks[index]
+	m.locks = slices.Delete(m.locks, index, index+1)
+	if m.random.IntN(4) == 0 {
+		m.evaluate(rollback(lock.StartTS))
+		return
+	}
+	m.evaluate(commit(lock.StartTS, m.clock+1))
+	m.value += lock.Delta
+}
+
+func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {
+	sales, lock := recentSales{}, &Lock{row: &Row{}}
+	lock.Mutation = kv.Mutation{Kind: kv.Add, Delta: -1, MayExhaust: true}
+	for range 8 {
+		require.False(t, sales.isSelling(lock.row, 0))
+		sales.addCommit(lock, 0)
+	}
+	require.True(t, sales.isSelling(lock.row, salesTimeout))
+	require.False(t, sales.isSelling(lock.row, salesTimeout+time.Millisecond))
+	for range 1000 {
+		sales.addCommit(lock, 0)
+	}
+	for range 33 {
+		require.True(t, sales.isSelling(lock.row, 0))
+		sales.addRollback(lock)
+	}
+	require.False(t, sales.isSelling(lock.row, 0))
+}

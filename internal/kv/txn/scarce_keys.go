@@ -1,0 +1,78 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+const (
+	maxScarceKeyCount = 1 << 16
+	// scarcityTimeout is how long a failure influences the transactions that follow it.
+	scarcityTimeout = time.Second
+)
+
+// scarcity is what a coordinator loop knows of a MayExhaust counter that has lacked units.
+type scarcity struct {
+	// isExhausted lasts from such a failure until a check of the counter passes.
+	isExhausted bool
+	// scarceUntil is scarcityTimeout after the last such failure.
+	scarceUntil time.Duration
+	// guardedUntil is scarcityTimeout after a transaction that wanted the scarce counter last broke another rule.
+	guardedUntil time.Duration
+}
+
+func (s *scarcity) isScarce(now time.Duration) bool {
+	return s != nil && (s.isExhausted || now < max(s.scarceUntil, s.guardedUntil))
+}
+
+// isGuarded reports whether every key must pass a check first, so that a failing transaction holds no scarce unit (S34).
+func (s *scarcity) isGuarded(now time.Duration) bool { return s != nil && now < s.guardedUntil }
+
+// scarceKeys only chooses which keys are checked before any is locked. The shard still gives the answer.
+type scarceKeys map[string]*scarcity
+
+// find returns nil for a key that has not lacked units.
+func (k scarceKeys) find(mutation *kv.Mutation) *scarcity {
+	if !mutation.MayExhaust {
+		return nil
+	}
+	return k[string(mutation.Key)]
+}
+
+// recordReply takes the status of a check or a prewrite of mutations[index].
+func (k scarceKeys) recordReply(mutations []kv.Mutation, index int, status kv.Status, now time.Duration) {
+	switch status {
+	case kv.StatusOutOfBounds, kv.StatusReserved:
+		if mutations[index].MayExhaust {
+			k.markExhausted(&mutations[index], now)
+			return
+		}
+		fallthrough
+	case kv.StatusNotFound, kv.StatusMismatch, kv.StatusClosed:
+		for i := range mutations {
+			if known := k.find(&mutations[i]); i != index && known.isScarce(now) {
+				known.guardedUntil = now + scarcityTimeout
+			}
+		}
+	default:
+	}
+}
+
+func (k scarceKeys) markExhausted(mutation *kv.Mutation, now time.Duration) {
+	known := k.find(mutation)
+	if known == nil {
+		if len(k) >= maxScarceKeyCount {
+			clear(k)
+		}
+		known = &scarcity{}
+		k[string(mutation.Key)] = known
+	}
+	known.isExhausted, known.scarceUntil = true, now+scarcityTimeout
+}
+
+func (k scarceKeys) markAvailable(mutation *kv.Mutation) {
+	if known := k.find(mutation); known != nil {
+		known.isExhausted = false
+	}
+}
