@@ -1,6 +1,9 @@
 #!/usr/bin/env bash
 # Runs one benchmark on a fresh local cluster, and reports what each order cost.
 set -euo pipefail
+# Otherwise jorvik is not dumpable, and only root can read its /proc/PID/io.
+export GOTRACEBACK=crash
+ulimit -c 0
 
 print_usage() {
   cat <<USAGE

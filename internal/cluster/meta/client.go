@@ -185,7 +185,7 @@ func (c *Client) send(open *call) {
 
 func (c *Client) resend(open *call) {
 	// A command makes most calls only once, so a slow nameserver must not use up their timeouts.
-	if inspector, isInspector := c.config.Network.(transport.LookupInspector); isInspector && inspector.HasFirstLookup() {
+	if c.config.Network.HasFirstLookup() {
 		open.deadline = c.config.Runtime.Now() + maxResendDelay + open.timeout
 	}
 	if c.config.Runtime.Now() >= open.deadline {

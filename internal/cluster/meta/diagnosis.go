@@ -18,7 +18,7 @@ func (c *Client) GetClusterMismatch() error {
 
 // ExplainSilence returns the known reason for which the cluster does not answer, or else an error with defaultAdvice.
 func (c *Client) ExplainSilence(defaultAdvice string) error {
-	cause := transport.CheckCertificates(c.config.Network)
+	cause := c.config.Network.CheckCertificates()
 	if cause != nil && !transport.IsCertificateExpired(cause) {
 		// That peer may belong to another cluster, and be unrelated to the silence.
 		cause = fmt.Errorf("%w; otherwise %s", cause, defaultAdvice)
@@ -28,7 +28,7 @@ func (c *Client) ExplainSilence(defaultAdvice string) error {
 
 // addSilenceCause puts a server of another cluster or a rejected certificate before err, whose advice is meant for a server that is down.
 func (c *Client) addSilenceCause(err error) error {
-	if cause := cmp.Or(c.GetClusterMismatch(), transport.CheckCertificates(c.config.Network)); cause != nil {
+	if cause := cmp.Or(c.GetClusterMismatch(), c.config.Network.CheckCertificates()); cause != nil {
 		return fmt.Errorf("%w; meanwhile %w", cause, err)
 	}
 	return err

@@ -57,7 +57,7 @@ func (l *leader) announceToSeeds() {
 func expandSeeds(network transport.Network, entries []keyspace.Address) []keyspace.Address {
 	addresses := slices.Clone(entries)
 	for _, entry := range entries {
-		if expanded := transport.ExpandSeed(network, entry); len(expanded) > 1 {
+		if expanded := network.ExpandSeed(entry); len(expanded) > 1 {
 			addresses = append(addresses, expanded...)
 		}
 	}
@@ -69,7 +69,7 @@ func expandSeeds(network transport.Network, entries []keyspace.Address) []keyspa
 func (s *Server) listOtherSeedAddresses() (seeds []keyspace.Address) {
 	for _, entry := range s.client.config.Seeds {
 		if entry != s.config.Network.LocalAddress() {
-			families := groupByIPv6(transport.ExpandSeed(s.config.Network, entry))
+			families := groupByIPv6(s.config.Network.ExpandSeed(entry))
 			seeds = append(seeds, families[len(families[true]) > len(families[false])]...)
 		}
 	}

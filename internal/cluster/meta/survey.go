@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/network/transport"
 )
 
 const probeTimeout = 3 * time.Second
@@ -23,7 +22,7 @@ type survey struct {
 	answers map[keyspace.Address]probeReply
 	// seeds holds the addresses that the client or any server lists in --join.
 	seeds map[keyspace.Address]bool
-	// expansions holds the result of transport.ExpandSeed for each address that has answered.
+	// expansions holds the result of Network.ExpandSeed for each address that has answered.
 	expansions map[keyspace.Address][]keyspace.Address
 	// silent holds the sorted addresses that did not answer.
 	silent []keyspace.Address
@@ -43,7 +42,7 @@ func (c *Client) runSurvey(done func(survey)) {
 			result.silent = append(result.silent, address)
 		} else {
 			result.servers, result.answers[address] = append(result.servers, answer), answer
-			result.expansions[address] = transport.ExpandSeed(c.config.Network, address)
+			result.expansions[address] = c.config.Network.ExpandSeed(address)
 			probeAll(result.expansions[address], false)
 			probeAll(answer.Seeds, true)
 			probeAll(answer.Peers, false)

@@ -210,9 +210,7 @@ func (m *Monitor) listServers() []keyspace.Address {
 
 func (m *Monitor) executeActions(actions health.Actions, probe []byte) {
 	for _, address := range actions.Resets {
-		if inspector, hasConnections := m.Network.(transport.ConnectionInspector); hasConnections {
-			inspector.ResetConnection(address)
-		}
+		m.ResetConnection(address)
 	}
 	for _, each := range actions.Probes {
 		m.sendThrough(each.Relay, each.To, transport.ChannelMonitor, probe)
@@ -266,10 +264,7 @@ func (m *Monitor) handleMessage(from, relay keyspace.Address, message []byte) {
 }
 
 func (m *Monitor) countSegments(peer keyspace.Address) health.Segments {
-	if inspector, hasConnections := m.Network.(transport.ConnectionInspector); hasConnections {
-		return health.Segments(inspector.CountSegments(peer))
-	}
-	return health.Segments{}
+	return health.Segments(m.CountSegments(peer))
 }
 
 func (m *Monitor) recordReport(from keyspace.Address, report *health.Report) {

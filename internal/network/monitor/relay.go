@@ -161,10 +161,5 @@ func (m *Monitor) SetClusterID(id uint64) {
 	m.Network.SetClusterID(id)
 }
 
-// ExpandSeed implements transport.SeedExpander.
-func (m *Monitor) ExpandSeed(seed keyspace.Address) []keyspace.Address {
-	return transport.ExpandSeed(m.Network, seed)
-}
-
-// CheckCertificates implements transport.CertificateInspector.
-func (m *Monitor) CheckCertificates() error { return transport.CheckCertificates(m.Network) }
+// HasFirstLookup returns false, so that no lookup extends the timeouts of a server or a gateway. Unlike a command, they repeat their calls.
+func (m *Monitor) HasFirstLookup() bool { return false }

@@ -15,26 +15,12 @@ import (
 // certificateFailureLifetime outlasts the time between two dials of a peer that the process waits for.
 const certificateFailureLifetime = 10 * time.Second
 
-// CertificateInspector is a Network that verifies certificates.
-type CertificateInspector interface {
-	// CheckCertificates fails if either end has rejected the other's certificate at the last dial of some peer.
-	CheckCertificates() error
-}
-
 type certificateFailure struct {
 	err       error
 	expiresAt time.Time
 }
 
-// CheckCertificates calls network's CheckCertificates if it is a CertificateInspector, and otherwise returns nil.
-func CheckCertificates(network Network) error {
-	if inspector, isInspector := network.(CertificateInspector); isInspector {
-		return inspector.CheckCertificates()
-	}
-	return nil
-}
-
-// CheckCertificates implements CertificateInspector.
+// CheckCertificates implements ConnectionInspector.
 func (t *TCP) CheckCertificates() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -11,9 +11,11 @@ var errNoReplies = errors.New("the connection delivers no replies")
 // SegmentCounts are a connection's TCP segments with data since it was opened.
 type SegmentCounts struct{ Sent, Retransmitted uint32 }
 
-// ConnectionInspector is a Network with connections, which can lose packets, or stall without
-// failing, as behind a proxy that acknowledges data and passes none on.
+// ConnectionInspector is the part of a Network that reports on its connections. They can be refused, lose
+// packets, or stall without failing, as behind a proxy that acknowledges data and passes none on.
 type ConnectionInspector interface {
+	// CheckCertificates fails if either end has rejected the other's certificate at the last dial of some peer.
+	CheckCertificates() error
 	// CountSegments describes the connection that carries messages to peer. It may return zero.
 	CountSegments(peer keyspace.Address) SegmentCounts
 	// ResetConnection closes the connections for requests to peer and for its replies.

@@ -17,15 +17,11 @@ const attemptDelay = 250 * time.Millisecond
 // may reuse. It outlasts aliasLifetime and a probe, so the name still has them when that is answered.
 const lookupLifetime = 5 * time.Second
 
-// SeedExpander is a Network on which one name may stand for several servers.
-type SeedExpander interface {
+// Resolver is the part of a Network that resolves host names. One name may stand for several servers.
+type Resolver interface {
 	// ExpandSeed returns the IP addresses that seed had at its last dial, if it
 	// had several of one family, and otherwise seed itself.
 	ExpandSeed(seed keyspace.Address) []keyspace.Address
-}
-
-// LookupInspector is a Network that resolves names.
-type LookupInspector interface {
 	// HasFirstLookup reports whether messages wait for the first lookup of some name.
 	HasFirstLookup() bool
 }
@@ -45,7 +41,7 @@ type dialAttempt struct {
 	err        error
 }
 
-// ExpandSeed implements SeedExpander.
+// ExpandSeed implements Resolver.
 func (t *TCP) ExpandSeed(seed keyspace.Address) (expanded []keyspace.Address) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -61,15 +57,7 @@ func (t *TCP) ExpandSeed(seed keyspace.Address) (expanded []keyspace.Address) {
 	return expanded
 }
 
-// ExpandSeed calls network's ExpandSeed if it is a SeedExpander, and otherwise returns seed itself.
-func ExpandSeed(network Network, seed keyspace.Address) []keyspace.Address {
-	if expander, isExpander := network.(SeedExpander); isExpander {
-		return expander.ExpandSeed(seed)
-	}
-	return []keyspace.Address{seed}
-}
-
-// HasFirstLookup implements LookupInspector.
+// HasFirstLookup implements Resolver.
 func (t *TCP) HasFirstLookup() bool { return t.firstLookupCount.Load() > 0 }
 
 // dial resolves address anew, and returns a connection to whichever server answers first.

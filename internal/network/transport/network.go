@@ -38,6 +38,8 @@ type Handler func(from keyspace.Address, message []byte)
 // reordered or duplicated, but none is altered. Its methods are safe for
 // concurrent use.
 type Network interface {
+	Resolver
+	ConnectionInspector
 	// LocalAddress returns the address that peers see as the sender.
 	LocalAddress() keyspace.Address
 	// Send queues message, which must not be modified afterwards. It never blocks,

@@ -14,7 +14,7 @@ import (
 const (
 	// Header is the gRPC metadata key, and the HTTP header, of a cluster ID.
 	Header = "jorvik-cluster-id"
-	// UnknownID is the ID of a caller or a gateway that has not reached a cluster yet.
+	// UnknownID is the ID of a caller that has not reached a cluster yet.
 	UnknownID = "0000000000000000"
 
 	refusalReason = "CLUSTER_MISMATCH"
@@ -24,17 +24,12 @@ const (
 var ErrMismatch = errors.New("the gateways belong to different clusters")
 
 // CheckID returns the refusal, if any, of a call for the cluster expectedID by a gateway of the cluster actualID.
-// Neither of its codes is the final result of a write.
+// It is not the final result of a write.
 func CheckID(expectedID, actualID string) error {
-	var refusal *status.Status
-	switch actualID {
-	case UnknownID:
-		refusal = status.New(codes.ResourceExhausted, "the gateway cannot reach the cluster yet; nothing was changed")
-	case expectedID:
+	if expectedID == actualID {
 		return nil
-	default:
-		refusal = status.Newf(codes.InvalidArgument, "the call is for cluster %.64q, but the gateway serves cluster %q; this send changed nothing", expectedID, actualID)
 	}
+	refusal := status.Newf(codes.InvalidArgument, "the call is for cluster %.64q, but the gateway serves cluster %q; this send changed nothing", expectedID, actualID)
 	// WithDetails fails only for codes.OK.
 	refusal, _ = refusal.WithDetails(&errdetails.ErrorInfo{Reason: refusalReason, Metadata: map[string]string{Header: actualID}})
 	return refusal.Err()

@@ -220,3 +220,22 @@ func (h *Host) ReportDisconnect(peer keyspace.Address) {
 		}
 	})
 }
+
+// ExpandSeed implements transport.Resolver. A simulated address is no host name.
+func (p *Process) ExpandSeed(seed keyspace.Address) []keyspace.Address {
+	return []keyspace.Address{seed}
+}
+
+// HasFirstLookup implements transport.Resolver.
+func (p *Process) HasFirstLookup() bool { return false }
+
+// CheckCertificates implements transport.ConnectionInspector. The simulated network has neither TLS nor connections.
+func (p *Process) CheckCertificates() error { return nil }
+
+// CountSegments implements transport.ConnectionInspector.
+func (p *Process) CountSegments(keyspace.Address) transport.SegmentCounts {
+	return transport.SegmentCounts{}
+}
+
+// ResetConnection implements transport.ConnectionInspector.
+func (p *Process) ResetConnection(keyspace.Address) {}
