@@ -35,3 +35,6 @@ each recovery of a data shard. Orders need that leader anyway.
 | `PlanChoosesNoLogAmongTwoHistories` | Its survey has a directory. | The same |
 | `RandomFaults` | Records and fetches commits | The new rule |
 | The model's `upgrade` cases, `UpgradedVoterAwaitsNoLearnerBesideAReleasedServer`, `VoterAwaitsNoLearnerAtClusterVersion1` | Deleted | No server of 71cff9e runs beside this release. |
+
+Four tests show faults that no rule can detect on three servers. They are renamed from `TestKnownBug` to `TestLimit` with the same steps and assertions,
+and [docs/fault-model.md](../docs/fault-model.md) has their proofs.

@@ -177,8 +177,8 @@ func TestLearnerIsAConfirmingPeer(t *testing.T) {
 	}
 }
 
-// This test passes while the limit exists. The disks are those of a cluster whose node 2 is an old copy, or was down.
-func TestKnownBugTwoServersOnACopyOverruleTheStoppedThird(t *testing.T) {
+// This is a limit of docs/fault-model.md. The disks are those of a cluster whose node 2 is an old copy, or was down.
+func TestLimitTwoServersOnACopySupersedeTheStoppedThird(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	copies := c.runCopy(c.copyDisks(), func() {})
 	for i, n := range c.nodes[:2] {
@@ -190,7 +190,7 @@ func TestKnownBugTwoServersOnACopyOverruleTheStoppedThird(t *testing.T) {
 		n.start()
 	}
 	c.RunFor(5 * time.Second)
-	require.NotEqual(t, own, c.history, "the limit is gone; update docs/histories.md")
+	require.NotEqual(t, own, c.history, "the limit is gone; update docs/fault-model.md")
 }
 
 // This test passes while the limit exists. Each copy has voters that never respond, so nothing shows that it has no confirming peer.

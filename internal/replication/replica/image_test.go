@@ -101,8 +101,8 @@ func TestPausedProcessDoesNotRejoin(t *testing.T) {
 	c.write(0)
 }
 
-// This test passes while the limit exists. Node 2 has heard nothing since the image, so it sees a pause.
-func TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testing.T) {
+// This is a limit of docs/fault-model.md. Node 2 has heard nothing since the image, so it sees a pause.
+func TestLimitImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.RunFor(2 * time.Second)
 	c.partition(c.nodes[2])
@@ -112,5 +112,5 @@ func TestKnownBugImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testi
 	c.Heal()
 	c.nodes[0].ResumeImage(image, false)
 	c.nodes[0].ResetConnections()
-	require.True(t, c.tryWrite(0, 5*time.Second), "the limit is gone; update docs/histories.md")
+	require.True(t, c.tryWrite(0, 5*time.Second), "the limit is gone; update docs/fault-model.md")
 }

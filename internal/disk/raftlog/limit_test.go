@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The detection is expected to fail, because the copy equals the disk after an earlier crash.
+// This is a limit of docs/fault-model.md, because the copy equals the disk after an earlier crash.
 // See journal/bugs/bug-two-lost-log-ends-lose-orders.md.
-func TestKnownBugOldCopyOfLogIsUndetected(t *testing.T) {
+func TestLimitOldCopyOfLogIsUndetected(t *testing.T) {
 	n, id := newNodeWithEntries(t, 3), newGroupID(1)
 	oldCopy := n.host.Disk().Clone()
 	n.appendAndWait(id, newEntryWrite(4, 3000))
