@@ -32,3 +32,6 @@ Three new weakenings have counterexamples: `declares_half_of_two`, `declares_hal
 | The model's `leaving_voter` | Names one voter, not two | Two are half of the pending membership. |
 | The counterexamples `declares_majority`, `ignores_pending_changes`, `forgets_planned_removal` | Searched again, the first two in other scenarios | Their steps declared a tie. |
 | The trace `declared_survivor_has_a_higher_epoch` | One more step, in which B learns that the third voter's promotion has committed | Its second command declared a tie. |
+
+Seed 710298 showed a gap in that operator. A parent waited for its child, whose declaration was a tie, and the operator accepted the tie only if no other shard lacked a leader.
+It now ignores a shard whose voters all answer.

@@ -1,14 +1,14 @@
 # The simulated operator returned a disk whose commit it had just given up
 
-Open, in the simulation. The servers behave as the manual says.
+Fixed in the simulation. The servers behaved as the manual says.
 
-**Found by** seed 102008302, on 4d9ddaf. The other 9,999 seeds from 102000000 pass.
+**Found by** seed 102008302, on 4d9ddaf and 09c3f79. The other 9,999 seeds from 102000000 pass.
 
 **Symptom.** A shard waited for good, and both replicas reported another history.
 
-**Cause.** A survivor committed a forced entry, and its disk was then replaced by an old copy. The operator ran `declare-lost --accept-loss`, and 47 ms later also returned the
-replaced disk, which had that entry. The [manual](../../docs/operations.md) then asks for a new directory for that server. The simulated operator did not take that step.
+**Cause.** A survivor committed a forced entry, and its disk was then replaced by an old copy. The shard's remedy is "bring back a disk, or accept the loss", and the simulated operator
+did both. It ran `declare-lost --accept-loss`, and returned the replaced disk 47 ms after that command had forced another entry at the same index. Two disks then had different commits,
+and S28 stops a shard until one of them has a new directory. No server can choose between them, because the accepted loss might have happened in a copy of the cluster.
 
-**Evidence.** With that one return left out in a scratch copy, the seed passes, and the checker finds every confirmed order.
-
-**Not changed.** The operator should return no disk after it has accepted the loss of that shard's commits. Until then, about one seed in 10,000 can fail this way.
+**Fix.** The operator returns no disk while such a command runs, and discards the replaced disks once it has given up a commit. With only that change, the seed passes on 09c3f79, and the checker
+finds every confirmed order. No fault, limit or check has changed.

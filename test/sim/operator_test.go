@@ -32,6 +32,8 @@ var (
 type operator struct {
 	*injector
 	commandCount, runningCount int
+	// isAcceptingLoss reports that the last commands to start have --accept-loss.
+	isAcceptingLoss bool
 	// silentAddresses holds the servers that a command has asked the operator to start or declare.
 	silentAddresses []keyspace.Address
 	// lastResults is the outcome of the last round of a command.
@@ -100,7 +102,8 @@ func (o *operator) lacksOnlyForcedEntries() bool {
 // a declared server could still commit (S33), or may have removed a replica whose store was corrupt.
 func (o *operator) isRefusedWithoutLoss() bool {
 	results := slices.DeleteFunc(slices.Clone(o.lastResults), func(result recovery.Result) bool {
-		return errors.Is(result.Err, recovery.ErrNeedsDirectory)
+		// Such a shard may wait for the metadata group, or for its child.
+		return errors.Is(result.Err, recovery.ErrNeedsDirectory) || errors.Is(result.Err, recovery.ErrNotNeeded)
 	})
 	return len(results) > 0 && !slices.ContainsFunc(results, func(result recovery.Result) bool {
 		if errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) {
@@ -246,6 +249,7 @@ func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func())
 		declaration.Addresses = append(declaration.Addresses, s.Address())
 	}
 	pathDeclaration.Record()
+	o.isAcceptingLoss = acceptsLoss
 	remainingCount := drawElement(o.Random(), 1, 1, 2)
 	if remainingCount > 1 {
 		pathConcurrentDeclaration.Record()
@@ -273,6 +277,9 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 		o.lastResults = progress.Results
 		for _, result := range progress.Results {
 			o.logger.Debug("declaration round", "host", host.Address(), "shard", result.Shard, "error", result.Err)
+			if result.Err == nil && result.Plan.LosesCommits {
+				o.discardReplacedDisks()
+			}
 			if silence, isSilence := errors.AsType[*recovery.SilenceError](result.Err); isSilence {
 				o.silentAddresses = append(o.silentAddresses, silence.Addresses...)
 			}

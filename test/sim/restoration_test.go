@@ -87,6 +87,10 @@ func (o *operator) undoStoreDamage(cause *shardHistory) (hasChanged bool) {
 // returnReplacedDisk gives the shard's faulty server the last disk that had a store of
 // the shard. For every other shard that is an old disk, so R1 must allow it.
 func (o *operator) returnReplacedDisk(shard *shardHistory) bool {
+	if o.runningCount > 0 && o.isAcceptingLoss {
+		// That command may be giving up the disk's commits.
+		return false
+	}
 	for _, s := range slices.Concat(o.servers, o.removedServers) {
 		if !s.isFaultyFor(shard) || o.hasConflictingFault(s, false) {
 			continue
@@ -109,4 +113,11 @@ func (o *operator) returnReplacedDisk(shard *shardHistory) bool {
 		}
 	}
 	return false
+}
+
+// discardReplacedDisks follows an accepted loss. An earlier disk may have the commits that it gave up, and must not return.
+func (o *operator) discardReplacedDisks() {
+	for _, s := range slices.Concat(o.servers, o.removedServers) {
+		s.replacedDisks = nil
+	}
 }
