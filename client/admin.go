@@ -31,8 +31,23 @@ func (c *Client) Restore(ctx context.Context, snapshotTS uint64, rows [][]byte) 
 }
 
 // FinishRestore opens the cluster. Call it once Restore has succeeded for every row. It gives
-// codes.FailedPrecondition, and the cluster stays closed, if a row that Backup has numbered is missing.
+// codes.FailedPrecondition, and the cluster stays closed, if a row is missing.
 func (c *Client) FinishRestore(ctx context.Context, snapshotTS uint64) error {
 	_, err := c.adminService.Restore(ctx, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true}, writeCall{})
+	return err
+}
+
+// RestoreIndexedRows is Restore for rows that do not carry their indexes: those of a backup file, or from a release
+// before 09c3f79. They are the backup's rows from firstRowIndex on.
+func (c *Client) RestoreIndexedRows(ctx context.Context, snapshotTS, firstRowIndex uint64, rows [][]byte) error {
+	request := &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows, FirstRowIndex: &firstRowIndex}
+	_, err := c.adminService.Restore(ctx, request, writeCall{})
+	return err
+}
+
+// FinishIndexedRestore is FinishRestore after RestoreIndexedRows, for a backup of rowCount rows.
+func (c *Client) FinishIndexedRestore(ctx context.Context, snapshotTS, rowCount uint64) error {
+	request := &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true, RowCount: &rowCount}
+	_, err := c.adminService.Restore(ctx, request, writeCall{})
 	return err
 }

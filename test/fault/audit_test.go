@@ -64,13 +64,13 @@ func TestAuditFindsMissingRowOfEachTable(t *testing.T) {
 	runAudit := func() (string, int) {
 		return target.runCommand("audit", "--address", strings.Join(target.GatewayAddresses(), ","))
 	}
-	require.NoError(t, target.store.Restore(t.Context(), snapshotTS, groups[len(omissions)]))
-	require.NoError(t, target.store.FinishRestore(t.Context(), snapshotTS))
+	require.NoError(t, target.store.RestoreIndexedRows(t.Context(), snapshotTS, 0, groups[len(omissions)]))
+	require.NoError(t, target.store.FinishIndexedRestore(t.Context(), snapshotTS, uint64(len(groups[len(omissions)]))))
 	for index, omission := range omissions {
 		output, status := runAudit()
 		assert.Equal(t, 1, status)
 		assert.Contains(t, output, omission.violation)
-		require.NoError(t, target.store.Restore(t.Context(), snapshotTS, groups[index]))
+		require.NoError(t, target.store.RestoreIndexedRows(t.Context(), snapshotTS, 0, groups[index]))
 	}
 	output, status := runAudit()
 	assert.Zero(t, status, output)

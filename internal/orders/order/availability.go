@@ -32,7 +32,7 @@ type availabilityChange struct {
 // SetAvailability implements CatalogService.SetAvailability.
 func (s *Service) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done func(*jorvikv1.SetAvailabilityResponse, error)) {
 	gate, err := parseAvailability(request)
-	if err = cmp.Or(err, s.deferUntilGatewayVersion2("SetAvailability")); err != nil {
+	if err != nil {
 		done(nil, err)
 		return
 	}

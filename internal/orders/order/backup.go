@@ -2,7 +2,6 @@ package order
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,18 +23,19 @@ func (s *Service) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.Ba
 		includeFences: true,
 		decodeElement: func(snapshotTS keyspace.Timestamp, rows []kv.Row) ([]byte, int, bool, error) {
 			encoded := a.commit(appendBackupRow(a.buffer, snapshotTS, rows[0]))
-			AdaptBackupRow(snapshotTS, encoded, s.Metadata.GetGatewayVersion())
 			return encoded, 1, !isMarkerKey(rows[0].Key), nil
 		},
 	}
-	token, rowNumber, isNumbered := decodeNumberedToken(request.PageToken)
+	token, rowNumber, err := decodeNumberedToken(request.PageToken)
+	if err != nil {
+		done(nil, err)
+		return
+	}
 	request = proto.CloneOf(request)
 	request.PageToken = token
 	respondWithPage(s, request, rows, done, func(p page[[]byte]) *jorvikv1.BackupResponse {
 		response := &jorvikv1.BackupResponse{SnapshotTs: p.snapshotTS, Rows: p.elements, NextPageToken: p.nextPageToken}
-		if isNumbered || token == "" && s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 {
-			numberRows(request, response, rowNumber)
-		}
+		numberRows(request, response, rowNumber)
 		return response
 	})
 }
@@ -47,7 +47,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 		done(nil, newInvalidError("%v", err))
 		return
 	}
-	rows, runs, err := decodeBackupRows(snapshotTS, request.Rows)
+	rows, runs, err := decodeBackupRows(request)
 	if err != nil {
 		done(nil, err)
 		return
@@ -58,12 +58,6 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			return
 		}
 		done(&jorvikv1.RestoreResponse{}, nil)
-	}
-	if slices.ContainsFunc(rows, func(row kv.Row) bool { return getRowVersion(row) > keyspace.ClusterVersion1 }) {
-		if err := s.requireGatewayVersion2("a backup with hold timeouts, refunds or availability"); err != nil {
-			respond(err)
-			return
-		}
 	}
 	s.claimCluster(snapshotTS, func(err error) {
 		if err != nil {
@@ -79,7 +73,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 			case err != nil:
 				respond(ConvertError(err))
 			case request.Finish:
-				s.finishIfComplete(snapshotTS, respond)
+				s.finishIfComplete(snapshotTS, request.RowCount, respond)
 			default:
 				respond(nil)
 			}
@@ -94,12 +88,12 @@ func (s *Service) writeRows(rows []kv.Row, runs []rowRun, snapshotTS keyspace.Ti
 			done(err)
 			return
 		}
-		s.writeReceipts(runs, snapshotTS, done)
+		s.Coordinator.Restore(buildReceipts(runs), snapshotTS, done)
 	})
 }
 
-func (s *Service) finishIfComplete(snapshotTS keyspace.Timestamp, done func(error)) {
-	s.checkReceipts(func(err error) {
+func (s *Service) finishIfComplete(snapshotTS keyspace.Timestamp, rowCount *uint64, done func(error)) {
+	s.checkReceipts(rowCount, func(err error) {
 		if err != nil {
 			done(err)
 			return

@@ -13,9 +13,10 @@ import (
 )
 
 // numberedRowVersion is the first byte of a backup row that wraps another with its row number.
-const numberedRowVersion = byte(keyspace.ClusterVersion3)
+const numberedRowVersion = 3
 
-// rowRun is the rows [start, end) of one partition of a backup. The zero value stands for rows without numbers.
+// rowRun is the rows [start, end) of one partition of a backup. Rows that the caller has numbered,
+// with first_row_index, have the partitionCount 0.
 type rowRun struct {
 	partitionCount, partitionIndex uint64
 	start, end                     uint64
@@ -60,18 +61,11 @@ func splitNumberedRow(snapshotTS keyspace.Timestamp, encoded []byte) (number row
 	return number, row
 }
 
-// RemoveRowNumber returns a row of the backup at snapshotTS in the form that every release reads. hasData
+// RemoveRowNumber returns a row of the backup at snapshotTS in the form that a backup file holds. hasData
 // is false for a row that only marks the end of its partition.
 func RemoveRowNumber(snapshotTS keyspace.Timestamp, encoded []byte) (row []byte, hasData bool) {
 	number, row := splitNumberedRow(snapshotTS, encoded)
 	return row, len(row) > 0 || number == rowRun{}
-}
-
-// BuildEmptyBackup returns the rows that Backup gives for an empty cluster at snapshotTS.
-func BuildEmptyBackup(snapshotTS keyspace.Timestamp) [][]byte {
-	response := &jorvikv1.BackupResponse{SnapshotTs: uint64(snapshotTS)}
-	numberRows(new(jorvikv1.BackupRequest), response, 0)
-	return response.Rows
 }
 
 // numberRows numbers the rows of a page from firstNumber on, and adds the next number to its page token.
@@ -96,13 +90,16 @@ func encodeNumberedToken(token string, rowNumber uint64) string {
 	return fmt.Sprintf("%s.%08x", token, crc32.Checksum([]byte(token), checksumTable))
 }
 
-// decodeNumberedToken reverses encodeNumberedToken. It returns any other input unchanged.
-func decodeNumberedToken(numbered string) (token string, rowNumber uint64, isNumbered bool) {
+// decodeNumberedToken reverses encodeNumberedToken. The empty token starts at row 0.
+func decodeNumberedToken(numbered string) (token string, rowNumber uint64, err error) {
+	if numbered == "" {
+		return "", 0, nil
+	}
 	token, suffix, _ := strings.Cut(numbered, ".")
 	digits, _, _ := strings.Cut(suffix, ".")
-	rowNumber, err := strconv.ParseUint(digits, 10, 64)
+	rowNumber, err = strconv.ParseUint(digits, 10, 64)
 	if err != nil || token == "" || encodeNumberedToken(token, rowNumber) != numbered {
-		return numbered, 0, false
+		return "", 0, errMalformedPageToken
 	}
-	return token, rowNumber, true
+	return token, rowNumber, nil
 }

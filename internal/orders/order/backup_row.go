@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -16,6 +17,12 @@ import (
 // maxBackupClockSkew keeps a wrong snapshot_ts from advancing the oracle
 // without bound, which cannot be undone.
 const maxBackupClockSkew = 365 * 24 * time.Hour
+
+// rowVersion is the first byte of a backup row. Versions 1 and 2 have the same layout, and fewer kinds of contents.
+const rowVersion = 4
+
+// maxFirstRowIndex keeps the ends and lengths of runs from overflowing.
+const maxFirstRowIndex = 1 << 60
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -36,10 +43,10 @@ func ValidateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
 	return err
 }
 
-// appendBackupRow appends the version that the row needs, the row and a checksum.
+// appendBackupRow appends rowVersion, the row and a checksum.
 func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
 	start := len(buffer)
-	buffer = wire.AppendBytes(append(buffer, byte(getRowVersion(row)), byte(row.Kind)), row.Key)
+	buffer = wire.AppendBytes(append(buffer, rowVersion, byte(row.Kind)), row.Key)
 	switch row.Kind {
 	case kv.RowCounter:
 		buffer = append(wire.AppendVarint(buffer, row.Counter), row.Value...)
@@ -61,21 +68,36 @@ func hasValidChecksum(snapshotTS keyspace.Timestamp, encoded []byte) bool {
 	return size > 0 && binary.LittleEndian.Uint32(encoded[size:]) == computeRowChecksum(snapshotTS, encoded[:size])
 }
 
-// decodeBackupRows returns the rows that have data, and the numbers of all.
-func decodeBackupRows(snapshotTS keyspace.Timestamp, encodedRows [][]byte) ([]kv.Row, []rowRun, error) {
-	if err := validateBatchSize("rows", len(encodedRows)); err != nil {
+// decodeBackupRows returns the rows of request that have data, and the numbers of all.
+func decodeBackupRows(request *jorvikv1.RestoreRequest) ([]kv.Row, []rowRun, error) {
+	switch err := validateBatchSize("rows", len(request.Rows)); {
+	case err != nil:
 		return nil, nil, err
+	case request.RowCount != nil && !request.Finish:
+		return nil, nil, newInvalidError("row_count needs finish")
+	case request.GetFirstRowIndex() > maxFirstRowIndex:
+		return nil, nil, newInvalidError("first_row_index is %d; the maximum is %d", request.GetFirstRowIndex(), maxFirstRowIndex)
 	}
-	rows, numbers := make([]kv.Row, 0, len(encodedRows)), make([]rowRun, len(encodedRows))
-	for index, encoded := range encodedRows {
-		if numbers[index], encoded = splitNumberedRow(snapshotTS, encoded); len(encoded) == 0 && numbers[index] != (rowRun{}) {
-			continue
+	snapshotTS := keyspace.Timestamp(request.SnapshotTs)
+	rows, numbers := make([]kv.Row, 0, len(request.Rows)), make([]rowRun, len(request.Rows))
+	for index, encoded := range request.Rows {
+		number, encoded := splitNumberedRow(snapshotTS, encoded)
+		isNumbered := number != rowRun{}
+		if len(encoded) > 0 || !isNumbered {
+			row, err := decodeBackupRow(snapshotTS, encoded)
+			if err != nil {
+				return nil, nil, newInvalidError("rows[%d]: %v", index, err)
+			}
+			rows = append(rows, row)
 		}
-		row, err := decodeBackupRow(snapshotTS, encoded)
-		if err != nil {
-			return nil, nil, newInvalidError("rows[%d]: %v", index, err)
+		if request.FirstRowIndex != nil {
+			start := *request.FirstRowIndex + uint64(index)
+			number = rowRun{start: start, end: start + 1}
+		} else if !isNumbered {
+			return nil, nil, newInvalidError("rows[%d] does not carry its index in the backup, so a missing row would go unnoticed; "+
+				"set first_row_index, and row_count with finish, or use `jorvik restore`", index)
 		}
-		rows = append(rows, row)
+		numbers[index] = number
 	}
 	return rows, numbers, nil
 }
@@ -84,8 +106,8 @@ func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, erro
 	if !hasValidChecksum(snapshotTS, encoded) {
 		return kv.Row{}, fmt.Errorf("the row is corrupt, or is not from the backup of snapshot_ts %d", snapshotTS)
 	}
-	if version := keyspace.ClusterVersion(encoded[0]); version < keyspace.ClusterVersion1 || version > maxRowVersion {
-		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads versions 1 to %d", version, maxRowVersion)
+	if version := encoded[0]; version < 1 || version > rowVersion || version == numberedRowVersion {
+		return kv.Row{}, fmt.Errorf("the row has format version %d; this program reads versions 1, 2 and %d", version, rowVersion)
 	}
 	reader := wire.NewReader(encoded[1 : len(encoded)-crc32.Size])
 	row := kv.Row{Kind: kv.RowKind(reader.Byte()), Key: reader.Bytes()}

@@ -69,7 +69,7 @@ func TestBackupRowsDetectDamage(t *testing.T) {
 			flipped := slices.Clone(encoded)
 			flipped[index] ^= 1
 			for _, damaged := range [][]byte{flipped, encoded[:index]} {
-				_, _, err := decodeBackupRows(backupTS, [][]byte{damaged})
+				_, _, err := decodeBackupRows(&jorvikv1.RestoreRequest{SnapshotTs: backupTS, Rows: [][]byte{damaged}, FirstRowIndex: new(uint64(0))})
 				require.Equal(t, codes.InvalidArgument, status.Code(err))
 			}
 		}

@@ -27,20 +27,8 @@ func TestCursorFromBeforeTheUpgradeHasNoTag(t *testing.T) {
 	}
 }
 
-func TestResumeTokenNeedsGatewayVersion3(t *testing.T) {
-	for _, version := range []keyspace.ClusterVersion{keyspace.ClusterVersion2, keyspace.ClusterVersion3} {
-		_, service := newClusterFixture(1, version)
-		watch, err := service.WatchOrders(new(jorvikv1.WatchOrdersRequest))
-		require.NoError(t, err)
-		watch.passTS, watch.scans = 1, watch.planScans()
-		var token string
-		watch.buildResponse(func(response *jorvikv1.WatchOrdersResponse, _ error) { token = response.ResumeToken })
-		require.Equal(t, version == keyspace.ClusterVersion3, token != "")
-	}
-}
-
 func TestResumeTokenBelongsToTheReportedCursor(t *testing.T) {
-	_, service := newClusterFixture(1, keyspace.ClusterVersion3)
+	_, service := newClusterFixture(1)
 	watch, err := service.WatchOrders(&jorvikv1.WatchOrdersRequest{AfterTs: 9})
 	require.NoError(t, err)
 	watch.LowerCursor(7)
@@ -50,7 +38,7 @@ func TestResumeTokenBelongsToTheReportedCursor(t *testing.T) {
 }
 
 func TestResumeTokenAdvancesWithEverySentRow(t *testing.T) {
-	_, service := newClusterFixture(1, keyspace.ClusterVersion3)
+	_, service := newClusterFixture(1)
 	watch, err := service.WatchOrders(new(jorvikv1.WatchOrdersRequest))
 	require.NoError(t, err)
 	getKey := func(offset keyspace.Position) []byte { return (watch.partition.Start + offset).Key() }

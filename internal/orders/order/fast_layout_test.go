@@ -24,10 +24,6 @@ type transactionRecorder struct {
 
 type upgradedMetadata struct{ Metadata }
 
-func (upgradedMetadata) GetGatewayVersion() keyspace.ClusterVersion {
-	return keyspace.LatestClusterVersion
-}
-
 func (upgradedMetadata) GetRoutes() ([]keyspace.Route, uint64) { return make([]keyspace.Route, 1), 1 }
 
 func newRecordedService() (*Service, *transactionRecorder) {

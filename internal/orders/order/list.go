@@ -50,10 +50,6 @@ func (s *Service) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jor
 	scope := fmt.Sprintf("orders %q %d %q %q", request.ShopperId, request.State, request.ItemId, request.SaleId)
 	changedAfter := keyspace.Timestamp(request.ChangedAfterTs)
 	if changedAfter != 0 {
-		if err := s.requireGatewayVersion2("changed_after_ts"); err != nil {
-			done(nil, err)
-			return
-		}
 		scope, done = fmt.Sprint(scope, " after ", changedAfter), refuseFutureCursor(changedAfter, done)
 	}
 	if request.ShopperId != "" {
@@ -84,7 +80,7 @@ func refuseFutureCursor(cursor keyspace.Timestamp, done func(*jorvikv1.ListOrder
 func (s *Service) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope string, done func(*jorvikv1.ListOrdersResponse, error)) {
 	var a arena
 	holdRange := keyRange{
-		scope: scope, clusterID: s.getTokenClusterID(),
+		scope: scope, clusterID: s.Metadata.GetClusterID(),
 		start: a.buildTaggedKey(TableShopper, request.ShopperId, tagHold),
 		end:   a.buildTaggedKey(TableShopper, request.ShopperId, tagHold+1),
 	}

@@ -31,6 +31,8 @@ const (
 	maxScanDuration    = 3 * time.Second
 )
 
+var errMalformedPageToken = newInvalidError("page_token is malformed, or was issued for another call or other filters")
+
 // pageRequest is what the requests of all paged calls share.
 type pageRequest interface {
 	GetSnapshotTs() uint64
@@ -60,7 +62,7 @@ type keyRange struct {
 	// scope names the call and its filters. A page token is valid only in its scope.
 	scope      string
 	start, end []byte
-	// clusterID, unless 0, is part of the page tokens.
+	// clusterID is part of the page tokens.
 	clusterID meta.ClusterID
 }
 
@@ -72,11 +74,7 @@ func newTableRange(scope string, first, last keyspace.Table) keyRange {
 // detects damage and use with another call. It is no secret: a token grants
 // nothing that the call itself does not.
 func (r keyRange) encodePageToken(snapshotTS keyspace.Timestamp, key []byte) string {
-	var token []byte
-	if r.clusterID != 0 { // No snapshot is 0, so that value announces the ID.
-		token = wire.AppendUint64(wire.AppendUint64(nil, uint64(0)), r.clusterID)
-	}
-	token = append(wire.AppendUint64(token, snapshotTS), key...)
+	token := append(wire.AppendUint64(wire.AppendUint64(nil, r.clusterID), snapshotTS), key...)
 	checksum := xxhash.Sum64(append(wire.AppendBytes(nil, r.scope), token...))
 	return base64.RawURLEncoding.EncodeToString(append(wire.AppendUint64(nil, checksum), token...))
 }
@@ -86,26 +84,16 @@ func (r keyRange) decodePageToken(token string, clusterID meta.ClusterID) (snaps
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	reader := wire.NewReader(data)
 	reader.Uint64() // The checksum, which encoding again verifies.
-	if r.clusterID, snapshotTS = 0, keyspace.Timestamp(reader.Uint64()); snapshotTS == 0 {
-		r.clusterID, snapshotTS = meta.ClusterID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
-	}
+	r.clusterID, snapshotTS = meta.ClusterID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 	key = reader.Rest()
 	if err != nil || snapshotTS == 0 || !kv.IsValidKey(key) || r.encodePageToken(snapshotTS, key) != token ||
 		bytes.Compare(key, r.start) < 0 || bytes.Compare(key, r.end) >= 0 {
-		return 0, nil, newInvalidError("page_token is malformed, or was issued for another call or other filters")
+		return 0, nil, errMalformedPageToken
 	}
-	if r.clusterID != 0 && r.clusterID != clusterID {
+	if r.clusterID != clusterID {
 		return 0, nil, status.Errorf(codes.OutOfRange, "page_token is from cluster %v, but the gateway serves cluster %v", r.clusterID, clusterID)
 	}
 	return snapshotTS, key, nil
-}
-
-// getTokenClusterID returns 0 while a gateway may remain that cannot read a page token with a cluster ID.
-func (s *Service) getTokenClusterID() meta.ClusterID {
-	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
-		return 0
-	}
-	return s.Metadata.GetClusterID()
 }
 
 // page is the result of a paged call.
@@ -136,7 +124,7 @@ type pager[T any] struct {
 }
 
 func listPage[T any](s *Service, request pageRequest, l listing[T], done func(page[T], error)) {
-	l.clusterID = s.getTokenClusterID()
+	l.clusterID = s.Metadata.GetClusterID()
 	p := &pager[T]{
 		listing: l, service: s, done: done, cursor: l.start,
 		pageSize:   min(cmp.Or(int(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize),

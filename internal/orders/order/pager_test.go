@@ -43,9 +43,6 @@ func (f *scanFixture) newService() *Service {
 func (f *scanFixture) Now() time.Duration  { return f.now }
 func (f *scanFixture) WallTime() time.Time { return fixtureTS.Time().Add(f.now + f.clockOffset) }
 
-func (f *scanFixture) GetGatewayVersion() keyspace.ClusterVersion {
-	return keyspace.LatestClusterVersion
-}
 func (f *scanFixture) GetClusterID() meta.ClusterID         { return 1 }
 func (f *scanFixture) GetFirstTaggedTS() keyspace.Timestamp { return 0 }
 

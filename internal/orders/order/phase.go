@@ -183,13 +183,8 @@ func (s *Service) OpenCluster(done func(ClusterState, error)) {
 	})
 }
 
-// finishRestore moves the oracle to a band that the backup's source does not use, if every server supports
-// that, and then opens the cluster.
+// finishRestore moves the oracle to a band that the backup's source does not use, and then opens the cluster.
 func (s *Service) finishRestore(backupTS keyspace.Timestamp, done func(error)) {
-	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
-		s.openRestoredCluster(backupTS, 0, done)
-		return
-	}
 	band := keyspace.SelectBand(backupTS, uint64(s.Metadata.GetClusterID()))
 	s.Metadata.SetTimestampBand(band, func(err error) {
 		if err != nil {

@@ -50,14 +50,7 @@ func (s *Service) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pl
 	}
 	placements := make([]placement, 0, len(requests))
 	for index, request := range requests {
-		err := validatePlacement(request)
-		if err == nil && request.HoldTimeoutMs != 0 {
-			if err = s.requireGatewayVersion2("hold_timeout_ms"); status.Code(err) == codes.FailedPrecondition {
-				s.refuseUndecidedPlacement(request, index, err, handler)
-				continue
-			}
-		}
-		if err != nil {
+		if err := validatePlacement(request); err != nil {
 			handler.FinishPlacement(index, Outcome{}, err)
 			continue
 		}

@@ -32,7 +32,7 @@ const (
 	stateCancelled = jorvikv1.OrderState_ORDER_STATE_CANCELLED
 	stateExpired   = jorvikv1.OrderState_ORDER_STATE_EXPIRED
 
-	// The first byte of an order record has its state, and flags that need gateway version 2.
+	// The first byte of an order record has its state, and flags.
 	stateMask      = 0x0f
 	flagHasTimeout = 0x10
 	flagHasRefunds = 0x20

@@ -48,7 +48,7 @@ type refund struct {
 
 // RefundOrder implements OrderService.RefundOrder.
 func (s *Service) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
-	if err := cmp.Or(validateRefund(request), s.deferUntilGatewayVersion2("RefundOrder")); err != nil {
+	if err := validateRefund(request); err != nil {
 		done(nil, err)
 		return
 	}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -58,57 +57,58 @@ func buildReceipts(runs []rowRun) (receipts []kv.Row) {
 	return receipts
 }
 
-// checkRuns fails unless runs hold every row of a backup, or a row without a number, whose backup has no known size.
+// checkRuns fails unless runs hold every row of a backup. rowCount is the request's row_count, if it has one.
 // A caller may have read the snapshot with several partition counts, and then needs all rows of one.
-func checkRuns(runs []rowRun) error {
-	err := errors.New("it has received no row")
-	receivedRuns := map[[2]uint64]rowRun{}
+func checkRuns(runs []rowRun, rowCount *uint64) error {
+	firstRuns := map[[2]uint64]rowRun{}
 	var partitionCounts []uint64
 	for _, run := range mergeRuns(runs) {
 		if partitionCounts = append(partitionCounts, run.partitionCount); run.start == 0 {
-			receivedRuns[[2]uint64{run.partitionCount, run.partitionIndex}] = run
+			firstRuns[[2]uint64{run.partitionCount, run.partitionIndex}] = run
 		}
 	}
+	if rowCount != nil {
+		switch receivedCount := firstRuns[[2]uint64{}].end; {
+		case receivedCount < *rowCount:
+			return fmt.Errorf("it lacks row %d (from 0) of row_count %d", receivedCount, *rowCount)
+		case *rowCount == 0 && len(runs) > 0:
+			return errors.New("row_count is 0, but it has received rows")
+		}
+		return nil
+	}
+	err := errors.New("it has received no row")
 	for _, count := range slices.Compact(partitionCounts) {
+		if count == 0 {
+			err = errors.New("its rows came with first_row_index, so the call with finish needs row_count")
+			continue
+		}
 		index := uint64(0)
-		for index < count && receivedRuns[[2]uint64{count, index}].isLast {
+		for index < count && firstRuns[[2]uint64{count, index}].isLast {
 			index++
 		}
 		if index == count {
 			return nil
 		}
-		err = fmt.Errorf("it lacks row %d (from 0) of partition_index %d of partition_count %d", receivedRuns[[2]uint64{count, index}].end, index, count)
+		err = fmt.Errorf("it lacks row %d (from 0) of partition_index %d of partition_count %d",
+			firstRuns[[2]uint64{count, index}].end, index, count)
 	}
 	return err
 }
 
-// writeReceipts records that the rows of runs are durable. A gateway below version 3 would copy receipts into its backups.
-func (s *Service) writeReceipts(runs []rowRun, snapshotTS keyspace.Timestamp, done func(error)) {
-	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
-		done(nil)
-		return
-	}
-	s.Coordinator.Restore(buildReceipts(runs), snapshotTS, done)
-}
-
 // checkReceipts gives FAILED_PRECONDITION if the cluster is still closed, and lacks a row of the backup.
-func (s *Service) checkReceipts(done func(error)) {
-	if s.Metadata.GetGatewayVersion() < keyspace.ClusterVersion3 {
-		done(nil)
-		return
-	}
+func (s *Service) checkReceipts(rowCount *uint64, done func(error)) {
 	s.readReceipts(receiptKeyStart, nil, func(runs []rowRun, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		var missingRow error
-		s.runDecoder(len(runs), func() { missingRow = checkRuns(runs) }, func() {
+		s.runDecoder(len(runs), func() { missingRow = checkRuns(runs, rowCount) }, func() {
 			if missingRow == nil {
 				done(nil)
 				return
 			}
-			// A restore that finished below gateway version 3 has no receipts.
+			// A restore that a release before 09c3f79 finished has no receipts.
 			s.GetClusterState(func(state ClusterState, err error) {
 				if err == nil && state.Phase != PhaseOpen {
 					err = status.Errorf(codes.FailedPrecondition, "the cluster stays closed, because %v; send every row of the backup, and then finish again", missingRow)

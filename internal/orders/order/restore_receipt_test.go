@@ -42,21 +42,22 @@ func TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall(t *testing.T) {
 		service := Service{Config: Config{Coordinator: &receiptCoordinator{receipts: receipts}}}
 		var received []rowRun
 		service.readReceipts(receiptKeyStart, nil, func(runs []rowRun, _ error) { received = runs })
-		require.Equal(t, index == rowCount-1, checkRuns(received) == nil)
+		require.Equal(t, index == rowCount-1, checkRuns(received, nil) == nil)
 	}
 }
 
-func TestOnePartitionCountOrAnUnnumberedRowCompletesARestore(t *testing.T) {
+func TestOnePartitionCountCompletesARestore(t *testing.T) {
 	partial := rowRun{partitionCount: 1, end: 500}
-	require.ErrorContains(t, checkRuns([]rowRun{partial}), "row 500 (from 0) of partition_index 0 of partition_count 1")
-	require.NoError(t, checkRuns([]rowRun{partial, {}}))
-	require.NoError(t, checkRuns([]rowRun{partial, {partitionCount: 2, end: 1, isLast: true}, {partitionCount: 2, partitionIndex: 1, end: 9, isLast: true}}))
+	require.ErrorContains(t, checkRuns([]rowRun{partial}, nil), "row 500 (from 0) of partition_index 0 of partition_count 1")
+	// Release 09c3f79 stored the zero run for rows without numbers.
+	require.Error(t, checkRuns([]rowRun{partial, {}}, nil))
+	halves := []rowRun{{partitionCount: 2, end: 1, isLast: true}, {partitionCount: 2, partitionIndex: 1, end: 9, isLast: true}}
+	require.NoError(t, checkRuns(append(halves, partial), nil))
 }
 
-func TestDamagedRowNumberOfAPageTokenIsNotDecoded(t *testing.T) {
+func TestPageTokenWithADamagedRowNumberIsInvalid(t *testing.T) {
 	numbered := []byte(encodeNumberedToken("token", 12))
 	numbered[len("token.")]++
-	token, _, isNumbered := decodeNumberedToken(string(numbered))
-	require.False(t, isNumbered)
-	require.Equal(t, string(numbered), token)
+	_, _, err := decodeNumberedToken(string(numbered))
+	require.ErrorIs(t, err, errMalformedPageToken)
 }

@@ -36,7 +36,6 @@ type Metadata interface {
 	IsForRestore() bool
 	GetClusterID() meta.ClusterID
 	GetFirstTaggedTS() keyspace.Timestamp
-	GetGatewayVersion() keyspace.ClusterVersion
 	GetRoutes() (routes []keyspace.Route, version uint64)
 }
 
@@ -101,18 +100,6 @@ func (s *Service) holdSnapshot(snapshotTS keyspace.Timestamp) {
 			s.heldTS = 0 // A hold that failed covers nothing, so the next read sends its own.
 		}
 	})
-}
-
-// requireGatewayVersion2 refuses a feature that a server or a gateway of version 1 would misread.
-func (s *Service) requireGatewayVersion2(feature string) error {
-	routes, _ := s.Metadata.GetRoutes() // The version arrives before them.
-	if s.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion2 {
-		return nil
-	}
-	if len(routes) == 0 {
-		return ErrOverloaded
-	}
-	return status.Errorf(codes.FailedPrecondition, "%s needs every server and gateway to be upgraded, and `jorvik status` names what is left; nothing was changed", feature)
 }
 
 // ErrOverloaded is the API's error for a request that was refused before it

@@ -59,7 +59,7 @@ type OrderWatch struct {
 // WatchOrders starts OrderService.WatchOrders.
 func (s *Service) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch, error) {
 	hashes, err := getPartitionHashes(request)
-	if err = cmp.Or(err, s.requireGatewayVersion2("WatchOrders")); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	start := TableOrder.Range().Start
@@ -206,10 +206,7 @@ func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, erro
 	if w.passTS != 0 && len(w.scans) == 0 && w.unsentRows == nil {
 		w.resolvedTS, w.passTS, w.snapshotTS, w.readyAt = w.passTS, 0, 0, w.passStartedAt+watchInterval
 	}
-	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS)}
-	if w.service.Metadata.GetGatewayVersion() >= keyspace.ClusterVersion3 { // An earlier gateway refuses the query parameter.
-		response.ResumeToken = w.encodeResumeToken()
-	}
+	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS), ResumeToken: w.encodeResumeToken()}
 	var err error
 	w.service.runDecoder(rowCount, func() { response.Orders, err = decodeValues(rows, decodeOrderRow) }, func() { done(response, err) })
 }

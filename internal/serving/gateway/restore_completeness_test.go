@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
 func TestRestoreDoesNotFinishWithoutAllRows(t *testing.T) {
@@ -50,4 +52,37 @@ func TestBackupOfAnEmptyClusterRestores(t *testing.T) {
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})
 	f.createCatalog(1, 1)
+}
+
+func TestRestoreOfUnnumberedRowsDoesNotFinishWithoutAll(t *testing.T) {
+	source := startFixture(t)
+	source.createCatalog(1, 1)
+	snapshotTS, rows := source.readUnnumberedRows()
+	rowCount := uint64(len(rows))
+	f := startGateway(t, startCluster(t, 1), func(*Config) {})
+	requireCode(f, codes.InvalidArgument, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: rows[1:], Finish: true})
+	requireCode(f, codes.InvalidArgument, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, RowCount: &rowCount})
+	// Rows 0 and 1 arrive twice, and the last one is missing.
+	for _, sentRows := range [][][]byte{rows[:2], rows[:rowCount-1]} {
+		callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Rows: sentRows, FirstRowIndex: new(uint64(0))})
+	}
+	for _, givenCount := range []*uint64{nil, new(uint64(0)), &rowCount} {
+		requireCode(f, codes.FailedPrecondition, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: snapshotTS, Finish: true, RowCount: givenCount})
+	}
+	callOK(f, f.Restore, &jorvikv1.RestoreRequest{
+		SnapshotTs: snapshotTS, Rows: rows[rowCount-1:], FirstRowIndex: new(rowCount - 1), Finish: true, RowCount: &rowCount,
+	})
+	_, restoredRows := f.readUnnumberedRows()
+	require.Len(t, restoredRows, len(rows))
+}
+
+// readUnnumberedRows returns a backup as a file holds it, without the row that only marks its end.
+func (f *fixture) readUnnumberedRows() (snapshotTS uint64, rows [][]byte) {
+	backup := f.readBackup(new(jorvikv1.BackupRequest))
+	for _, numberedRow := range backup.Rows {
+		if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), numberedRow); hasData {
+			rows = append(rows, row)
+		}
+	}
+	return backup.SnapshotTs, rows
 }

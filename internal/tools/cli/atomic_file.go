@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/disk/durable"
 )
@@ -15,7 +18,7 @@ import (
 // writeFileAtomically makes path, durably, hold all that write produces. After an error or a crash,
 // path is unchanged.
 func writeFileAtomically(path string, write func(io.Writer) error) error {
-	return publishFile(path, func(file *os.File) error { return write(file) }, os.Rename)
+	return publishFile(path, write, os.Rename)
 }
 
 // renameWithoutReplacing fails with fs.ErrExist if newPath exists.
@@ -32,7 +35,7 @@ func renameWithoutReplacing(oldPath, newPath string) error {
 }
 
 // publishFile is writeFileAtomically with the function that gives the temporary file its name.
-func publishFile(path string, write func(*os.File) error, rename func(oldPath, newPath string) error) error {
+func publishFile(path string, write func(io.Writer) error, rename func(oldPath, newPath string) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
@@ -52,4 +55,15 @@ func publishFile(path string, write func(*os.File) error, rename func(oldPath, n
 		return err
 	}
 	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// cancelOnHangup makes SIGHUP cancel the context of cmd until stop is called, so that publishFile can remove its
+// temporary file. A closed terminal may send several. A process that ignores SIGHUP, as under nohup, continues.
+func cancelOnHangup(cmd *cobra.Command) (stop func()) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return func() {}
+	}
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+	cmd.SetContext(ctx)
+	return stop
 }

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 
 func TestFileThatAppearsDuringTheWriteIsKept(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "sale.backup")
-	err := publishFile(path, func(*os.File) error { return os.WriteFile(path, []byte("other"), 0o600) }, renameWithoutReplacing)
+	err := publishFile(path, func(io.Writer) error { return os.WriteFile(path, []byte("other"), 0o600) }, renameWithoutReplacing)
 	require.ErrorIs(t, err, fs.ErrExist)
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -21,10 +20,4 @@ func TestFileThatAppearsDuringTheWriteIsKept(t *testing.T) {
 	entries, err := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
-}
-
-func TestBackupRefusesStandardOutput(t *testing.T) {
-	var stderr strings.Builder
-	require.Equal(t, 2, Run(t.Context(), []string{"backup", "-", "--address", "no port"}, strings.NewReader(""), io.Discard, &stderr))
-	require.Contains(t, stderr.String(), "standard output")
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/tools/backupfile"
 )
 
@@ -23,37 +20,29 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Write one snapshot of the cluster to a file",
 		Long: `Write one snapshot of the cluster to FILE, including the outcomes of rejected and aborted
-orders. It is safe during a sale. FILE appears only when the backup is complete.`,
-		Example: `  jorvik backup sale.backup`,
-		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) error {
-			if args[0] == "-" {
-				return newUsageError(`FILE is "-", but a backup cannot go to standard output; name a file, or use ./- for a file of that name`)
-			}
-			return nil
-		}),
+orders. It is safe during a sale. FILE appears only when the backup is complete.
+
+A FILE of "-" is standard output, and the summary then goes to standard error.`,
+		Example: `  jorvik backup sale.backup
+  jorvik backup - | zstd > sale.backup.zst`,
+		Args: cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
-		path := cmd.Flags().Arg(0)
-		if _, err := os.Lstat(path); err == nil && !canOverwrite {
-			return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
-		}
-		snapshotTS, err := store.GetSnapshotTimestamp(cmd.Context())
-		if err != nil {
-			return err
-		}
 		var summary backupfile.Summary
-		rename := renameWithoutReplacing
-		if canOverwrite {
-			rename = os.Rename
-		}
-		err = publishFile(path, func(file *os.File) (err error) {
-			summary, err = writeBackup(cmd, store, file, snapshotTS)
+		save := func(destination io.Writer) (err error) {
+			bar := newProgressBar(cmd, "backing up", -1, progressbar.OptionShowBytes(true))
+			defer bar.Finish()
+			summary, err = backupfile.Save(cmd.Context(), store, io.MultiWriter(destination, bar))
 			return err
-		}, rename)
-		if errors.Is(err, fs.ErrExist) {
-			err = fmt.Errorf("%s appeared during the backup; pass --overwrite to replace it", path)
+		}
+		var err error
+		if path := cmd.Flags().Arg(0); path == "-" {
+			err = saveToStandardOutput(cmd, save)
+		} else {
+			defer cancelOnHangup(cmd)()
+			err = saveToFile(path, canOverwrite, save)
 		}
 		if err != nil {
-			return fmt.Errorf("no backup was written: %w", err)
+			return err
 		}
 		return writeBackupSummary(cmd, flags, "wrote", summary)
 	})
@@ -61,28 +50,34 @@ orders. It is safe during a sale. FILE appears only when the backup is complete.
 	return cmd
 }
 
-// writeBackup writes the snapshot to file, marked with the version that its rows need.
-func writeBackup(cmd *cobra.Command, store *client.Client, file *os.File, snapshotTS uint64) (backupfile.Summary, error) {
-	bar := newProgressBar(cmd, "backing up", -1, progressbar.OptionShowBytes(true))
-	defer bar.Finish()
-	version := keyspace.ClusterVersion1
-	summary, err := backupfile.Write(io.MultiWriter(file, bar), snapshotTS, func(yield func([]byte, error) bool) {
-		for row, err := range store.Backup(cmd.Context(), snapshotTS) {
-			// The file's digest shows that it is complete, and earlier releases refuse row numbers.
-			row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
-			if !hasData {
-				continue
-			}
-			rowVersion, rowError := order.GetBackupRowVersion(keyspace.Timestamp(snapshotTS), row)
-			if version = max(version, rowVersion); !yield(row, cmp.Or(err, rowError)) {
-				return
-			}
-		}
-	})
-	if err != nil {
-		return summary, err
+// saveToStandardOutput also redirects the command's later output to standard error.
+func saveToStandardOutput(cmd *cobra.Command, save func(io.Writer) error) error {
+	output := cmd.OutOrStdout()
+	if isTerminal(output) {
+		return newUsageError(`FILE is "-", but standard output is a terminal; redirect it, or name a file`)
 	}
-	return summary, backupfile.SetVersion(file, snapshotTS, uint32(version))
+	cmd.SetOut(cmd.ErrOrStderr())
+	if err := save(output); err != nil {
+		return fmt.Errorf("the output is not a complete backup; discard it: %w", err)
+	}
+	return nil
+}
+
+func saveToFile(path string, canOverwrite bool, save func(io.Writer) error) error {
+	rename := renameWithoutReplacing
+	if canOverwrite {
+		rename = os.Rename
+	} else if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; pass --overwrite to replace it", path)
+	}
+	err := publishFile(path, save, rename)
+	if errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%s appeared during the backup; pass --overwrite to replace it", path)
+	}
+	if err != nil {
+		return fmt.Errorf("no backup was written: %w", err)
+	}
+	return nil
 }
 
 func writeBackupSummary(cmd *cobra.Command, flags *clientFlags, action string, summary backupfile.Summary) error {

@@ -129,6 +129,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 		if outputPath == "" || outputPath == "-" {
 			err = write(cmd.OutOrStdout())
 		} else {
+			defer cancelOnHangup(cmd)()
 			err = writeFileAtomically(outputPath, write)
 		}
 		if err != nil {

@@ -2,6 +2,7 @@ package backupfile
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"slices"
 	"testing"
@@ -60,9 +61,9 @@ func TestReadDetectsEveryTruncationAndBitFlip(t *testing.T) {
 
 func TestReadNamesUnsupportedVersion(t *testing.T) {
 	file := encodeBackup(t, 42, nil)
-	file[len(magic)+3] = 3
+	file[len(magic)+3] = 5
 	_, _, err := decodeBackup(file)
-	assert.ErrorContains(t, err, "format version 3")
+	assert.ErrorContains(t, err, "format version 5")
 }
 
 func TestWriteReturnsSourceError(t *testing.T) {
@@ -74,7 +75,9 @@ func FuzzRead(f *testing.F) {
 	f.Add(encodeBackup(f, 42, sampleRows))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if summary, rows, err := decodeBackup(file); err == nil {
-			require.Equal(t, file, encodeBackup(t, summary.SnapshotTS, rows))
+			encoded := encodeBackup(t, summary.SnapshotTS, rows)
+			// An earlier version changes the header and the digest.
+			require.Equal(t, file[len(magic)+4:len(file)-sha256.Size], encoded[len(magic)+4:len(encoded)-sha256.Size])
 		}
 	})
 }

@@ -1,6 +1,6 @@
-// Package backupfile reads and writes backup files. It treats rows as opaque.
+// Package backupfile copies one snapshot of a cluster to a stream of bytes, and such a stream into a new cluster.
 //
-// The version is the cluster version that the rows need. Versions 1 and 2 have this layout, with
+// The version is the cluster version that the rows need. Versions 1, 2 and 4 have this layout, with
 // integers in big-endian order:
 //
 //	"JORVIKBK"  uint32 version  uint64 snapshot timestamp
@@ -18,12 +18,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"os"
 )
 
 const (
 	magic                  = "JORVIKBK"
-	minVersion, maxVersion = 1, 2
+	minVersion, maxVersion = 1, 4
 	headerBytes            = len(magic) + 4 + 8
 	maxRowBytes            = 1 << 20
 	bufferBytes            = 1 << 20
@@ -38,12 +37,12 @@ type Summary struct {
 	RowCount   int64  `json:"row_count"`
 }
 
-// Write writes a backup of rows, as version 1. After an error, destination holds no valid backup.
+// Write writes a backup of rows. After an error, destination holds no valid backup.
 func Write(destination io.Writer, snapshotTS uint64, rows iter.Seq2[[]byte, error]) (Summary, error) {
 	summary := Summary{SnapshotTS: snapshotTS}
 	digest := sha256.New()
 	writer := bufio.NewWriterSize(io.MultiWriter(destination, digest), bufferBytes)
-	buffer := encodeHeader(minVersion, snapshotTS)
+	buffer := encodeHeader(maxVersion, snapshotTS)
 	for row, err := range rows {
 		if err != nil {
 			return Summary{}, err
@@ -72,34 +71,7 @@ func encodeHeader(version uint32, snapshotTS uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(magic), version), snapshotTS)
 }
 
-// SetVersion changes the version of the file that Write has written for snapshotTS, because only the last row
-// settles it. It verifies the digest that it replaces. After an error, file holds no valid backup.
-func SetVersion(file *os.File, snapshotTS uint64, version uint32) error {
-	if version == minVersion {
-		return nil
-	}
-	digestOffset, err := file.Seek(-sha256.Size, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	oldDigest, newDigest, header := sha256.New(), sha256.New(), encodeHeader(version, snapshotTS)
-	oldDigest.Write(encodeHeader(minVersion, snapshotTS))
-	newDigest.Write(header)
-	if _, err := io.Copy(io.MultiWriter(oldDigest, newDigest), io.NewSectionReader(file, int64(headerBytes), digestOffset-int64(headerBytes))); err != nil {
-		return err
-	}
-	if err := checkTrailer(file, oldDigest.Sum(nil)); err != nil {
-		return err
-	}
-	if _, err := file.WriteAt(header, 0); err != nil {
-		return err
-	}
-	_, err = file.WriteAt(newDigest.Sum(nil), digestOffset)
-	return err
-}
-
-// Read calls visit for each row, which visit may retain. The digest is checked only at the end, so a
-// caller that acts on rows first reads the whole file once without doing so.
+// Read calls visit for each row, which visit may retain. The digest is checked only at the end.
 func Read(source io.Reader, visit func(snapshotTS uint64, row []byte) error) (Summary, error) {
 	buffered := bufio.NewReaderSize(source, bufferBytes)
 	digest := sha256.New()
