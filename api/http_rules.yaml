@@ -73,3 +73,6 @@ http:
     - selector: jorvik.v1.AdminService.Restore
       post: /v1/backup:restore
       body: "*"
+    - selector: jorvik.v1.AdminService.ResumeExpiry
+      post: /v1/expiry:resume
+      body: "*"

@@ -51,3 +51,10 @@ func (c *Client) FinishIndexedRestore(ctx context.Context, snapshotTS, rowCount 
 	_, err := c.adminService.Restore(ctx, request, writeCall{})
 	return err
 }
+
+// ResumeExpiry lets the restored holds expire, and ends their late captures. It returns the timestamp of its
+// first call, or 0 if the restore suspended no hold.
+func (c *Client) ResumeExpiry(ctx context.Context) (commitTS uint64, err error) {
+	response, err := c.adminService.ResumeExpiry(ctx, &jorvikv1.ResumeExpiryRequest{}, writeCall{})
+	return response.GetCommitTs(), err
+}

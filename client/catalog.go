@@ -44,7 +44,7 @@ func (c *Client) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockR
 	return response.GetCommitTs(), err
 }
 
-// SetAvailability replaces the window and the pause of items, atomically and once per request ID.
+// SetAvailability changes the fields that request sets, and keeps the others, atomically and once per request ID.
 // An absent item gives codes.NotFound, which is final for that request ID.
 func (c *Client) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (commitTS uint64, err error) {
 	response, err := c.catalogService.SetAvailability(ctx, request, writeCall{})

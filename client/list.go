@@ -16,6 +16,8 @@ type OrderFilter struct {
 	// ChangedAfterTS selects the orders that were placed or changed after an earlier snapshot, at a cost
 	// that follows their number. The listing's snapshotTS is the next such cursor.
 	ChangedAfterTS uint64
+	// ClusterID is the cluster that issued ChangedAfterTS. A cursor without its tag, such as a commit timestamp, needs it.
+	ClusterID string
 }
 
 // ListOrders iterates over the committed orders of one snapshot, in no particular order. A snapshotTS
@@ -29,6 +31,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 		page, err := c.orderService.ListOrders(ctx, &jorvikv1.ListOrdersRequest{
 			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State, ChangedAfterTs: filter.ChangedAfterTS,
+			ClusterId: getCursorClusterID(filter.ClusterID),
 		})
 		return page.GetOrders(), page, c.convertCursorError(err)
 	})

@@ -147,7 +147,7 @@ func (g *mockGateway) ListItems(_ context.Context, request *jorvikv1.ListItemsRe
 func newOrder(number int) *jorvikv1.PlaceOrderRequest {
 	return &jorvikv1.PlaceOrderRequest{
 		OrderId: fmt.Sprintf("order-%030d", number), ShopperId: "shopper-1234567", CouponCode: "coupon-12345678", Amount: int64(number),
-		Lines: []*jorvikv1.OrderLine{{ItemId: "item-1234", Quantity: 1}},
+		Lines: []*jorvikv1.OrderLine{{ItemId: "item-1234", Quantity: 1}}, IsFree: number == 0,
 	}
 }
 

@@ -18,7 +18,7 @@ func TestStateOfCancelledOrderIsReturned(t *testing.T) {
 	)
 	address, _ := referencestore.New().Serve(t)
 	store := newClient(t, client.Config{Addresses: []string{address}})
-	order := &jorvikv1.PlaceOrderRequest{OrderId: "o", ShopperId: "alice", Lines: []*jorvikv1.OrderLine{{ItemId: "rug", Quantity: 1}}}
+	order := &jorvikv1.PlaceOrderRequest{OrderId: "o", ShopperId: "alice", IsFree: true, Lines: []*jorvikv1.OrderLine{{ItemId: "rug", Quantity: 1}}}
 	_, err := store.CreateItems(t.Context(), []*jorvikv1.Item{{ItemId: "rug", Stock: 1}})
 	require.NoError(t, err)
 	_, err = store.CreateAccounts(t.Context(), []*jorvikv1.Account{{ShopperId: "alice"}})

@@ -28,9 +28,11 @@ const maxFeedSilence = 25 * time.Second
 // It continues on another gateway after a failure, also within a long catch-up. Store ResumeToken beside the cursor
 // to do that in a later call too. It ends with an error once no gateway has responded for
 // Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor or replaced the cluster.
+// A cursor without its cluster's tag, such as a commit timestamp, needs request.ClusterId.
 func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest) iter.Seq2[*jorvikv1.WatchOrdersResponse, error] {
 	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
 		resumed := proto.CloneOf(request)
+		resumed.ClusterId = getCursorClusterID(request.ClusterId)
 		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchOrdersResponse, error), error) {
 			ctx, cancel := context.WithCancel(ctx)
 			stream, err := jorvikv1.NewOrderServiceClient(g.connection).WatchOrders(ctx, resumed)
@@ -38,6 +40,7 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
 			resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, response.ResumeToken
+			resumed.ClusterId = c.pin.GetID()
 			return yield(response, nil)
 		}); err != nil {
 			yield(nil, c.convertCursorError(err))

@@ -122,7 +122,7 @@ var shapes = map[string]func(l load){
 			if stored.Orders = append(stored.Orders, cart); index%100 == 99 {
 				messages, stored.Orders = append(messages, encodeMessage(stored)), nil
 			}
-			reused.Orders = append(reused.Orders, &jorvikv1.PlaceOrderRequest{OrderId: cart.OrderId, ShopperId: "a", Lines: []*jorvikv1.OrderLine{{ItemId: "a", Quantity: 1}}})
+			reused.Orders = append(reused.Orders, &jorvikv1.PlaceOrderRequest{OrderId: cart.OrderId, ShopperId: "a", Amount: 1, Lines: []*jorvikv1.OrderLine{{ItemId: "a", Quantity: 1}}})
 		}
 		var sentCount atomic.Int64
 		messages = append(messages, encodeMessage(reused))

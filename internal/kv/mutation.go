@@ -20,7 +20,8 @@ const (
 	Add
 	// AddOrCreate is Add on a counter that counts as 0 while it is absent. It ignores the Gate.
 	AddOrCreate
-	// SetGate replaces an existing counter's Gate with the encoded one in Value.
+	// SetGate replaces an existing counter's Gate with the encoded one in Value, if Expected is empty or
+	// is the encoding of the current Gate.
 	SetGate
 )
 

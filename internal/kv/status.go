@@ -17,7 +17,7 @@ const (
 	StatusFenced
 	// StatusNotFound means that the key does not exist.
 	StatusNotFound
-	// StatusMismatch means that the latest version differs from Expected.
+	// StatusMismatch means that the latest version, or a counter's Gate, differs from Expected.
 	StatusMismatch
 	// StatusOutOfBounds means that Delta would cross Bound however the current
 	// locks settle.

@@ -96,7 +96,7 @@ func (c *cluster) checkCounters() {
 	requireEqualMessages(c.t, &jorvikv1.Account{ShopperId: shopperID, Balance: initialBalance - soldCount*orderAmount, TotalFunded: initialBalance}, snapshot.Accounts[0])
 
 	// The purchased counter shows only through a limit.
-	limited := &jorvikv1.PlaceOrderRequest{ShopperId: shopperID, SaleId: "sale", Lines: []*jorvikv1.OrderLine{{ItemId: itemID, Quantity: 1, PerShopperLimit: soldCount + 1}}}
+	limited := &jorvikv1.PlaceOrderRequest{ShopperId: shopperID, SaleId: "sale", IsFree: true, Lines: []*jorvikv1.OrderLine{{ItemId: itemID, Quantity: 1, PerShopperLimit: soldCount + 1}}}
 	limited.OrderId = "at the limit"
 	require.Equal(c.t, jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, callOK(c, c.service.PlaceOrder, limited).Outcome.Status)
 	limited.OrderId = "above the limit"

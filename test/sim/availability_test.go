@@ -10,23 +10,25 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
-// setAvailability pauses items, or gives them a window near the present. It then removes those
-// limits, so that most orders of a run can still commit.
+// setAvailability pauses items, or gives them a window near the present, with concurrent calls of one
+// field each. It then removes those limits, so that most orders of a run can still commit.
 func (w *workload) setAvailability() {
 	if len(w.timestamps) == 0 {
 		return
 	}
-	request := &jorvikv1.SetAvailabilityRequest{ItemIds: drawDistinct(1+w.Random().IntN(3), w.drawItemID), Paused: new(w.DrawBool(0.3))}
-	limit := keyspace.Timestamp(w.timestamps[len(w.timestamps)-1]).Time()
-	for _, field := range []**timestamppb.Timestamp{&request.OpensAt, &request.ClosesAt} {
-		if limit = limit.Add(w.DrawDuration(time.Nanosecond, 400*time.Millisecond)); w.DrawBool(0.5) {
-			*field = timestamppb.New(limit)
+	itemIDs := drawDistinct(1+w.Random().IntN(3), w.drawItemID)
+	opensAt := keyspace.Timestamp(w.timestamps[len(w.timestamps)-1]).Time().Add(w.DrawDuration(time.Nanosecond, 400*time.Millisecond))
+	closesAt := opensAt.Add(w.DrawDuration(time.Nanosecond, 400*time.Millisecond))
+	for _, request := range []*jorvikv1.SetAvailabilityRequest{
+		{Paused: new(w.DrawBool(0.6))}, {OpensAt: timestamppb.New(opensAt)}, {ClosesAt: timestamppb.New(closesAt)},
+	} {
+		if request.ItemIds = itemIDs; w.DrawBool(0.5) {
+			w.startAvailabilityChange(request)
 		}
 	}
-	w.startAvailabilityChange(request)
 	w.After(w.DrawDuration(0, drawElement(w.Random(), 10*time.Millisecond, 500*time.Millisecond)), func() {
 		if w.isRunning {
-			w.startAvailabilityChange(&jorvikv1.SetAvailabilityRequest{ItemIds: request.ItemIds})
+			w.startAvailabilityChange(&jorvikv1.SetAvailabilityRequest{ItemIds: itemIDs, Paused: new(false), ClearOpensAt: true, ClearClosesAt: true})
 		}
 	})
 }

@@ -112,7 +112,7 @@ func (o *overload) holdOrder(shape orderShape, shopperID string, amount int64) {
 	o.startGateway(holder)
 	o.RunFor(time.Second)
 	lines := slices.Concat(shape(o), newItemShape("absent")(o))
-	holder.service.PlaceOrder(&jorvikv1.PlaceOrderRequest{OrderId: name, ShopperId: shopperID, Amount: amount, Lines: lines}, ignoreAnswer)
+	holder.service.PlaceOrder(&jorvikv1.PlaceOrderRequest{OrderId: name, ShopperId: shopperID, Amount: amount, IsFree: amount == 0, Lines: lines}, ignoreAnswer)
 	o.RunFor(200 * time.Millisecond)
 	holder.Kill()
 }

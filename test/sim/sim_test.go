@@ -44,7 +44,7 @@ var requiredPaths = []string{
 	"raftlog_disk_read", "raftlog_replay_cache_read",
 	"replica_voter_added", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",
 	"sim_order_committed", "sim_order_rejected", "sim_order_aborted", "sim_order_unknown",
-	"sim_refund_committed", "refund_conflict", "gate_closed", "gate_needed_push", "prewrite_behind_waiting_gate",
+	"sim_refund_committed", "refund_conflict", "availability_conflict", "gate_closed", "gate_needed_push", "prewrite_behind_waiting_gate",
 	"order_copy_lookup", "order_copy_submitted", "order_copy_refused",
 	"monitor_server_degraded", "monitor_request_relayed", "replica_degraded_leader_evicted",
 	"sim_feed_resolved", "watch_snapshot_renewed", "capture_too_late", "expiry_found_by_load", "expiry_found_among_changes", "expiry_retried",

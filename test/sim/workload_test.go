@@ -147,6 +147,7 @@ func (w *workload) drawContents(orderID string) *jorvikv1.PlaceOrderRequest {
 		Amount:    w.Random().Int64N(20),
 		SaleId:    drawElement(w.Random(), "", "sale"),
 	}
+	request.IsFree = request.Amount == 0
 	if w.scenario.maxHoldTimeout > 0 && w.DrawBool(0.6) {
 		request.HoldTimeoutMs = 1 + uint32(w.DrawDuration(0, w.scenario.maxHoldTimeout>>w.Random().IntN(4)).Milliseconds())
 	}
@@ -194,7 +195,7 @@ func (w *workload) placeConflictingOrder() {
 		func() { request.ShopperId = other.ShopperId },
 		func() { request.CouponCode = other.CouponCode },
 		func() { request.SaleId = other.SaleId },
-		func() { request.Amount = other.Amount },
+		func() { request.Amount, request.IsFree = other.Amount, other.IsFree },
 		func() { request.HoldTimeoutMs = other.HoldTimeoutMs },
 		func() { request.Lines = other.Lines },
 		func() { request.Lines[0].Quantity++ },

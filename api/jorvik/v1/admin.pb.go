@@ -676,6 +676,87 @@ func (*RestoreResponse) Descriptor() ([]byte, []int) {
 	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
+type ResumeExpiryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeExpiryRequest) Reset() {
+	*x = ResumeExpiryRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeExpiryRequest) ProtoMessage() {}
+
+func (x *ResumeExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeExpiryRequest.ProtoReflect.Descriptor instead.
+func (*ResumeExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+type ResumeExpiryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the first call. Every late capture has a lower commit_ts. 0 if the restore suspended no hold.
+	CommitTs      uint64 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeExpiryResponse) Reset() {
+	*x = ResumeExpiryResponse{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeExpiryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeExpiryResponse) ProtoMessage() {}
+
+func (x *ResumeExpiryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeExpiryResponse.ProtoReflect.Descriptor instead.
+func (*ResumeExpiryResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ResumeExpiryResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
 var File_jorvik_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jorvik_v1_admin_proto_rawDesc = "" +
@@ -749,11 +830,15 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x10_first_row_indexB\f\n" +
 	"\n" +
 	"_row_count\"\x11\n" +
-	"\x0fRestoreResponse2\xd7\x01\n" +
+	"\x0fRestoreResponse\"\x15\n" +
+	"\x13ResumeExpiryRequest\"3\n" +
+	"\x14ResumeExpiryResponse\x12\x1b\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs2\xa8\x02\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +
 	"\x06Backup\x12\x18.jorvik.v1.BackupRequest\x1a\x19.jorvik.v1.BackupResponse\x12@\n" +
-	"\aRestore\x12\x19.jorvik.v1.RestoreRequest\x1a\x1a.jorvik.v1.RestoreResponseB8Z6github.com/jorvik-market/jorvik/api/jorvik/v1;jorvikv1b\x06proto3"
+	"\aRestore\x12\x19.jorvik.v1.RestoreRequest\x1a\x1a.jorvik.v1.RestoreResponse\x12O\n" +
+	"\fResumeExpiry\x12\x1e.jorvik.v1.ResumeExpiryRequest\x1a\x1f.jorvik.v1.ResumeExpiryResponseB8Z6github.com/jorvik-market/jorvik/api/jorvik/v1;jorvikv1b\x06proto3"
 
 var (
 	file_jorvik_v1_admin_proto_rawDescOnce sync.Once
@@ -767,16 +852,18 @@ func file_jorvik_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jorvik_v1_admin_proto_rawDescData
 }
 
-var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_jorvik_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),  // 0: jorvik.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 1: jorvik.v1.GetStatusResponse
-	(*NodeStatus)(nil),        // 2: jorvik.v1.NodeStatus
-	(*ShardStatus)(nil),       // 3: jorvik.v1.ShardStatus
-	(*BackupRequest)(nil),     // 4: jorvik.v1.BackupRequest
-	(*BackupResponse)(nil),    // 5: jorvik.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 6: jorvik.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 7: jorvik.v1.RestoreResponse
+	(*GetStatusRequest)(nil),     // 0: jorvik.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 1: jorvik.v1.GetStatusResponse
+	(*NodeStatus)(nil),           // 2: jorvik.v1.NodeStatus
+	(*ShardStatus)(nil),          // 3: jorvik.v1.ShardStatus
+	(*BackupRequest)(nil),        // 4: jorvik.v1.BackupRequest
+	(*BackupResponse)(nil),       // 5: jorvik.v1.BackupResponse
+	(*RestoreRequest)(nil),       // 6: jorvik.v1.RestoreRequest
+	(*RestoreResponse)(nil),      // 7: jorvik.v1.RestoreResponse
+	(*ResumeExpiryRequest)(nil),  // 8: jorvik.v1.ResumeExpiryRequest
+	(*ResumeExpiryResponse)(nil), // 9: jorvik.v1.ResumeExpiryResponse
 }
 var file_jorvik_v1_admin_proto_depIdxs = []int32{
 	2, // 0: jorvik.v1.GetStatusResponse.nodes:type_name -> jorvik.v1.NodeStatus
@@ -784,11 +871,13 @@ var file_jorvik_v1_admin_proto_depIdxs = []int32{
 	0, // 2: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
 	4, // 3: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
 	6, // 4: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
-	1, // 5: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
-	5, // 6: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
-	7, // 7: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	8, // 5: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
+	1, // 6: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
+	5, // 7: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
+	7, // 8: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
+	9, // 9: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -806,7 +895,7 @@ func file_jorvik_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_admin_proto_rawDesc), len(file_jorvik_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

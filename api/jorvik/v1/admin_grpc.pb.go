@@ -21,9 +21,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetStatus_FullMethodName = "/jorvik.v1.AdminService/GetStatus"
-	AdminService_Backup_FullMethodName    = "/jorvik.v1.AdminService/Backup"
-	AdminService_Restore_FullMethodName   = "/jorvik.v1.AdminService/Restore"
+	AdminService_GetStatus_FullMethodName    = "/jorvik.v1.AdminService/GetStatus"
+	AdminService_Backup_FullMethodName       = "/jorvik.v1.AdminService/Backup"
+	AdminService_Restore_FullMethodName      = "/jorvik.v1.AdminService/Restore"
+	AdminService_ResumeExpiry_FullMethodName = "/jorvik.v1.AdminService/ResumeExpiry"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -44,6 +45,10 @@ type AdminServiceClient interface {
 	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
 	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
+	// ResumeExpiry lets the holds that a restore has written expire. Until then they stay held, and can be
+	// captured after their expires_at. It is idempotent, and cannot be undone. A cluster that has not finished
+	// a restore gives FAILED_PRECONDITION. It needs the admin role.
+	ResumeExpiry(ctx context.Context, in *ResumeExpiryRequest, opts ...grpc.CallOption) (*ResumeExpiryResponse, error)
 }
 
 type adminServiceClient struct {
@@ -84,6 +89,16 @@ func (c *adminServiceClient) Restore(ctx context.Context, in *RestoreRequest, op
 	return out, nil
 }
 
+func (c *adminServiceClient) ResumeExpiry(ctx context.Context, in *ResumeExpiryRequest, opts ...grpc.CallOption) (*ResumeExpiryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeExpiryResponse)
+	err := c.cc.Invoke(ctx, AdminService_ResumeExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -102,6 +117,10 @@ type AdminServiceServer interface {
 	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
 	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
+	// ResumeExpiry lets the holds that a restore has written expire. Until then they stay held, and can be
+	// captured after their expires_at. It is idempotent, and cannot be undone. A cluster that has not finished
+	// a restore gives FAILED_PRECONDITION. It needs the admin role.
+	ResumeExpiry(context.Context, *ResumeExpiryRequest) (*ResumeExpiryResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -120,6 +139,9 @@ func (UnimplementedAdminServiceServer) Backup(context.Context, *BackupRequest) (
 }
 func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
+}
+func (UnimplementedAdminServiceServer) ResumeExpiry(context.Context, *ResumeExpiryRequest) (*ResumeExpiryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResumeExpiry not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -196,6 +218,24 @@ func _AdminService_Restore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_ResumeExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ResumeExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ResumeExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ResumeExpiry(ctx, req.(*ResumeExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -214,6 +254,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Restore",
 			Handler:    _AdminService_Restore_Handler,
+		},
+		{
+			MethodName: "ResumeExpiry",
+			Handler:    _AdminService_ResumeExpiry_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -886,6 +886,7 @@ type Order struct {
 	RefundedAmount int64                  `protobuf:"varint,12,opt,name=refunded_amount,json=refundedAmount,proto3" json:"refunded_amount,omitempty"`   // The sum over all refunds.
 	ReturnedLines  []*ReturnedLine        `protobuf:"bytes,13,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`       // The sums over all refunds, in the order of lines.
 	RefundCommitTs uint64                 `protobuf:"varint,14,opt,name=refund_commit_ts,json=refundCommitTs,proto3" json:"refund_commit_ts,omitempty"` // Of the latest refund, if any.
+	IsCapturedLate bool                   `protobuf:"varint,15,opt,name=is_captured_late,json=isCapturedLate,proto3" json:"is_captured_late,omitempty"` // A restored hold that was captured after expires_at, before ResumeExpiry.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1016,6 +1017,13 @@ func (x *Order) GetRefundCommitTs() uint64 {
 		return x.RefundCommitTs
 	}
 	return 0
+}
+
+func (x *Order) GetIsCapturedLate() bool {
+	if x != nil {
+		return x.IsCapturedLate
+	}
+	return false
 }
 
 type ReturnedLine struct {
@@ -3883,7 +3891,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xb8\x04\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xe2\x04\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -3902,7 +3910,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"expires_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12'\n" +
 	"\x0frefunded_amount\x18\f \x01(\x03R\x0erefundedAmount\x12>\n" +
 	"\x0ereturned_lines\x18\r \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12(\n" +
-	"\x10refund_commit_ts\x18\x0e \x01(\x04R\x0erefundCommitTs\"C\n" +
+	"\x10refund_commit_ts\x18\x0e \x01(\x04R\x0erefundCommitTs\x12(\n" +
+	"\x10is_captured_late\x18\x0f \x01(\bR\x0eisCapturedLate\"C\n" +
 	"\fReturnedLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\"\xe4\x01\n" +

@@ -65,7 +65,7 @@ type OrderServiceClient interface {
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error)
 	// CaptureOrder consumes the payment hold of a held order. It is idempotent.
 	// An order that is cancelled, expired or past its expires_at gives FAILED_PRECONDITION, and one
-	// that has not committed NOT_FOUND.
+	// that has not committed NOT_FOUND. Until ResumeExpiry, a restored hold can be captured at any time.
 	CaptureOrder(ctx context.Context, in *CaptureOrderRequest, opts ...grpc.CallOption) (*CaptureOrderResponse, error)
 	// CancelOrder atomically returns a held order's stock, funds and purchase allowance.
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.
@@ -277,7 +277,7 @@ type OrderServiceServer interface {
 	GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error)
 	// CaptureOrder consumes the payment hold of a held order. It is idempotent.
 	// An order that is cancelled, expired or past its expires_at gives FAILED_PRECONDITION, and one
-	// that has not committed NOT_FOUND.
+	// that has not committed NOT_FOUND. Until ResumeExpiry, a restored hold can be captured at any time.
 	CaptureOrder(context.Context, *CaptureOrderRequest) (*CaptureOrderResponse, error)
 	// CancelOrder atomically returns a held order's stock, funds and purchase allowance.
 	// The coupon stays redeemed. It is idempotent. A captured order gives FAILED_PRECONDITION.

@@ -644,6 +644,16 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCapturedLate {
+		i--
+		if m.IsCapturedLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.RefundCommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefundCommitTs))
 		i--
@@ -3611,6 +3621,9 @@ func (m *Order) SizeVT() (n int) {
 	if m.RefundCommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefundCommitTs))
 	}
+	if m.IsCapturedLate {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6463,6 +6476,26 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCapturedLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCapturedLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

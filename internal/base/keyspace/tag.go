@@ -15,8 +15,14 @@ func (t Timestamp) WithTag(clusterID uint64) Timestamp {
 	return t - t.getBandOffset() + tagRangeStart + 2 + Timestamp(clusterID%(tagRangeSize-4))
 }
 
-// HasForeignTag reports whether t has a tag other than that of clusterID. It allows for a caller that has added or subtracted 1.
+// HasTag reports whether t has the tag of clusterID. It allows for a caller that has added or subtracted 1.
+func (t Timestamp) HasTag(clusterID uint64) bool {
+	own := t.WithTag(clusterID)
+	return own-1 <= t && t <= own+1
+}
+
+// HasForeignTag reports whether t has a tag other than that of clusterID.
 func (t Timestamp) HasForeignTag(clusterID uint64) bool {
-	offset, own := t.getBandOffset(), t.WithTag(clusterID)
-	return tagRangeStart+2 <= offset && offset < 1<<bandBits-2 && (t < own-1 || t > own+1)
+	offset := t.getBandOffset()
+	return tagRangeStart+2 <= offset && offset < 1<<bandBits-2 && !t.HasTag(clusterID)
 }

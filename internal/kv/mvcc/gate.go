@@ -61,6 +61,17 @@ func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
 	return kv.StatusOK
 }
 
+// matchesGate is the condition of a SetGate. A counter that has never had a gate has the zero Gate.
+func (c *counterState) matchesGate(expected []byte) bool {
+	if len(expected) == 0 {
+		return true
+	}
+	if c.gate == nil {
+		return bytes.Equal(new(kv.Gate).Encode(), expected)
+	}
+	return bytes.Equal(c.gate, expected)
+}
+
 func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) {
 	counter := &lock.row.counter
 	if counter.gate == nil {

@@ -117,6 +117,8 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 	case row.isBehindGateChange(request):
 		pathGateAwaited.Record()
 		return MustWait
+	case request.Kind == kv.SetGate && !row.counter.matchesGate(request.Expected):
+		return kv.StatusMismatch
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
 	case isGrantable:

@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"math"
 
 	"google.golang.org/grpc/codes"
@@ -75,10 +74,8 @@ func (s *Service) startAdjustment(a *adjustment) {
 	primary := keys.buildKey(TableAdjustment, a.requestID)
 	s.Coordinator.Read(0, [][]byte{keys.buildTaggedKey(a.kind.table, a.identifier, tagInitial)}, func(result txn.ReadResult) {
 		switch {
-		case errors.Is(result.Err, txn.ErrSnapshotOutOfRange): // The caller gave no snapshot, and may repeat the call.
-			a.done(0, status.Error(codes.Unavailable, result.Err.Error()))
 		case result.Err != nil:
-			a.done(0, ConvertError(result.Err))
+			a.done(0, convertFreshReadError(result.Err))
 		case result.Rows[0].Kind != kv.RowValue:
 			s.Coordinator.Fence(primary, a.encodeResult(adjustmentNotFound), a.Finish)
 		case a.delta == math.MinInt64: // Below zero for any counter, and without a magnitude that fits an int64.

@@ -83,7 +83,7 @@ func (s *Service) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.
 
 // writeRows writes rows, and then the receipts for their numbers, which are runs.
 func (s *Service) writeRows(rows []kv.Row, runs []rowRun, snapshotTS keyspace.Timestamp, done func(error)) {
-	s.Coordinator.Restore(rows, snapshotTS, func(err error) {
+	s.Coordinator.Restore(appendSuspension(rows), snapshotTS, func(err error) {
 		if err != nil {
 			done(err)
 			return

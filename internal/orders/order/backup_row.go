@@ -37,12 +37,6 @@ func ValidateBackupSnapshot(snapshotTS keyspace.Timestamp, now time.Time) error 
 	return nil
 }
 
-// ValidateBackupRow returns the reason for which Restore refuses a row of the backup at snapshotTS, if any.
-func ValidateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
-	_, err := decodeBackupRow(snapshotTS, encoded)
-	return err
-}
-
 // appendBackupRow appends rowVersion, the row and a checksum.
 func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
 	start := len(buffer)
@@ -84,7 +78,7 @@ func decodeBackupRows(request *jorvikv1.RestoreRequest) ([]kv.Row, []rowRun, err
 		number, encoded := splitNumberedRow(snapshotTS, encoded)
 		isNumbered := number != rowRun{}
 		if len(encoded) > 0 || !isNumbered {
-			row, err := decodeBackupRow(snapshotTS, encoded)
+			row, err := DecodeBackupRow(snapshotTS, encoded)
 			if err != nil {
 				return nil, nil, newInvalidError("rows[%d]: %v", index, err)
 			}
@@ -127,8 +121,8 @@ func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, erro
 	return row, nil
 }
 
-// decodeBackupRow is parseBackupRow, and also validates the row's contents.
-func decodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
+// DecodeBackupRow decodes a row of the backup at snapshotTS, or returns the reason for which Restore refuses it.
+func DecodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
 	row, err := parseBackupRow(snapshotTS, encoded)
 	switch {
 	case err != nil:

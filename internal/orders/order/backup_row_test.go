@@ -53,7 +53,7 @@ func listStoredRows(request *jorvikv1.PlaceOrderRequest) []kv.Row {
 func TestEveryStoredRowCanBeRestored(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for _, expected := range listStoredRows(drawRequest(t)) {
-			actual, err := decodeBackupRow(backupTS, appendBackupRow(nil, backupTS, expected))
+			actual, err := DecodeBackupRow(backupTS, appendBackupRow(nil, backupTS, expected))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}
@@ -63,8 +63,8 @@ func TestEveryStoredRowCanBeRestored(t *testing.T) {
 func TestBackupRowsDetectDamage(t *testing.T) {
 	for _, row := range listStoredRows(sampleRequest) {
 		encoded := appendBackupRow(nil, backupTS, row)
-		require.NoError(t, ValidateBackupRow(backupTS, encoded))
-		require.ErrorContains(t, ValidateBackupRow(10, encoded), "not from the backup of snapshot_ts 10")
+		require.NoError(t, validateBackupRow(backupTS, encoded))
+		require.ErrorContains(t, validateBackupRow(10, encoded), "not from the backup of snapshot_ts 10")
 		for index := range encoded {
 			flipped := slices.Clone(encoded)
 			flipped[index] ^= 1
@@ -100,7 +100,7 @@ func TestBackupRowsWithValidChecksumsAreValidated(t *testing.T) {
 		"malformed order":     {kv.Row{Key: a.buildKey(TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1, Value: []byte("record")}, notStored},
 		"malformed hold":      {kv.Row{Key: a.buildHoldKey("s", "o"), Kind: kv.RowValue, CommitTS: 1}, notStored},
 	} {
-		require.ErrorContains(t, ValidateBackupRow(backupTS, appendBackupRow(nil, backupTS, test.row)), test.expected, name)
+		require.ErrorContains(t, validateBackupRow(backupTS, appendBackupRow(nil, backupTS, test.row)), test.expected, name)
 	}
 }
 
@@ -121,11 +121,11 @@ func FuzzBackupRow(f *testing.F) {
 		f.Add(encoded[:len(encoded)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		row, err := decodeBackupRow(backupTS, binary.LittleEndian.AppendUint32(slices.Clip(data), computeRowChecksum(backupTS, data)))
+		row, err := DecodeBackupRow(backupTS, binary.LittleEndian.AppendUint32(slices.Clip(data), computeRowChecksum(backupTS, data)))
 		if err != nil {
 			return
 		}
-		again, err := decodeBackupRow(backupTS, appendBackupRow(nil, backupTS, row))
+		again, err := DecodeBackupRow(backupTS, appendBackupRow(nil, backupTS, row))
 		require.NoError(t, err)
 		require.Equal(t, row, again)
 		require.False(t, isMarkerKey(row.Key))
@@ -135,4 +135,9 @@ func FuzzBackupRow(f *testing.F) {
 		reader := wire.NewReader(command.Append(nil))
 		require.NoError(t, command.Decode(&reader))
 	})
+}
+
+func validateBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
+	_, err := DecodeBackupRow(snapshotTS, encoded)
+	return err
 }

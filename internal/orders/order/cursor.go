@@ -7,11 +7,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
+// maxTagWait exceeds the lead of the timestamps over the clocks after a failover of the oracle.
+const maxTagWait = 300 * time.Millisecond
+
 // readCursorSnapshot selects a fresh snapshot that a caller may keep as a cursor. It has the cluster's tag,
-// unless the oracle does not pass that within a millisecond, as while timestamps are ahead of the clocks.
+// unless timestamps are further ahead of the clocks than maxTagWait.
 func (s *Service) readCursorSnapshot(done func(txn.ReadResult)) {
 	s.Coordinator.Read(0, nil, func(first txn.ReadResult) {
 		if first.Err != nil || s.Metadata.GetFirstTaggedTS() == 0 {
@@ -19,22 +23,43 @@ func (s *Service) readCursorSnapshot(done func(txn.ReadResult)) {
 			return
 		}
 		taggedTS := first.SnapshotTS.WithTag(uint64(s.Metadata.GetClusterID()))
-		s.loop.After(time.Millisecond, func() {
-			s.Coordinator.Read(0, nil, func(second txn.ReadResult) {
-				if first.SnapshotTS <= taggedTS && taggedTS < second.SnapshotTS {
-					second.SnapshotTS = taggedTS
-				}
-				done(second)
-			})
+		s.waitForTag(first.SnapshotTS, taggedTS, time.Millisecond, done)
+	})
+}
+
+// waitForTag returns taggedTS once the oracle has passed it, and doubles delay until then.
+func (s *Service) waitForTag(freshTS, taggedTS keyspace.Timestamp, delay time.Duration, done func(txn.ReadResult)) {
+	s.loop.After(delay, func() {
+		s.Coordinator.Read(0, nil, func(later txn.ReadResult) {
+			switch {
+			case later.Err != nil || taggedTS < freshTS:
+			case taggedTS < later.SnapshotTS:
+				later.SnapshotTS = taggedTS
+			case 2*delay < maxTagWait && taggedTS.Time().Sub(s.Runtime.WallTime()) < maxTagWait:
+				s.waitForTag(freshTS, taggedTS, 2*delay, done)
+				return
+			}
+			done(later)
 		})
 	})
 }
 
-// CheckCursorTag returns an OUT_OF_RANGE error if cursor has the tag of another cluster. It is valid once a shard has answered.
-func (s *Service) CheckCursorTag(cursor keyspace.Timestamp) error {
-	if firstTaggedTS := s.Metadata.GetFirstTaggedTS(); firstTaggedTS == 0 || cursor < firstTaggedTS || !cursor.HasForeignTag(uint64(s.Metadata.GetClusterID())) {
+// CheckCursorOrigin returns an OUT_OF_RANGE error unless cursor is 0, has this cluster's tag, or has no tag and
+// comes with this cluster's ID. clusterID is empty or zero if the caller gave none. It is valid once a shard has answered.
+func (s *Service) CheckCursorOrigin(cursor keyspace.Timestamp, clusterID string) error {
+	ownID, firstTaggedTS := s.Metadata.GetClusterID(), s.Metadata.GetFirstTaggedTS()
+	// An oracle below cluster version 3 issued any counter, so an earlier cursor has no tag.
+	mayHaveTag := firstTaggedTS != 0 && cursor >= firstTaggedTS
+	hasID := clusterID != "" && clusterID != meta.ClusterID(0).String()
+	switch {
+	case cursor == 0:
+		return nil
+	case hasID && clusterID != ownID.String(), mayHaveTag && cursor.HasForeignTag(uint64(ownID)):
+		return status.Errorf(codes.OutOfRange, "the cursor %d is not from cluster %v; check the gateway's address, "+
+			"or discard what was read and start again from 0", cursor, ownID)
+	case hasID, mayHaveTag && cursor.HasTag(uint64(ownID)):
 		return nil
 	}
-	return status.Errorf(codes.OutOfRange, "the cursor %d is not from cluster %v; check the gateway's address, or discard what was read and start again from 0",
-		cursor, s.Metadata.GetClusterID())
+	return status.Errorf(codes.OutOfRange, "the cursor %d has no tag that names its cluster; pass the ID of the cluster that "+
+		"issued it in cluster_id (--cluster-id), or discard what was read and start again from 0", cursor)
 }

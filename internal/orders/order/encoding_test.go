@@ -28,6 +28,7 @@ func drawRequest(t *rapid.T) *jorvikv1.PlaceOrderRequest {
 		CouponCode: optional.Draw(t, "coupon"), SaleId: optional.Draw(t, "sale"), Amount: rapid.Int64Min(0).Draw(t, "amount"),
 		HoldTimeoutMs: rapid.OneOf(rapid.Just[uint32](0), rapid.Uint32()).Draw(t, "timeout"),
 	}
+	request.IsFree = request.Amount == 0
 	for _, itemID := range rapid.SliceOfNDistinct(identifiers, 1, 6, rapid.ID).Draw(t, "items") {
 		request.Lines = append(request.Lines, &jorvikv1.OrderLine{
 			ItemId: itemID, Quantity: rapid.Int64Min(1).Draw(t, "quantity"), PerShopperLimit: rapid.Int64Min(0).Draw(t, "limit"),
@@ -141,7 +142,7 @@ func TestValidationNamesTheField(t *testing.T) {
 		"lines[0].per_shopper_limit is -1":   func(r *request) { r.Lines[0].PerShopperLimit = -1 },
 		`lines[1].item_id "i" repeats lines`: func(r *request) { r.Lines = slices.Repeat(r.Lines, 2) },
 	} {
-		invalid := &request{OrderId: "o", ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
+		invalid := &request{OrderId: "o", ShopperId: "s", Amount: 1, Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
 		change(invalid)
 		err := validatePlacement(invalid)
 		require.Equal(t, codes.InvalidArgument, status.Code(err), expected)

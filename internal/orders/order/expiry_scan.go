@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -59,6 +60,9 @@ type shardExpiry struct {
 	minDroppedExpiry keyspace.Timestamp
 	reload           expiryScan
 
+	// minSuspendedExpiry, unless zero, is the lowest expiry of the restored holds that the scans have skipped.
+	minSuspendedExpiry keyspace.Timestamp
+
 	cursorSentAt time.Duration
 	expiryQueue
 }
@@ -89,14 +93,21 @@ func (e *shardExpiry) tick() {
 		return
 	}
 	if !e.isOpen {
-		handlePhase := postResult(e, func(phase Phase) {
-			if e.isOpen = e.isOpen || phase == PhaseOpen; e.isOpen {
+		handleState := postResult(e, func(state ClusterState) {
+			if !e.isOpen && state.Phase == PhaseOpen {
+				e.isOpen, e.suspendedTS = true, state.BackupTS
+			}
+			if e.isOpen {
 				e.tick()
 			} else {
 				e.loop.After(expiryTickInterval, e.tick)
 			}
 		})
-		e.GetClusterState(func(state ClusterState, _ error) { handlePhase(state.Phase) })
+		e.GetClusterState(func(state ClusterState, _ error) { handleState(state) })
+		return
+	}
+	if e.pollResumption(); e.suspendedTS == 0 && e.minSuspendedExpiry != 0 {
+		e.replaceShard(e.keys, true) // Its first load finds the skipped holds.
 		return
 	}
 	e.Coordinator.Read(0, nil, postResult(e, func(fresh txn.ReadResult) {
@@ -179,7 +190,9 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		}
 		for _, row := range page.Rows {
 			expiry, _ := GetExpiry(row.Key, row.Value, row.CommitTS)
-			if expiry <= e.horizon || scan == &e.reload { // The horizon may have been lowered since the request.
+			if row.CommitTS <= e.suspendedTS {
+				e.minSuspendedExpiry = min(cmp.Or(e.minSuspendedExpiry, expiry), expiry)
+			} else if expiry <= e.horizon || scan == &e.reload { // The horizon may have been lowered since the request.
 				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
 			}
 		}
@@ -224,8 +237,10 @@ func (e *shardExpiry) sendCursor() {
 	for _, slot := range e.slots {
 		cursor = min(cursor, slot.minExpiry-1)
 	}
-	if e.minDroppedExpiry != 0 {
-		cursor = min(cursor, e.minDroppedExpiry-1)
+	for _, expiry := range [...]keyspace.Timestamp{e.minDroppedExpiry, e.minSuspendedExpiry} {
+		if expiry != 0 {
+			cursor = min(cursor, expiry-1)
+		}
 	}
 	if e.reload.start != nil {
 		cursor = min(cursor, e.reload.filter.ExpiresAfter)

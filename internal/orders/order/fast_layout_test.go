@@ -37,7 +37,14 @@ func (r *transactionRecorder) Submit(transactions []txn.Transaction) {
 	r.transactions = append(r.transactions, transactions...)
 }
 
-func (*transactionRecorder) Inspect(_ []byte, done func(txn.Result))  { done(heldResult) }
+func (*transactionRecorder) Inspect(key []byte, done func(txn.Result)) {
+	if keyspace.Table(key[0]) != TableOrder {
+		done(txn.Result{Status: kv.StatusNotFound})
+		return
+	}
+	done(heldResult)
+}
+
 func (*transactionRecorder) Fence(_, _ []byte, done func(txn.Result)) { done(heldResult) }
 
 func (*transactionRecorder) Read(_ keyspace.Timestamp, _ [][]byte, done func(txn.ReadResult)) {
@@ -108,7 +115,7 @@ func TestOnlyPlacementsMayCommitFast(t *testing.T) {
 			s.AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: "r", ShopperId: "shopper", Delta: 1}, failOnAnswer[*jorvikv1.AdjustBalanceResponse](t))
 		},
 		"availability": func() {
-			s.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+			s.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
 		},
 		"creation": func() {
 			s.CreateCoupons(&jorvikv1.CreateCouponsRequest{CouponCodes: []string{"coupon"}}, failOnAnswer[*jorvikv1.CreateCouponsResponse](t))

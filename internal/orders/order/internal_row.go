@@ -26,7 +26,7 @@ func VisitInternalRow(snapshotTS keyspace.Timestamp, encoded []byte, visitor Int
 	if !hasData {
 		return nil
 	}
-	row, err := decodeBackupRow(snapshotTS, encoded)
+	row, err := DecodeBackupRow(snapshotTS, encoded)
 	if err != nil || row.Kind == kv.RowFence {
 		return err
 	}

@@ -61,10 +61,8 @@ func decodeLedger(rows []kv.Row) (ledger, error) {
 	if result.total, err = decodeInitial(result.identifier, initial.Value); err != nil {
 		return ledger{}, err
 	}
-	if len(counter.Value) > 0 {
-		if result.gate, err = kv.DecodeGate(counter.Value); err != nil {
-			return ledger{}, newCorruptionError("availability of", result.identifier)
-		}
+	if result.gate, err = decodeAvailability(result.identifier, counter.Value); err != nil {
+		return ledger{}, err
 	}
 	if len(rows) == ledgerKeyCount {
 		result.total += rows[1].Counter

@@ -1,9 +1,7 @@
 package order
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -113,13 +111,15 @@ var (
 	markerKeys = append([][]byte{restoreMarkerKey}, openMarkerKeys...)
 )
 
-// isMarkerKey also matches the keys of receipts.
-func isMarkerKey(key []byte) bool {
-	return key[keyspace.PrefixSize] == 0 && slices.ContainsFunc(markerKeys, func(marker []byte) bool { return bytes.HasPrefix(key, marker) })
-}
+// isMarkerKey also matches the keys of receipts and of the expiry's suspension. A backup omits them all.
+func isMarkerKey(key []byte) bool { return key[keyspace.PrefixSize] == 0 }
 
 // GetClusterState returns a state that the cluster had at some time during the call.
 func (s *Service) GetClusterState(done func(ClusterState, error)) {
+	if state := s.openState.Load(); state != nil {
+		done(*state, nil)
+		return
+	}
 	var mutex sync.Mutex
 	var state ClusterState
 	var err error
@@ -133,7 +133,7 @@ func (s *Service) GetClusterState(done func(ClusterState, error)) {
 			}
 			switch result.Status {
 			case kv.StatusFenced:
-				state, err, remainingCount = decodeOpenState(result.Value), nil, 1
+				state, err, remainingCount = s.cacheOpenState(result.Value), nil, 1
 			case kv.StatusExists:
 				state.Phase = PhaseRestoring
 			case kv.StatusNotFound:
@@ -146,6 +146,12 @@ func (s *Service) GetClusterState(done func(ClusterState, error)) {
 			}
 		})
 	}
+}
+
+func (s *Service) cacheOpenState(fence []byte) ClusterState {
+	state := decodeOpenState(fence)
+	s.openState.Store(&state)
+	return state
 }
 
 // getInitialPhase returns the phase of a cluster without markers. It is valid once a shard has answered.
@@ -162,7 +168,7 @@ func (s *Service) OpenCluster(done func(ClusterState, error)) {
 		switch result.Status {
 		case kv.StatusFenced:
 			s.writeOpenMarkers(result.Value, func(error) {}) // They only repeat what the fence proves.
-			done(decodeOpenState(result.Value), nil)
+			done(s.cacheOpenState(result.Value), nil)
 		case kv.StatusExists:
 			s.GetClusterState(done)
 		default:

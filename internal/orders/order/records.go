@@ -36,6 +36,8 @@ const (
 	stateMask      = 0x0f
 	flagHasTimeout = 0x10
 	flagHasRefunds = 0x20
+	// flagIsCapturedLate marks a restored hold that was captured after its expiry.
+	flagIsCapturedLate = 0x40
 )
 
 // appendHeldRecord appends the record that a placement inserts. Its commit_ts
@@ -104,7 +106,7 @@ func decodeRefunds(order *jorvikv1.Order, refunds []byte) bool {
 // readRecordTimes reads what precedes the refunds, in the version that committed at versionTS. expiry is zero without a timeout.
 func readRecordTimes(reader *wire.Reader, versionTS keyspace.Timestamp) (state jorvikv1.OrderState, commitTS, expiry keyspace.Timestamp) {
 	first := reader.Byte()
-	if state, commitTS = parseState(first&^(flagHasTimeout|flagHasRefunds), reader), versionTS; state != stateHeld {
+	if state, commitTS = parseState(first&^(flagHasTimeout|flagHasRefunds|flagIsCapturedLate), reader), versionTS; state != stateHeld {
 		commitTS = keyspace.Timestamp(reader.Uint64())
 	}
 	if first&flagHasTimeout == 0 {
@@ -140,6 +142,7 @@ func decodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 		order.ExpiresAt = timestamppb.New(expiry.Time())
 	}
 	var refunds []byte
+	order.IsCapturedLate = len(record) > 0 && record[0]&flagIsCapturedLate != 0
 	hasRefunds := len(record) > 0 && record[0]&flagHasRefunds != 0
 	if hasRefunds {
 		refunds = reader.Bytes()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -53,6 +54,9 @@ type Service struct {
 	Config
 	// loop decodes large results, which would delay orders on a coordinator loop.
 	loop loop.Loop
+
+	// openState is nil until a marker has shown PhaseOpen.
+	openState atomic.Pointer[ClusterState]
 
 	copies copyTable
 	items  itemCache
@@ -128,6 +132,14 @@ func ConvertError(err error) error {
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}
+}
+
+// convertFreshReadError is ConvertError for a read whose snapshot the caller did not choose, so a repeat may succeed.
+func convertFreshReadError(err error) error {
+	if errors.Is(err, txn.ErrSnapshotOutOfRange) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return ConvertError(err)
 }
 
 // convertFailure returns the API's error for a result without an expected status.

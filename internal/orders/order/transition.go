@@ -9,6 +9,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
@@ -80,6 +81,8 @@ type transition struct {
 	hasSubmitted bool
 	// isLate is set once the record comes from a snapshot at or after its expires_at.
 	isLate bool
+	// hasSubmittedLate is set once a capture has been tried under the suspension of expiry.
+	hasSubmittedLate bool
 }
 
 func (s *Service) newTransition(orderID string, target jorvikv1.OrderState, done func(decision)) *transition {
@@ -91,6 +94,7 @@ func (t *transition) handleLookup(result txn.Result) {
 		t.done(decision{})
 		return
 	}
+	held := kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}
 	switch decided := decodeDecision(t.orderID, result); {
 	case decided.record.GetState().IsReleased() && t.target == stateCancelled:
 		settleStock(t.service.Coordinator, decided.record.Lines, func(err error) {
@@ -102,7 +106,7 @@ func (t *transition) handleLookup(result txn.Result) {
 	case decided.record.State != stateHeld:
 		t.done(decision{err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.record.State)})
 	case t.isLate:
-		t.done(decision{err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, decided.record.ExpiresAt.AsTime().Format(time.RFC3339Nano))})
+		t.captureLate(decided, held)
 	case t.hasSubmitted:
 		t.done(decision{err: newCorruptionError("stock, balance or purchase count of order", t.orderID)})
 	default:
@@ -113,19 +117,40 @@ func (t *transition) handleLookup(result txn.Result) {
 			}
 		}
 		t.hasSubmitted = true
-		change := txn.Transaction{
-			Mutations: buildTransition(new(arena), decided.record, kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}, t.target),
-			Handler:   unfencedHandler(func(result txn.Result) { t.handleResult(decided, result) }),
-		}
-		awaitStockIncrements(change.Mutations)
-		if t.admit != nil {
-			change.Class = txn.ClassBatched
-		}
+		var deadline keyspace.Timestamp
 		if t.target == stateCaptured {
-			change.CommitDeadline, _ = GetExpiry(t.key, result.Value, result.CommitTS)
+			deadline, _ = GetExpiry(held.Key, held.Value, held.CommitTS)
 		}
-		t.service.Coordinator.Submit([]txn.Transaction{change})
+		t.submit(decided, buildTransition(new(arena), decided.record, held, t.target), deadline)
 	}
+}
+
+// captureLate refuses a capture after expires_at, unless the hold is a restored one whose expiry is suspended.
+func (t *transition) captureLate(decided decision, held kv.Row) {
+	t.service.GetClusterState(func(state ClusterState, err error) {
+		switch {
+		case err != nil:
+			t.done(decision{err: err})
+		case held.CommitTS <= state.BackupTS && !t.hasSubmittedLate:
+			t.hasSubmittedLate = true
+			t.submit(decided, buildLateCapture(decided.record, held), 0)
+		default:
+			expiresAt := decided.record.ExpiresAt.AsTime().Format(time.RFC3339Nano)
+			t.done(decision{err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt)})
+		}
+	})
+}
+
+func (t *transition) submit(decided decision, mutations []kv.Mutation, commitDeadline keyspace.Timestamp) {
+	awaitStockIncrements(mutations)
+	change := txn.Transaction{
+		Mutations: mutations, CommitDeadline: commitDeadline,
+		Handler: unfencedHandler(func(result txn.Result) { t.handleResult(decided, result) }),
+	}
+	if t.admit != nil {
+		change.Class = txn.ClassBatched
+	}
+	t.service.Coordinator.Submit([]txn.Transaction{change})
 }
 
 func (t *transition) handleResult(decided decision, result txn.Result) {
@@ -138,7 +163,10 @@ func (t *transition) handleResult(decided decision, result txn.Result) {
 		t.done(decision{err: ConvertError(result.Err)})
 	case result.Status == kv.StatusCommitted:
 		decided.record.State, decided.record.StateCommitTs = t.target, uint64(result.CommitTS)
+		decided.record.IsCapturedLate = t.hasSubmittedLate
 		t.done(decided)
+	case t.hasSubmittedLate: // Expiry has resumed, or another transition has committed.
+		t.service.Coordinator.Read(0, [][]byte{t.key}, t.handleLateRead)
 	default:
 		// Only another transition's commit fails a condition: the record's, or a counter's bound.
 		pathTransitionConflict.Record()
@@ -170,6 +198,13 @@ func buildTransition(a *arena, order *jorvikv1.Order, held kv.Row, target jorvik
 		mutations = appendLineReturn(mutations, a, order, line, line.Quantity)
 	}
 	return mutations
+}
+
+// buildLateCapture returns the capture of a restored hold. It fails unless expiry is still suspended.
+func buildLateCapture(order *jorvikv1.Order, held kv.Row) []kv.Mutation {
+	mutations := buildTransition(new(arena), order, held, stateCaptured)
+	mutations[0].Value[0] |= flagIsCapturedLate
+	return append(mutations, newAddition(suspensionKey, -1))
 }
 
 // appendLineReturn appends the mutations that return quantity units of line to stock and to the purchase allowance.

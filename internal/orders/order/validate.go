@@ -85,8 +85,13 @@ func validatePlacement(request *jorvikv1.PlaceOrderRequest) error {
 	if err := validateOptionalIdentifier("sale_id", request.SaleId); err != nil {
 		return err
 	}
-	if request.Amount < 0 {
+	switch {
+	case request.Amount < 0:
 		return newInvalidError("amount is %d; the minimum is 0", request.Amount)
+	case request.Amount == 0 && !request.IsFree:
+		return newInvalidError("amount is 0 or absent; set it, or set is_free for an order without a charge")
+	case request.Amount > 0 && request.IsFree:
+		return newInvalidError("amount is %d, but is_free is set", request.Amount)
 	}
 	return validateLines(request.Lines)
 }

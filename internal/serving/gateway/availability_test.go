@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -31,6 +32,7 @@ func TestAvailabilityLimitsOnlyPlacements(t *testing.T) {
 	for index, expected := range expectedItems {
 		response := callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{
 			RequestId: fmt.Sprint("change", index), ItemIds: []string{"lamp"}, OpensAt: expected.OpensAt, ClosesAt: expected.ClosesAt, Paused: &expected.Paused,
+			ClearOpensAt: expected.OpensAt == nil, ClearClosesAt: expected.ClosesAt == nil,
 		})
 		commitTimestamps = append(commitTimestamps, response.CommitTs)
 		requireEqualMessages(t, notOnSale, f.placeOrder(newOrder(fmt.Sprint("rejected", index))))
@@ -39,7 +41,7 @@ func TestAvailabilityLimitsOnlyPlacements(t *testing.T) {
 	callOK(f, f.CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: "held1"})
 	callOK(f, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "breakage", ItemId: "lamp", Delta: -2})
 
-	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "open", ItemIds: []string{"lamp"}, OpensAt: past, ClosesAt: future})
+	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "open", ItemIds: []string{"lamp"}, Paused: new(false)})
 	require.Equal(t, 1, countCommitted(f.placeOrders(newOrders("after", 1))))
 	requireEqualMessages(t, notOnSale, f.placeOrder(newOrder("rejected0")))
 	f.requireCatalog(6, 980)
@@ -60,7 +62,7 @@ func TestAvailabilityChangeHasOneResultPerRequestID(t *testing.T) {
 	require.False(t, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Paused)
 
 	response := callOK(f, f.SetAvailability, newPause("pause", "lamp", "desk"))
-	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}})
+	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}, Paused: new(false)})
 	requireEqualMessages(t, response, callOK(f, f.SetAvailability, newPause("pause", "desk", "lamp", "desk")))
 	require.False(t, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}).Paused)
 	requireCode(f, codes.AlreadyExists, f.SetAvailability, newPause("pause", "lamp"))
@@ -71,6 +73,9 @@ func TestAvailabilityChangeHasOneResultPerRequestID(t *testing.T) {
 	for _, invalid := range []*jorvikv1.SetAvailabilityRequest{
 		newPause("", "lamp"), newPause("empty"), newPause("blank", ""), newPause("large", make([]string, jorvikv1.MaxBatchSize+1)...),
 		{RequestId: "reversed", ItemIds: []string{"lamp"}, OpensAt: now, ClosesAt: now},
+		{RequestId: "nothing", ItemIds: []string{"lamp"}},
+		{RequestId: "both", ItemIds: []string{"lamp"}, OpensAt: now, ClearOpensAt: true},
+		{RequestId: "both", ItemIds: []string{"lamp"}, ClosesAt: now, ClearClosesAt: true},
 		{RequestId: "zero", ItemIds: []string{"lamp"}, ClosesAt: timestamppb.New(time.Time{})},
 	} {
 		requireCode(f, codes.InvalidArgument, f.SetAvailability, invalid)
@@ -114,11 +119,58 @@ func TestRestoreKeepsTheAvailabilityOfItsSnapshot(t *testing.T) {
 	source := startFixture(t)
 	source.createCatalog(10, 1000)
 	pauseTS := callOK(source, source.SetAvailability, newPause("pause", "lamp")).CommitTs
-	callOK(source, source.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}})
+	callOK(source, source.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "resume", ItemIds: []string{"lamp"}, Paused: new(false)})
 	backup := source.readBackup(&jorvikv1.BackupRequest{SnapshotTs: pauseTS})
 
 	f := startGateway(t, startCluster(t, 1), func(*Config) {})
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: pauseTS, Rows: backup.Rows, Finish: true})
 	requireEqualMessages(t, notOnSale, f.placeOrder(newOrder("o")))
 	require.Equal(t, pauseTS, callOK(f, f.SetAvailability, newPause("pause", "lamp")).CommitTs)
+}
+
+func TestAvailabilityKeepsOmittedFields(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(10, 1000)
+	opensAt, closesAt := timestamppb.New(time.Now().Add(time.Hour)), timestamppb.New(time.Now().Add(2*time.Hour))
+	for index, step := range []struct {
+		request      *jorvikv1.SetAvailabilityRequest
+		expectedCode codes.Code
+		expected     *jorvikv1.Item
+	}{
+		{&jorvikv1.SetAvailabilityRequest{OpensAt: opensAt}, codes.OK, &jorvikv1.Item{OpensAt: opensAt}},
+		{&jorvikv1.SetAvailabilityRequest{Paused: new(true)}, codes.OK, &jorvikv1.Item{OpensAt: opensAt, Paused: true}},
+		{&jorvikv1.SetAvailabilityRequest{ClosesAt: opensAt}, codes.FailedPrecondition, &jorvikv1.Item{OpensAt: opensAt, Paused: true}},
+		{&jorvikv1.SetAvailabilityRequest{ClosesAt: closesAt}, codes.OK, &jorvikv1.Item{OpensAt: opensAt, ClosesAt: closesAt, Paused: true}},
+		{&jorvikv1.SetAvailabilityRequest{Paused: new(false)}, codes.OK, &jorvikv1.Item{OpensAt: opensAt, ClosesAt: closesAt}},
+		{&jorvikv1.SetAvailabilityRequest{ClearOpensAt: true}, codes.OK, &jorvikv1.Item{ClosesAt: closesAt}},
+		{&jorvikv1.SetAvailabilityRequest{ClearClosesAt: true}, codes.OK, &jorvikv1.Item{}},
+	} {
+		step.request.RequestId, step.request.ItemIds = fmt.Sprint("change", index), []string{"lamp"}
+		requireCode(f, step.expectedCode, f.SetAvailability, step.request)
+		step.expected.ItemId, step.expected.Stock, step.expected.TotalSupplied = "lamp", 10, 10
+		requireEqualMessages(t, step.expected, callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp"}))
+	}
+	// The failure is final, although the window would now be valid.
+	requireCode(f, codes.FailedPrecondition, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "change2", ItemIds: []string{"lamp"}, ClosesAt: opensAt})
+	requireCode(f, codes.AlreadyExists, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "change5", ItemIds: []string{"lamp"}, ClearClosesAt: true})
+}
+
+func TestConcurrentAvailabilityChangesKeepEachOthersFields(t *testing.T) {
+	f := startFixture(t)
+	opensAt, closesAt := timestamppb.New(time.Now().Add(time.Hour)), timestamppb.New(time.Now().Add(2*time.Hour))
+	for index := range 10 {
+		itemID := fmt.Sprint("item", index)
+		f.createItem(itemID, 0)
+		var calls errgroup.Group
+		for field, request := range []*jorvikv1.SetAvailabilityRequest{{OpensAt: opensAt}, {ClosesAt: closesAt}, {Paused: new(true)}} {
+			request.RequestId, request.ItemIds = fmt.Sprint(itemID, "-", field), []string{itemID}
+			calls.Go(func() error {
+				_, err := f.SetAvailability(f.ctx, request)
+				return err
+			})
+		}
+		require.NoError(t, calls.Wait())
+		requireEqualMessages(t, &jorvikv1.Item{ItemId: itemID, OpensAt: opensAt, ClosesAt: closesAt, Paused: true},
+			callOK(f, f.GetItem, &jorvikv1.GetItemRequest{ItemId: itemID}))
+	}
 }

@@ -103,6 +103,7 @@ const (
 	tagAmount      = 5<<3 | varintType
 	tagSaleID      = 6<<3 | bytesType
 	tagHoldTimeout = 7<<3 | varintType
+	tagIsFree      = 8<<3 | varintType
 
 	tagItemID          = 1<<3 | bytesType
 	tagQuantity        = 2<<3 | varintType
@@ -132,6 +133,8 @@ func (d *orderDecoder) decodeOrder(fields fieldReader, request *jorvikv1.PlaceOr
 			request.Amount = int64(fields.varint)
 		case tagHoldTimeout:
 			request.HoldTimeoutMs = uint32(fields.varint)
+		case tagIsFree:
+			request.IsFree = fields.varint != 0
 		case tagLine:
 			if len(d.linePointers)-firstLine > jorvikv1.MaxLineCount {
 				continue

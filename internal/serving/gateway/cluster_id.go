@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -21,6 +22,11 @@ func (g *Gateway) checkClusterID(expectedIDs []string) error {
 		}
 	}
 	return nil
+}
+
+// getCursorClusterID returns the cluster that a call names as its cursor's: in the request's field, or else in the header.
+func getCursorClusterID(ctx context.Context, field string) string {
+	return cmp.Or(field, cmp.Or(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)...))
 }
 
 // checkGRPCCluster is checkClusterID for a gRPC call. The response of a health check reports the cluster.

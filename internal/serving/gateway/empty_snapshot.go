@@ -12,8 +12,9 @@ import (
 // An empty cluster has the same state at every timestamp, so it rounds down to the last one of a millisecond, though
 // not below minTimestamp. A backup's source issues the same values as this cluster, from the start of each
 // millisecond, and after the restore a cursor equal to the backup's would skip every restored order.
+// A timestamp with the cluster's tag already differs from the source's.
 func (p *phaseGuard) roundEmptyCursor(timestamp, minTimestamp uint64) uint64 {
-	if p.openState.Load() != nil || timestamp == 0 {
+	if p.openState.Load() != nil || timestamp == 0 || keyspace.Timestamp(timestamp).HasTag(uint64(p.orders.Metadata.GetClusterID())) {
 		return timestamp
 	}
 	return max((timestamp+1)>>keyspace.LogicalBits<<keyspace.LogicalBits-1, minTimestamp)

@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
 func TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond(t *testing.T) {
@@ -21,8 +22,15 @@ func TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond(t *testing
 	commitTS := f.placeOrder(newOrder("first")).CommitTs
 	require.Less(t, f.readBackup(new(jorvikv1.BackupRequest)).SnapshotTs&maxCounter, maxCounter)
 	for _, cursor := range cursors {
-		require.Equal(t, maxCounter, cursor&maxCounter)
+		require.True(t, keyspace.Timestamp(cursor).HasTag(uint64(f.gateway.metadata.GetClusterID())))
 		f.requireCursorCode(codes.OK, cursor)
 		require.Len(t, f.receiveUntil(callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}), commitTS), 1)
 	}
+}
+
+func TestUntaggedCursorOfAnEmptyClusterIsRoundedDown(t *testing.T) {
+	const millisecond = 7 << keyspace.LogicalBits
+	guard := phaseGuard{orders: &order.Service{Config: order.Config{Metadata: untaggedMetadata{}}}}
+	require.EqualValues(t, millisecond-1, guard.roundEmptyCursor(millisecond+5, 0))
+	require.EqualValues(t, millisecond+2, guard.roundEmptyCursor(millisecond+5, millisecond+2))
 }

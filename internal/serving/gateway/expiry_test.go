@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 const expired = jorvikv1.OrderState_ORDER_STATE_EXPIRED
@@ -63,7 +62,7 @@ func TestHoldTimeoutIsPartOfTheContents(t *testing.T) {
 	}
 }
 
-func TestRestoredHoldsExpireOnlyAfterTheRestore(t *testing.T) {
+func TestRestoredHoldsExpireOnlyAfterTheResumption(t *testing.T) {
 	source := startFixture(t)
 	source.createCatalog(40, 400)
 	orders := newOrders("o", 40)
@@ -82,15 +81,19 @@ func TestRestoredHoldsExpireOnlyAfterTheRestore(t *testing.T) {
 	for _, row := range backup.Rows {
 		callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: [][]byte{row}})
 	}
-	beforeFinish, err := awaitResult(f.ctx, func(done func(keyspace.Timestamp, error)) { f.gateway.oracle.GetTimestamps(1, done) })
-	require.NoError(t, err)
+	requireCode(f, codes.FailedPrecondition, f.ResumeExpiry, new(jorvikv1.ResumeExpiryRequest))
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Finish: true})
+	status := callOK(f, f.GetStatus, new(jorvikv1.GetStatusRequest))
+	require.True(t, status.IsExpirySuspended)
+	require.Contains(t, status.Warnings, suspensionNotice)
+	resumptionTS := callOK(f, f.ResumeExpiry, new(jorvikv1.ResumeExpiryRequest)).CommitTs
+	require.False(t, callOK(f, f.GetStatus, new(jorvikv1.GetStatusRequest)).IsExpirySuspended)
 	for _, request := range orders {
 		// If placing took longer than a hold lasts, the backup has that hold's expiry. The last order's is always later.
 		if sourceTS := source.waitForExpiry(request.OrderId).StateCommitTs; sourceTS <= lastTS {
 			require.Equal(t, sourceTS, f.waitForExpiry(request.OrderId).StateCommitTs)
 		} else {
-			require.Greater(t, f.waitForExpiry(request.OrderId).StateCommitTs, uint64(beforeFinish))
+			require.Greater(t, f.waitForExpiry(request.OrderId).StateCommitTs, resumptionTS)
 		}
 	}
 	f.requireCatalog(40, 400)

@@ -16,7 +16,6 @@ import (
 // unsigned integers. Every decoded string is a substring of text.
 func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 	s := plainScanner{rest: text}
-	hasAmount := false
 	s.scanObject(func(name string) (fieldNumber int) {
 		switch name {
 		case "order_id":
@@ -32,7 +31,7 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 			request.CouponCode = s.scanString()
 			return 4
 		case "amount":
-			request.Amount, hasAmount = s.scanInteger(), true
+			request.Amount = s.scanInteger()
 			return 5
 		case "sale_id":
 			request.SaleId = s.scanString()
@@ -46,7 +45,8 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 		return 0
 	})
 	s.skipWhitespace()
-	return hasAmount && !s.hasFailed && s.rest == ""
+	// An amount of 0 is left to decodeRequestJSON, which sets is_free.
+	return request.Amount > 0 && !s.hasFailed && s.rest == ""
 }
 
 // plainScanner consumes no more input once it has failed.

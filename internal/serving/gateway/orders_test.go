@@ -79,7 +79,7 @@ func TestRejectionNamesItsReasonAndLeavesNoTrace(t *testing.T) {
 		{func(r *request) { r.CouponCode = "coupon" }, jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED, ""},
 		{func(r *request) { r.CouponCode = "absent" }, jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND, ""},
 		{func(r *request) { r.Amount = 91 }, jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS, ""},
-		{func(r *request) { r.ShopperId, r.Amount = "absent", 0 }, jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND, ""},
+		{func(r *request) { r.ShopperId, r.Amount, r.IsFree = "absent", 0, true }, jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND, ""},
 		{func(r *request) { r.Lines[0].Quantity, r.Lines[0].PerShopperLimit = 2, 1 }, jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED, "lamp"},
 	} {
 		placed := newOrder(fmt.Sprint("o", index))

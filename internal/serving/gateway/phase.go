@@ -26,6 +26,9 @@ const (
 		"the cluster serves no calls until `jorvik restore` has succeeded"
 )
 
+const suspensionNotice = "restored holds do not expire, and can be captured after their expires_at; " +
+	"capture those that were paid after the backup, then run `jorvik expiry resume`"
+
 // A write gets RESOURCE_EXHAUSTED, the only code that means "nothing was changed,
 // repeat later": FAILED_PRECONDITION is a final result of captures and adjustments.
 var (
@@ -161,7 +164,7 @@ func (p *phaseGuard) checkSnapshot(message any) error {
 }
 
 // checkCursor fails during a restore, and for a cursor that one has invalidated.
-func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
+func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64, clusterID string) error {
 	switch phase, err := p.getPhase(ctx); {
 	case err != nil:
 		return err
@@ -171,16 +174,16 @@ func (p *phaseGuard) checkCursor(ctx context.Context, cursor uint64) error {
 	if err := p.completeState(ctx, cursor); err != nil {
 		return err
 	}
-	return p.checkCursorOrigin(keyspace.Timestamp(cursor))
+	return p.checkCursorOrigin(keyspace.Timestamp(cursor), clusterID)
 }
 
 // checkCursorOrigin fails for a cursor of another cluster, or from before a restore. The state must be complete for cursor.
-func (p *phaseGuard) checkCursorOrigin(cursor keyspace.Timestamp) error {
+func (p *phaseGuard) checkCursorOrigin(cursor keyspace.Timestamp, clusterID string) error {
 	state := cmp.Or(p.openState.Load(), new(order.ClusterState))
 	if cursor == state.BackupTS {
 		return nil
 	}
-	return cmp.Or(state.CheckCursor(cursor), p.orders.CheckCursorTag(cursor))
+	return cmp.Or(state.CheckCursor(cursor), p.orders.CheckCursorOrigin(cursor, clusterID))
 }
 
 // guardRead returns the result of read, unless a restore may have overlapped it.
@@ -200,4 +203,21 @@ func guardRead[Response any](ctx context.Context, p *phaseGuard, read func() (*R
 		}
 		response, readError = read()
 	}
+}
+
+// fetchRestoreNotice returns the warning of an unfinished restore or a suspended expiry, or "".
+// The shards that do not answer have their own warning.
+func (g *Gateway) fetchRestoreNotice() string {
+	ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
+	defer cancel()
+	switch phase, _ := g.phase.getPhase(ctx); phase {
+	case order.PhaseRestoring:
+		return restoreNotice
+	case order.PhaseOpen:
+		if suspendedTS, _ := awaitResult(ctx, g.orders.GetSuspendedTS); suspendedTS != 0 {
+			return suspensionNotice
+		}
+	case order.PhaseEmpty:
+	}
+	return ""
 }

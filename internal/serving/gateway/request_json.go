@@ -49,6 +49,9 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	if field := given.findMissingField(request); field != "" {
 		return fmt.Errorf("%s is absent or null; it is required, and may be 0", field)
 	}
+	if placement, isPlacement := request.(*jorvikv1.PlaceOrderRequest); isPlacement {
+		placement.IsFree = true // Its amount is an explicit 0.
+	}
 	return nil
 }
 

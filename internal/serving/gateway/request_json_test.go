@@ -61,6 +61,7 @@ func TestGRPCAcceptsFreeOrders(t *testing.T) {
 	f.createCatalog(2, 0)
 	orders := newOrders("o", 2)
 	orders[0].Amount, orders[1].Amount = 0, 0
+	orders[0].IsFree, orders[1].IsFree = true, true
 	require.Equal(t, committed, f.placeOrder(orders[0]).Status)
 	require.Equal(t, 1, countCommitted(f.placeOrders(orders[1:])))
 }
@@ -85,6 +86,7 @@ func FuzzOrderJSONIsRefusedOnlyWithoutAmount(f *testing.F) {
 			return
 		}
 		require.Equal(t, fields["amount"] != nil && string(fields["amount"]) != "null", err == nil, err)
+		expected.IsFree = expected.IsFree || err == nil && expected.Amount == 0
 		requireEqualMessages(t, expected, actual)
 	})
 }

@@ -93,7 +93,7 @@ func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSna
 func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
 	response, err := invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
 	if err == nil {
-		err = s.phase.checkCursorOrigin(keyspace.Timestamp(request.ChangedAfterTs))
+		err = s.phase.checkCursorOrigin(keyspace.Timestamp(request.ChangedAfterTs), getCursorClusterID(ctx, request.ClusterId))
 	}
 	return response, err
 }
@@ -149,4 +149,9 @@ func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest
 
 func (s adminServer) Restore(ctx context.Context, request *jorvikv1.RestoreRequest) (*jorvikv1.RestoreResponse, error) {
 	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Rows), s.orders.Restore), request)
+}
+
+func (s adminServer) ResumeExpiry(ctx context.Context, request *jorvikv1.ResumeExpiryRequest) (*jorvikv1.ResumeExpiryResponse, error) {
+	// Unlike other writes, it must leave an empty cluster able to receive a restore.
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, s.orders.ResumeExpiry, request)
 }

@@ -47,13 +47,8 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 		position := order.GetStockPosition(itemID)
 		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
 	}
-	isRestoring := make(chan bool, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
-		defer cancel()
-		phase, _ := g.phase.getPhase(ctx) // The shards that did not answer have their own warning.
-		isRestoring <- phase == order.PhaseRestoring
-	}()
+	restoreNotices := make(chan string, 1)
+	go func() { restoreNotices <- g.fetchRestoreNotice() }()
 	response := buildStatus(cluster)
 	g.collectLockStatistics(cluster.Shards, response)
 	for index, shard := range cluster.Shards {
@@ -63,8 +58,8 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 	}
 	response.Warnings = append(listRepairWarnings(cluster), listWarnings(response)...)
 	response.Warnings = slices.Concat(response.Warnings, listDegradationWarnings(cluster, g.monitor.ListSuspects()), listZoneWarnings(cluster))
-	if <-isRestoring {
-		response.Warnings = append(response.Warnings, restoreNotice)
+	if notice := <-restoreNotices; notice != "" {
+		response.Warnings, response.IsExpirySuspended = append(response.Warnings, notice), notice == suspensionNotice
 	}
 	return response, nil
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 // The library keeps the query parser in a global, which each mux with this
@@ -42,7 +43,7 @@ func (g *Gateway) newTranscoder() http.Handler {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{MarshalOptions: responseFormat}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
-		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithIncomingHeaderMatcher(func(key string) (string, bool) { return key, strings.EqualFold(key, clusterpin.Header) }),
 		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == cacheControlKey }),
 		runtime.WithErrorHandler(handleCallError),
 		runtime.WithRoutingErrorHandler(handleRoutingError),

@@ -35,7 +35,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		return err
 	}
 	defer g.streamCount.Add(-1)
-	if err := g.phase.checkCursor(ctx, request.AfterTs); err != nil {
+	if err := g.phase.checkCursor(ctx, request.AfterTs, getCursorClusterID(ctx, request.ClusterId)); err != nil {
 		return err
 	}
 	watch, err := g.orders.WatchOrders(request)
@@ -51,7 +51,8 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 			return err
 		}
 		// On a cluster that was empty, a restore may have overlapped the read.
-		if err := cmp.Or(g.phase.checkCursor(ctx, cursor), g.phase.checkCursor(ctx, response.ResolvedTs)); err != nil {
+		ownID := g.getClusterID()
+		if err := cmp.Or(g.phase.checkCursor(ctx, cursor, ownID), g.phase.checkCursor(ctx, response.ResolvedTs, ownID)); err != nil {
 			return err
 		}
 		memory := getCallMemory(ctx)

@@ -67,6 +67,7 @@ func TestChangesAfterACursorAreListedAndStreamed(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"new", "old7"}, orderIDs)
 	}
+	f.sendClusterID()
 	require.Empty(t, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: captured.StateCommitTs}).Orders)
 
 	streamedCount := 0

@@ -20,6 +20,9 @@ import (
 
 // PlaceOrder implements OrderService.
 func (s *Store) PlaceOrder(_ context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
+	if request.IsFree != (request.Amount == 0) {
+		return nil, status.Errorf(codes.InvalidArgument, "amount is %d, but is_free is %t", request.Amount, request.IsFree)
+	}
 	defer s.lock()()
 	decided, exists := s.decisions[request.OrderId]
 	if !exists {

@@ -62,6 +62,22 @@ func TestAuditFindsAnUntimelyCaptureOrExpiry(t *testing.T) {
 	assert.Equal(t, 2, strings.Count(strings.Join(report.Violations, "\n"), "expires_at"))
 }
 
+func TestAuditAcceptsALateCaptureOnlyWithItsMark(t *testing.T) {
+	for _, test := range []struct{ isLate, isMarked bool }{{true, true}, {true, false}, {false, true}} {
+		report := auditEdited(t, newStore(t, 3), func(page *jorvikv1.ListOrdersResponse) {
+			for _, order := range page.Orders {
+				if order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED {
+					continue
+				}
+				if order.IsCapturedLate = test.isMarked; test.isLate {
+					order.ExpiresAt = order.PlacedAt
+				}
+			}
+		})
+		assert.Equal(t, test.isLate == test.isMarked, len(report.Violations) == 0, test)
+	}
+}
+
 func TestAuditFindsRefundsThatReturnedNothing(t *testing.T) {
 	report := auditEdited(t, newStore(t, 2), func(page *jorvikv1.ListOrdersResponse) {
 		for _, order := range page.Orders {

@@ -96,7 +96,7 @@ func (v *visitor) visitHold(hold *jorvikv1.Hold) {
 func (v *visitor) visitOrder(order *jorvikv1.Order) {
 	v.counts.Orders++
 	v.addHoldTerm(left, order.ShopperId, order.OrderId, order.Amount, order.State)
-	if !HasTimelyState(order) {
+	if HasTimelyState(order) == order.IsCapturedLate || order.IsCapturedLate && order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED {
 		v.violations.add("order %q became %s at %d, which its expires_at {%v} does not allow", order.OrderId, order.State, order.StateCommitTs, order.ExpiresAt)
 	}
 	if order.CouponCode != "" {

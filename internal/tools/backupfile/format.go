@@ -35,6 +35,8 @@ var ErrCorrupt = errors.New("the backup file is corrupt")
 type Summary struct {
 	SnapshotTS uint64 `json:"snapshot_ts,string"`
 	RowCount   int64  `json:"row_count"`
+	// SuspendedHoldCount counts the holds with a timeout. Only Verify and Restore set it.
+	SuspendedHoldCount int64 `json:"suspended_hold_count,omitempty"`
 }
 
 // Write writes a backup of rows. After an error, destination holds no valid backup.

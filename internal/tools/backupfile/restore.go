@@ -34,20 +34,26 @@ func Verify(ctx context.Context, source io.Reader) (Summary, error) {
 
 // readValidRows is Read for the rows that have data, each of which is valid and has no row number.
 func readValidRows(ctx context.Context, source io.Reader, visit func(snapshotTS uint64, row []byte) error) (Summary, error) {
+	var holdCount int64
 	summary, err := Read(source, func(snapshotTS uint64, row []byte) error {
 		// The backup command of a release before 09c3f79 kept the numbers that a later gateway had added.
 		row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
 		if !hasData {
 			return nil
 		}
-		if err := cmp.Or(ctx.Err(), order.ValidateBackupRow(keyspace.Timestamp(snapshotTS), row)); err != nil {
+		decoded, err := order.DecodeBackupRow(keyspace.Timestamp(snapshotTS), row)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
+		}
+		if order.IsTimedHold(decoded) {
+			holdCount++
 		}
 		return visit(snapshotTS, row)
 	})
 	if err != nil {
 		return summary, err
 	}
+	summary.SuspendedHoldCount = holdCount
 	return summary, order.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
 }
 

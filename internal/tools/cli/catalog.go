@@ -27,7 +27,8 @@ func newItemCommand() *cobra.Command {
 	})
 	get.Flags().Uint32Var(&maxStalenessMs, "max-staleness-ms", 0, "accept an answer that is up to `N` milliseconds old")
 	return newGroupCommand("item", "Read an item, adjust its stock, or set when it is on sale",
-		get, newItemWatchCommand(), table.newAdjustCommand("stock", csvimport.StockAdjustments), newSetAvailabilityCommand())
+		get, newItemWatchCommand(), table.newAdjustCommand("stock", csvimport.StockAdjustments), newSetAvailabilityCommand(),
+		newPauseCommand(), newResumeCommand())
 }
 
 func newAccountCommand() *cobra.Command {

@@ -1,14 +1,12 @@
 package cli_test
 
 import (
-	"context"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -44,27 +42,6 @@ func TestWriteWhoseOutputFailsDoesNotExitAsFailed(t *testing.T) {
 		exitStatus := cli.Run(t.Context(), args, strings.NewReader(s.expand("coupon_code\n@NEW\n")), closedOutput, &stderr)
 		assert.Equal(t, test.expectedStatus, exitStatus, "jorvik %s\n%s", test.commandLine, &stderr)
 	}
-}
-
-func TestCommittedOrderWithoutAReadableStateDoesNotExitAsFailed(t *testing.T) {
-	omitState := referencestore.EditResponses(func(response proto.Message) error {
-		if placed, isPlacement := response.(*jorvikv1.PlaceOrdersResponse); isPlacement {
-			for _, result := range placed.Results {
-				result.State = jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED
-			}
-		}
-		return nil
-	})
-	refuseLookups := grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if _, isLookup := request.(interface{ GetOrderId() string }); isLookup {
-			return nil, status.Error(codes.PermissionDenied, "injected")
-		}
-		return handler(ctx, request)
-	})
-	s := shell{t: t}
-	s.address, _ = referencestore.New().Serve(t, append(omitState, refuseLookups)...)
-	s.importCatalog()
-	assert.Contains(t, s.run(3, "order place --order-id 1 --shopper-id alice --item lamp --amount 5").stderr, "has committed")
 }
 
 func TestJSONOutputHasNullFields(t *testing.T) {

@@ -77,6 +77,7 @@ func newExportOrdersCommand() *cobra.Command {
 	cmd.Long += "\nCSV has one row per order line. The order's amounts are on line_number 1, and 0 on the others."
 	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json\n  jorvik export orders --changed-after-ts 471699918956003329 --follow"
 	cmd.Flags().Uint64Var(&filter.ChangedAfterTS, "changed-after-ts", 0, "only orders that were placed or changed after `TIMESTAMP`, which an earlier export printed")
+	addFilterFlag(cmd, &filter.ClusterID, "cluster-id", "`ID` of the cluster that issued --changed-after-ts, if that lacks its tag, as a commit_ts does")
 	addOrderFilterFlags(cmd, filter)
 	return cmd
 }

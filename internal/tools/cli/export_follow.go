@@ -43,7 +43,7 @@ func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*j
 		cancel(fmt.Errorf("the feed has not responded within --timeout %v; the gateways or an order shard are unavailable", flags.timeout))
 	})
 	defer timer.Stop()
-	for response, err := range store.WatchOrders(ctx, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}) {
+	for response, err := range store.WatchOrders(ctx, &jorvikv1.WatchOrdersRequest{AfterTs: cursor, ClusterId: filter.ClusterID}) {
 		timer.Stop()
 		if err != nil {
 			if cmd.Context().Err() != nil {

@@ -11,11 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/tools/csvimport"
 )
 
-const (
-	bulkBatchSize   = 5000
-	bulkConcurrency = 16
-)
-
 func newImportCommand() *cobra.Command {
 	return newGroupCommand("import", "Load items, accounts, coupons or adjustments from a CSV file",
 		newImportLedgersCommand("items", csvimport.Items),

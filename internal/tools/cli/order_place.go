@@ -32,6 +32,7 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 			if request.HoldTimeoutMs = uint32(holdTimeout.Milliseconds()); time.Duration(request.HoldTimeoutMs)*time.Millisecond != holdTimeout {
 				return fmt.Errorf("--hold-timeout is %v, expected whole milliseconds from 0 to %v", holdTimeout, math.MaxUint32*time.Millisecond)
 			}
+			request.IsFree = request.Amount == 0 // --amount is required.
 			request.Lines, err = parseOrderLines(items, limits)
 			return err
 		},
@@ -42,12 +43,6 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 		case client.StatusUnknown:
 			return fmt.Errorf("order %q: %w\nIt may have committed. Repeat this command, or run `jorvik order resolve`", request.OrderId, result.Err)
 		default:
-			if result.Status == client.StatusCommitted && result.State == jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED {
-				var err error // The gateway predates the state field.
-				if _, result.State, err = store.GetOutcomeWithState(cmd.Context(), request.OrderId); err != nil {
-					return &exitError{status: exitUnknown, cause: fmt.Errorf("order %q has committed, but its state could not be read: %w", request.OrderId, err)}
-				}
-			}
 			return writeOutcome(cmd, flags, request.OrderId, result.Outcome, result.State)
 		}
 	})

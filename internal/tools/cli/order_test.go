@@ -92,7 +92,14 @@ func TestSetAvailabilityRejectsOrdersUntilItIsRemoved(t *testing.T) {
 	s.run(0, "item set-availability --request-id @1 --item-id @lamp --item-id @rug --opens-at 2130-11-11T01:00:00+01:00")
 	assert.Regexp(t, `opens_at +2130-11-11T00:00:00.000Z`, s.run(0, "item get --item-id @rug").stdout)
 	assert.Contains(t, s.run(1, place+"@early").stdout, "NOT_ON_SALE")
-	s.run(0, "item set-availability --request-id @2 --item-id @lamp")
+	assert.Contains(t, s.run(1, "item set-availability --request-id @2 --item-id @lamp").stderr, "sets none")
+	s.run(0, "item pause --request-id @2 --item-id @lamp")
+	s.run(0, "item resume --request-id @3 --item-id @lamp")
+	assert.Contains(t, s.run(1, place+"@resumed").stdout, "NOT_ON_SALE")
+	s.run(0, "item pause --request-id @4 --item-id @lamp")
+	s.run(0, "item set-availability --request-id @5 --item-id @lamp --clear-opens-at")
+	assert.Contains(t, s.run(1, place+"@paused").stdout, "NOT_ON_SALE")
+	s.run(0, "item set-availability --request-id @6 --item-id @lamp --paused=false")
 	s.run(0, place+"@later")
 }
 

@@ -18,6 +18,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. Create that cluster with
 'jorvik init --for-restore', so that no write can arrive first. The cluster refuses other calls
 until the command has succeeded. An interrupted restore is resumed by repeating it.
+Restored holds do not expire until 'jorvik expiry resume'.
 
 A FILE of "-" is standard input. A pipe is verified while it is loaded.`,
 		Example: `  jorvik restore sale.backup --dry-run
@@ -87,6 +88,10 @@ func restoreBackup(cmd *cobra.Command, flags *clientFlags, input io.Reader) erro
 	_ = bar.Finish() // It fails only if the terminal is gone.
 	if err != nil {
 		return err
+	}
+	if summary.SuspendedHoldCount > 0 {
+		defer fmt.Fprintf(cmd.ErrOrStderr(), "%d restored holds do not expire, and can be captured after their expires_at. "+
+			"Capture those that were paid after the backup, then run `jorvik expiry resume`.\n", summary.SuspendedHoldCount)
 	}
 	return writeBackupSummary(cmd, flags, "restored", summary)
 }

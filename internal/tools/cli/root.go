@@ -80,6 +80,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newExpiryCommand(),
 		newAuditCommand(),
 		newBenchCommand(),
 		newDemoCommand(),

@@ -38,17 +38,18 @@ func newStatusCommand() *cobra.Command {
 // The JSON form of the status has its own types, because proto JSON would quote its 64-bit numbers.
 type (
 	clusterStatusJSON struct {
-		ClusterID       string            `json:"cluster_id"`
-		ClusterVersion  uint32            `json:"cluster_version"`
-		GatewayVersion  uint32            `json:"gateway_version"`
-		UpgradeBlockers []string          `json:"upgrade_blockers"`
-		MetaLeader      string            `json:"meta_leader"`
-		MetaVoters      []string          `json:"meta_voters"`
-		LockCount       int64             `json:"lock_count"`
-		OldestLockAgeMS int64             `json:"oldest_lock_age_ms"`
-		Warnings        []string          `json:"warnings"`
-		Nodes           []nodeStatusJSON  `json:"nodes"`
-		Shards          []shardStatusJSON `json:"shards"`
+		ClusterID         string            `json:"cluster_id"`
+		ClusterVersion    uint32            `json:"cluster_version"`
+		GatewayVersion    uint32            `json:"gateway_version"`
+		UpgradeBlockers   []string          `json:"upgrade_blockers"`
+		MetaLeader        string            `json:"meta_leader"`
+		MetaVoters        []string          `json:"meta_voters"`
+		LockCount         int64             `json:"lock_count"`
+		OldestLockAgeMS   int64             `json:"oldest_lock_age_ms"`
+		IsExpirySuspended bool              `json:"is_expiry_suspended"`
+		Warnings          []string          `json:"warnings"`
+		Nodes             []nodeStatusJSON  `json:"nodes"`
+		Shards            []shardStatusJSON `json:"shards"`
 	}
 	nodeStatusJSON struct {
 		ID               uint64   `json:"id,string"` // Random, so above the integers that a float64 holds.
@@ -79,7 +80,8 @@ func convertStatus(response *jorvikv1.GetStatusResponse) clusterStatusJSON {
 	cluster := clusterStatusJSON{
 		ClusterID: response.ClusterId, MetaLeader: response.MetaLeader, MetaVoters: cloneList(response.MetaVoters),
 		LockCount: response.LockCount, OldestLockAgeMS: response.OldestLockAgeMs, Warnings: cloneList(response.Warnings),
-		ClusterVersion: response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
+		IsExpirySuspended: response.IsExpirySuspended,
+		ClusterVersion:    response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
 		Nodes: []nodeStatusJSON{}, Shards: []shardStatusJSON{},
 	}
 	for _, node := range response.Nodes {

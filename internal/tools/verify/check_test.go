@@ -136,6 +136,7 @@ func recordScenario(t *testing.T) *scenario {
 	send("place aborted", newOrderRequest("h", "desk", "", 0))
 	timed, short := newOrderRequest("timed", "desk", "", 0), newOrderRequest("short", "desk", "", 0)
 	timed.Amount, timed.HoldTimeoutMs, short.Amount, short.HoldTimeoutMs = 0, 60_000, 0, 1
+	timed.IsFree, short.IsFree = true, true
 	send("place timed", timed)
 	send("capture timed", &jorvikv1.CaptureOrderRequest{OrderId: "timed"})
 	send("place short", short)

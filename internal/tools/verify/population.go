@@ -92,6 +92,7 @@ func (p *population) newCatalog() Catalog {
 func (p *population) newOrder(random *rand.Rand) *jorvikv1.PlaceOrderRequest {
 	return p.orders.add(func(number int) *jorvikv1.PlaceOrderRequest {
 		order := &jorvikv1.PlaceOrderRequest{OrderId: p.formatID("order", number), Amount: random.Int64N(100)}
+		order.IsFree = order.Amount == 0
 		for range max(1, random.IntN(10)-6) {
 			itemID := p.formatID("item", pickItem(random))
 			if !slices.ContainsFunc(order.Lines, func(line *jorvikv1.OrderLine) bool { return line.ItemId == itemID }) {

@@ -145,7 +145,7 @@ func (s *session) placeWithDifferentContents() {
 	other := proto.CloneOf(order)
 	switch s.random.IntN(4) {
 	case 0:
-		other.Amount++
+		other.Amount, other.IsFree = other.Amount+1, false
 	case 1:
 		other.Lines[0].Quantity++
 	case 2:

@@ -93,7 +93,13 @@ func (c *checker) checkAdjustmentRejection(a *adjustment) {
 	adjusted := c.listAdjustedEntities(a)
 	interval := c.timeline.findWindow(a.sendInstant, a.result.End)
 	lowest, _ := adjusted[0].getValueRange(interval)
-	if a.result.hasCode(codes.FailedPrecondition) && lowest+a.delta >= 0 {
+	switch {
+	case !a.result.hasCode(codes.FailedPrecondition):
+	case a.availability != nil:
+		if !slices.ContainsFunc(adjusted, func(each *entity) bool { return each.couldRefuse(a.availability, interval) }) {
+			c.report(TrueRejection, "%v, but no item's window would have been empty in the snapshots %v", a.result, interval)
+		}
+	case lowest+a.delta >= 0:
 		c.report(TrueRejection, "%v, but the value was at least %d in the snapshots %v", a.result, lowest, interval)
 	}
 	if a.result.hasCode(codes.NotFound) && !slices.ContainsFunc(adjusted, func(each *entity) bool { return each.knownInstant >= a.sendInstant }) {

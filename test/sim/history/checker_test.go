@@ -122,6 +122,11 @@ var invalidHistories = []struct {
 		f.addCall(&jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"item"}, Paused: new(true)}, &jorvikv1.SetAvailabilityResponse{CommitTs: 15})
 		f.commitOrder(newOrder("b", 20))
 	}},
+	{"commit during a pause that a new closes_at has kept", OnSale, func(f *fixture) {
+		f.addCall(&jorvikv1.SetAvailabilityRequest{RequestId: "pause", ItemIds: []string{"item"}, Paused: new(true)}, &jorvikv1.SetAvailabilityResponse{CommitTs: 15})
+		f.addCall(&jorvikv1.SetAvailabilityRequest{RequestId: "end", ItemIds: []string{"item"}, ClearClosesAt: true}, &jorvikv1.SetAvailabilityResponse{CommitTs: 16})
+		f.commitOrder(newOrder("b", 20))
+	}},
 	{"item on sale rejected", TrueRejection, func(f *fixture) { f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE) }},
 	{"free unit reported as reserved", TrueRejection, func(f *fixture) { f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED) }},
 	{"overdraft", NoOverselling, func(f *fixture) {
