@@ -11,7 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
@@ -52,7 +52,7 @@ func TestAuditFindsMissingRowOfEachTable(t *testing.T) {
 	groups := make([][][]byte, len(omissions)+1)
 	for row, err := range source.store.Backup(t.Context(), snapshotTS) {
 		require.NoError(t, err)
-		row, _ = order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row) // Restore would notice the omissions.
+		row, _ = restore.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row) // Restore would notice the omissions.
 		index := slices.IndexFunc(omissions, func(o omission) bool { return o.matchesRow(row) })
 		if index < 0 {
 			index = len(omissions)

@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -48,7 +49,7 @@ func startCluster(t *testing.T, directory string, metaConfig meta.Config) *clust
 	process := c.server.Start()
 	var err error
 	c.node, err = node.Open(node.Config{
-		FastLayout: order.FastLayout,
+		FastLayout: schema.FastLayout,
 		Runtime:    process, Network: process, FS: vfs.Default, Directory: directory, Meta: metaConfig,
 		Engine:  storage.NewEngine(storage.Config{FS: vfs.Default, IsSynchronous: true}),
 		Seeds:   []keyspace.Address{serverAddress},
@@ -94,7 +95,7 @@ func callOK[Request, Response any](c *cluster, method func(Request, func(Respons
 func (c *cluster) waitForRoutes() (routes []keyspace.Route) {
 	require.True(c.t, c.RunUntil(func() bool {
 		routes, _ = c.metaClient.GetRoutes()
-		return len(routes) >= len(order.Tables)
+		return len(routes) >= len(schema.Tables)
 	}, waitTimeout))
 	return routes
 }

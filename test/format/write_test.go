@@ -13,7 +13,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -41,7 +41,7 @@ func writeFixture(t *testing.T, directory string) {
 	c.restartGateway()
 	c.loadCatalog()
 	c.RunFor(10 * time.Second)
-	require.Greater(t, len(c.waitForRoutes()), len(order.Tables), "no shard has split")
+	require.Greater(t, len(c.waitForRoutes()), len(schema.Tables), "no shard has split")
 
 	outcomes := outcomesByID{}
 	c.runSale(checkpointedSale, outcomes)
@@ -60,7 +60,7 @@ func writeOutcomes(t *testing.T, directory string, outcomes outcomesByID) {
 
 func (c *cluster) loadCatalog() {
 	var tables []meta.TableSpec
-	for _, table := range order.Tables {
+	for _, table := range schema.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: 1})
 	}
 	callOK(c, c.metaClient.Initialize, tables)

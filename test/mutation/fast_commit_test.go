@@ -8,7 +8,7 @@ import (
 var fastCommitFlag = flag.Bool("fast-commit", false, "weaken each rule of fast commit, and require its test to fail")
 
 const (
-	onlyPlacementsTest = "internal/orders/order/TestOnlyPlacementsMayCommitFast"
+	onlyPlacementsTest = "internal/orders/write/TestOnlyPlacementsMayCommitFast"
 	arrivalTest        = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
 	snapshotsTest      = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
 	lockKindTest       = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
@@ -32,9 +32,9 @@ const (
 
 // Each name starts with the rule of docs/protocol.md that the edits weaken.
 var fastCommitRules = []weakenedRule{
-	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/order/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
-	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"orders/order/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == stateCaptured,\n"}}},
-	{"S16 an expiry is fast", onlyPlacementsTest, []edit{{"orders/order/expiry_queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
+	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/write/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
+	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == schema.StateCaptured,\n"}}},
+	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
 
 	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"kv/txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
 	{"S17 an order joins a batch that was sent", arrivalTest, []edit{

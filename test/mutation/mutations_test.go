@@ -43,7 +43,7 @@ var mutations = []mutation{
 			"a.askPrimary(kv.OpFence, a.getDeadline()); a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S8 fingerprint without the lines", []edit{
-		{"orders/order/outcome.go", "fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))", "_ = line"},
+		{"orders/schema/outcome.go", "fingerprint += xxhash.Sum64(appendLine(buffer[:0], line))", "_ = line"},
 	}},
 	{"S9 no check for a repeated delta", []edit{
 		{"kv/mvcc/recent_commits.go", "if startTS > row.counter.maxCommitTS {", "if true {"},
@@ -118,23 +118,26 @@ var mutations = []mutation{
 		{"cluster/tso/clock.go", "member == o.config.Network.LocalAddress() {", "true {"},
 	}},
 	{"feed resolves before its last page", []edit{
-		{"orders/order/watch.go", "len(w.scans) == 0 && ", ""},
+		{"orders/feed/watch.go", "len(w.scans) == 0 && ", ""},
 	}},
 	{"feed resolves its newest snapshot", []edit{
-		{"orders/order/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
+		{"orders/feed/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
 	}},
 	{"capture without a deadline", []edit{
 		{"kv/txn/attempt_outcome.go", "a.CommitDeadline != 0 &&", "false &&"},
 	}},
+	{"a change of availability ignores a concurrent one", []edit{
+		{"orders/rules/availability.go", "Expected: current.Encode(), ", ""},
+	}},
 	{"expiry before the deadline", []edit{
-		{"orders/order/expiry_scan.go", "max(expiry, e.now)", "e.now"},
-		{"orders/order/expiry_queue.go", "expiry <= read.SnapshotTS", "true"},
+		{"orders/expiry/scan.go", "max(expiry, e.now)", "e.now"},
+		{"orders/expiry/queue.go", "expiry <= read.SnapshotTS", "true"},
 	}},
 	{"expiry without a condition", []edit{
-		{"orders/order/expiry_queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
+		{"orders/expiry/queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
 	}},
 	{"expiry cursor passes queued orders", []edit{
-		{"orders/order/expiry_scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
-		{"orders/order/expiry_scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},
+		{"orders/expiry/scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
+		{"orders/expiry/scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},
 	}},
 }

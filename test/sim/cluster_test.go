@@ -14,7 +14,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
+	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -92,7 +94,7 @@ func startCluster(s *simulation) *cluster {
 	c.startGateway(c.gateways[0]) // It creates the cluster.
 	c.copySomeDisks()
 	var tables []meta.TableSpec
-	for _, table := range order.Tables {
+	for _, table := range schema.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: s.scenario.shardsPerNode})
 	}
 	c.waitUntil("initialization", func() error {
@@ -165,10 +167,10 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	process := s.Start()
 	prepare()
 	opened, err := node.Open(node.Config{
-		FastLayout: order.FastLayout, AbandonRate: c.scenario.abandonRate,
-		GetExpiry: order.GetExpiry,
+		FastLayout: schema.FastLayout, AbandonRate: c.scenario.abandonRate,
+		GetExpiry: schema.GetExpiry,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
-			return order.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
+			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
 		},
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),

@@ -12,12 +12,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 func (o *overload) findStockShard(itemID string) keyspace.ShardID {
 	routes, _ := o.gateways[0].metaClient.GetRoutes()
-	position := keyspace.GetPosition(keyspace.AppendPrefix(nil, order.TableStock, itemID))
+	position := keyspace.GetPosition(keyspace.AppendPrefix(nil, schema.TableStock, itemID))
 	return routes[slices.IndexFunc(routes, func(route keyspace.Route) bool { return route.Range.Contains(position) })].ID
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -78,7 +79,7 @@ func (w *workload) readOrder(orderID string) (record *jorvikv1.Order) {
 func TestHoldsExpireWithinTwoSecondsOfTrueTime(t *testing.T) {
 	events := map[string]func(*injector){
 		"nothing": func(*injector) {},
-		"split":   func(f *injector) { f.splitAt(order.TableOrder.Range().Start + 1<<30) },
+		"split":   func(f *injector) { f.splitAt(schema.TableOrder.Range().Start + 1<<30) },
 		"restart": func(f *injector) { f.restartAfterPowerLoss() },
 		"no gateway": func(f *injector) {
 			for _, g := range f.gateways {

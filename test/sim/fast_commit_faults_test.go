@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -97,7 +98,7 @@ func (f *injector) injectLateLock(fault lateLock) {
 }
 
 func (f *injector) changeStockShard(change stockShardChange) {
-	position := order.GetStockPosition(reservedID)
+	position := schema.GetStockPosition(reservedID)
 	if change == changeRange {
 		f.requestSplitAt(position, ignoreDescriptor)
 	}

@@ -11,6 +11,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 var (
@@ -70,7 +71,7 @@ func (w *workload) concatenateResponses(maxCount int, maxDelay time.Duration) me
 			done(nil, err)
 			return
 		}
-		consumerLoop, all, count := service.Runtime.NewLoop("consumer"), &jorvikv1.WatchOrdersResponse{}, 0
+		consumerLoop, all, count := service.Feed.Runtime.NewLoop("consumer"), &jorvikv1.WatchOrdersResponse{}, 0
 		var receive func(*jorvikv1.WatchOrdersResponse, error)
 		receive = func(response *jorvikv1.WatchOrdersResponse, err error) {
 			if err != nil {
@@ -113,7 +114,7 @@ func TestCursorOutlastsAWeekASplitAndGarbageCollection(t *testing.T) {
 		cursor := w.readOrder(cancelledID).CommitTs
 		w.closeOrder(cancelledID, false)
 		expiredID := w.placeTimedOrder(24 * time.Hour)
-		f.splitAt(order.TableOrder.Range().Start + 1<<30)
+		f.splitAt(schema.TableOrder.Range().Start + 1<<30)
 		for _, s := range f.servers {
 			s.JumpClock(7 * 24 * time.Hour)
 			f.oracleMonitor.jumpedHosts[s.Address()] = true

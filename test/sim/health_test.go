@@ -10,7 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -32,7 +32,7 @@ func (c *cluster) checkReplication(minimum commitIndexes) (commitIndexes, error)
 			return nil, fmt.Errorf("%s is not ready: %w", each.Address(), err)
 		}
 	}
-	indexes, uncoveredCount := make(commitIndexes), keyspace.Position(len(order.Tables))<<32
+	indexes, uncoveredCount := make(commitIndexes), keyspace.Position(len(schema.Tables))<<32
 	for _, leader := range c.findLeaders() {
 		descriptor := leader.Descriptor
 		if _, exists := indexes[descriptor.ID]; exists {
@@ -142,7 +142,7 @@ func (c *cluster) waitForNoLocks() {
 	g := c.gateways[0]
 	c.waitUntil("the release of every lock", func() error {
 		routes, _ := g.metaClient.GetRoutes()
-		if len(routes) < len(order.Tables) {
+		if len(routes) < len(schema.Tables) {
 			return fmt.Errorf("%s knows only %d shards", g.Address(), len(routes))
 		}
 		for _, route := range routes {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -25,7 +25,7 @@ func (f *injector) splitShard() {
 		if keys.End-keys.Start < 2 || !f.DrawBool(0.3) {
 			continue
 		}
-		position := order.GetStockPosition(f.workload.drawItemID()) + drawElement[keyspace.Position](f.Random(), 0, 1)
+		position := schema.GetStockPosition(f.workload.drawItemID()) + drawElement[keyspace.Position](f.Random(), 0, 1)
 		if position <= keys.Start || position >= keys.End {
 			position = keys.Start + 1 + keyspace.Position(f.Random().Uint64N(uint64(keys.End-keys.Start-1)))
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -171,7 +172,7 @@ func TestCollectionSettlesALockThatASplitMoves(t *testing.T) {
 				orderID := f.commitOnlyPrimary()
 				sendUntilFinal(f.workload, (*order.Service).CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, ignoreAnswer)
 				f.RunFor(splitDelay)
-				f.splitAt(order.GetStockPosition(reservedID))
+				f.splitAt(schema.GetStockPosition(reservedID))
 			})
 			require.NoError(t, err)
 		})
@@ -215,7 +216,7 @@ func TestChildReachesAVoterThatItsParentHasDemoted(t *testing.T) {
 		f.RunFor(8 * time.Second) // The log is truncated beyond oldDisk.
 		demoted.Kill()
 		f.RunFor(2800 * time.Millisecond)
-		f.splitAt(order.GetStockPosition(reservedID))
+		f.splitAt(schema.GetStockPosition(reservedID))
 		f.RunFor(500 * time.Millisecond)
 		f.servers[1].LosePower()
 		restored.Kill()

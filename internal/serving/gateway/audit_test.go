@@ -17,7 +17,8 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
@@ -87,7 +88,11 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 	backup, rowCounts := f.readBackup(new(jorvikv1.BackupRequest)), map[string]int{}
 	for _, row := range backup.Rows {
 		var kind rowKind
-		require.NoError(t, order.VisitInternalRow(keyspace.Timestamp(backup.SnapshotTs), row, &kind))
+		if encoded, hasData := restore.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), row); hasData {
+			decoded, err := restore.DecodeBackupRow(keyspace.Timestamp(backup.SnapshotTs), encoded)
+			require.NoError(t, err)
+			require.NoError(t, schema.VisitInternalRow(decoded, &kind))
+		}
 		if omittedRow.Store(removeChecksum(backup.SnapshotTs, row)); kind.name != "" {
 			rowCounts[kind.name]++
 			assert.Len(t, listViolations(), 1, "without the %s %q", kind.name, row)
@@ -98,6 +103,6 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 
 // removeChecksum returns the part of a backup's row that does not depend on the snapshot.
 func removeChecksum(snapshotTS uint64, row []byte) string {
-	row, _ = order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
+	row, _ = restore.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
 	return string(row[:max(len(row)-crc32.Size, 0)])
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/serving/server"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
@@ -64,7 +64,7 @@ func startStoppableCluster(t *testing.T, nodeCount int) (_ testCluster, stop fun
 	metadata := meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: network, Seeds: seeds})
 	defer metadata.Close()
 	var tables []meta.TableSpec
-	for _, table := range order.Tables {
+	for _, table := range schema.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: 2})
 	}
 	waitUntil(t, func() bool {

@@ -30,7 +30,7 @@ func TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond(t *testing
 
 func TestUntaggedCursorOfAnEmptyClusterIsRoundedDown(t *testing.T) {
 	const millisecond = 7 << keyspace.LogicalBits
-	guard := phaseGuard{orders: &order.Service{Config: order.Config{Metadata: untaggedMetadata{}}}}
+	guard := phaseGuard{orders: &order.Service{Metadata: untaggedMetadata{}}}
 	require.EqualValues(t, millisecond-1, guard.roundEmptyCursor(millisecond+5, 0))
 	require.EqualValues(t, millisecond+2, guard.roundEmptyCursor(millisecond+5, millisecond+2))
 }

@@ -10,11 +10,11 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 )
 
 func TestOnlyARequestWithASnapshotIsOutOfRange(t *testing.T) {
-	expired := order.ConvertError(txn.ErrSnapshotOutOfRange)
+	expired := apierror.ConvertError(txn.ErrSnapshotOutOfRange)
 	for request, expected := range map[*jorvikv1.ListOrdersRequest]codes.Code{
 		{}: codes.Unavailable, {SnapshotTs: 1 << 62}: codes.OutOfRange, {PageToken: "token"}: codes.OutOfRange, {ChangedAfterTs: 1}: codes.Unavailable,
 	} {

@@ -9,7 +9,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
 )
 
 func TestRestoreDoesNotFinishWithoutAllRows(t *testing.T) {
@@ -80,7 +80,7 @@ func TestRestoreOfUnnumberedRowsDoesNotFinishWithoutAll(t *testing.T) {
 func (f *fixture) readUnnumberedRows() (snapshotTS uint64, rows [][]byte) {
 	backup := f.readBackup(new(jorvikv1.BackupRequest))
 	for _, numberedRow := range backup.Rows {
-		if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), numberedRow); hasData {
+		if row, hasData := restore.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), numberedRow); hasData {
 			rows = append(rows, row)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // maxEchoedIDSize admits order IDs that are invalid only for their length.
@@ -45,6 +45,6 @@ func (m *resultMessages) fill(result *placementResult) *jorvikv1.PlaceOrderResul
 	}
 	failure := status.Convert(result.err)
 	m.result.ErrorCode, m.result.ErrorMessage = int32(failure.Code()), failure.Message()
-	m.result.OrderId = order.GetEchoedID(m.result.OrderId, maxEchoedIDSize)
+	m.result.OrderId = schema.GetEchoedID(m.result.OrderId, maxEchoedIDSize)
 	return &m.result
 }

@@ -61,9 +61,9 @@ func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOr
 // getBatches limits the replies of gRPC calls. HTTP clients accept any size.
 func (s orderServer) getBatches(ctx context.Context) order.Batches {
 	if _, isHTTP := runtime.HTTPPathPattern(ctx); isHTTP {
-		return order.Batches{Service: s.orders, MaxReplySize: math.MaxInt}
+		return order.Batches{Writer: s.orders.Writer, MaxReplySize: math.MaxInt}
 	}
-	return order.Batches{Service: s.orders, MaxReplySize: order.MaxGRPCReplySize}
+	return order.Batches{Writer: s.orders.Writer, MaxReplySize: order.MaxGRPCReplySize}
 }
 
 func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {

@@ -15,7 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
@@ -28,7 +28,7 @@ var errNoMetadataLeader = status.Error(codes.Unavailable, "the metadata group ha
 
 func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvikv1.GetStatusResponse, error)) {
 	if request.ItemId != "" {
-		if err := order.ValidateIdentifier("item_id", request.ItemId); err != nil {
+		if err := schema.ValidateIdentifier("item_id", request.ItemId); err != nil {
 			done(nil, err)
 			return
 		}
@@ -44,7 +44,7 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 		return nil, errNoMetadataLeader
 	}
 	if itemID != "" {
-		position := order.GetStockPosition(itemID)
+		position := schema.GetStockPosition(itemID)
 		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
 	}
 	restoreNotices := make(chan string, 1)
@@ -84,7 +84,7 @@ func buildStatus(cluster meta.Status) *jorvikv1.GetStatusResponse {
 	for _, shard := range cluster.Shards {
 		message := &jorvikv1.ShardStatus{Id: uint64(shard.ID), Leader: string(shard.Leader), Range: shard.Range.String(), SizeBytes: shard.SizeBytes}
 		message.Voters, message.Learners = listMembers(shard.Descriptor)
-		for _, table := range order.Tables {
+		for _, table := range schema.Tables {
 			if table.ID == shard.Range.Start.Table() {
 				message.Table = table.Name
 			}

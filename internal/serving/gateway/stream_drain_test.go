@@ -13,6 +13,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/write"
 )
 
 // channelStream is a client that sends the messages of a channel, and reads at once.
@@ -61,7 +62,7 @@ func TestDrainWaitsForTheGatewayButNotForTheClient(t *testing.T) {
 				close(client.messages)
 			}
 			g := &Gateway{
-				orders: &order.Service{Config: order.Config{Coordinator: idleCoordinator{}}}, traffic: newTrafficRecorder(),
+				orders: &order.Service{Writer: write.NewWriter(write.Config{Coordinator: idleCoordinator{}})}, traffic: newTrafficRecorder(),
 				decoderSlots: semaphore.NewWeighted(1), gracePeriod: defaultGracePeriod,
 			}
 			if g.draining, g.startDrain = context.WithCancel(t.Context()); test.isShutdown {

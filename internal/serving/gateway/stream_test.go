@@ -27,6 +27,7 @@ import (
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/write"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -177,7 +178,7 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			// Orders without lines are answered at once, with no cluster.
 			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-			gateway := &Gateway{orders: &order.Service{Config: order.Config{Coordinator: idleCoordinator{}}}, traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
+			gateway := &Gateway{orders: &order.Service{Writer: write.NewWriter(write.Config{Coordinator: idleCoordinator{}})}, traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
 			gateway.config.Authenticator = new(security.Authenticator)
 			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
 			pool := newMemoryPool(capacity)

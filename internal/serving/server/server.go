@@ -21,7 +21,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/expiry"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
@@ -102,16 +103,16 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.FS.Close()
 	storeFS := monitor.NewTimedFS(directory.FS, runtime.Now)
 	engine := storage.NewEngine(storage.Config{
-		FS: storeFS, GetExpiry: order.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
+		FS: storeFS, GetExpiry: expiry.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
 		// Every placement asks whether its order ID is new, so that index is evicted last.
-		EvictionOrder: []keyspace.Table{order.TableCoupon, order.TableShopper},
+		EvictionOrder: []keyspace.Table{schema.TableCoupon, schema.TableShopper},
 	})
 
 	running, err := node.Open(node.Config{
-		FastLayout: order.FastLayout, AbandonRate: config.AbandonRate,
-		GetExpiry: order.GetExpiry,
+		FastLayout: schema.FastLayout, AbandonRate: config.AbandonRate,
+		GetExpiry: schema.GetExpiry,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
-			return order.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
+			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},
 		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
 		ClusterID: config.ClusterID, Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // boundChecker checks the rules that are inequalities, which a sketch of sums cannot express.
@@ -22,7 +22,7 @@ type purchaseEntry struct{ Quantity, Limit int64 }
 type refundEntry struct{ OrderID, ContentsHash string }
 
 func (b *boundChecker) addRefundedOrder(refunded *jorvikv1.Order) {
-	hash := order.HashRefundTotals(refunded)
+	hash := schema.HashRefundTotals(refunded)
 	b.refunds.addEntry(strconv.FormatUint(refunded.RefundCommitTs, 10), refundEntry{refunded.OrderId, string(hash[:])})
 }
 

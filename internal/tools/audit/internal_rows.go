@@ -6,7 +6,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -14,14 +15,26 @@ import (
 func visitInternalRows(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
 	page, err := gateway.GetAdminService().Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
 	for _, row := range page.GetRows() {
-		if err := order.VisitInternalRow(keyspace.Timestamp(r.snapshotTS), row, v); err != nil {
+		if err := v.visitBackupRow(keyspace.Timestamp(r.snapshotTS), row); err != nil {
 			return nil, err
 		}
 	}
 	return page, err
 }
 
-var ledgerNames = map[keyspace.Table]string{order.TableStock: "item", order.TableShopper: "account"}
+func (v *visitor) visitBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) error {
+	encoded, hasData := restore.RemoveRowNumber(snapshotTS, encoded)
+	if !hasData {
+		return nil
+	}
+	row, err := restore.DecodeBackupRow(snapshotTS, encoded)
+	if err != nil {
+		return err
+	}
+	return schema.VisitInternalRow(row, v)
+}
+
+var ledgerNames = map[keyspace.Table]string{schema.TableStock: "item", schema.TableShopper: "account"}
 
 func (v *visitor) VisitCounter(table keyspace.Table, identifier string) {
 	v.addTerm(relationCounter, left, 1, ledgerNames[table], identifier)

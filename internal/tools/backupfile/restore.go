@@ -11,7 +11,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
@@ -37,15 +38,15 @@ func readValidRows(ctx context.Context, source io.Reader, visit func(snapshotTS 
 	var holdCount int64
 	summary, err := Read(source, func(snapshotTS uint64, row []byte) error {
 		// The backup command of a release before 09c3f79 kept the numbers that a later gateway had added.
-		row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
+		row, hasData := restore.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row)
 		if !hasData {
 			return nil
 		}
-		decoded, err := order.DecodeBackupRow(keyspace.Timestamp(snapshotTS), row)
+		decoded, err := restore.DecodeBackupRow(keyspace.Timestamp(snapshotTS), row)
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		if order.IsTimedHold(decoded) {
+		if schema.IsTimedHold(decoded) {
 			holdCount++
 		}
 		return visit(snapshotTS, row)
@@ -54,7 +55,7 @@ func readValidRows(ctx context.Context, source io.Reader, visit func(snapshotTS 
 		return summary, err
 	}
 	summary.SuspendedHoldCount = holdCount
-	return summary, order.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
+	return summary, restore.ValidateBackupSnapshot(keyspace.Timestamp(summary.SnapshotTS), time.Now())
 }
 
 // Restore loads a backup into target in one sequential pass. It sends only valid rows, and opens the cluster

@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
 )
 
 // Source is the part of *client.Client that Save uses.
@@ -25,7 +25,7 @@ func Save(ctx context.Context, source Source, destination io.Writer) (Summary, e
 	return Write(destination, snapshotTS, func(yield func([]byte, error) bool) {
 		for row, err := range source.Backup(ctx, snapshotTS) {
 			// The file's digest shows that it is complete, so its rows need no numbers.
-			if row, hasData := order.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row); hasData && !yield(row, err) {
+			if row, hasData := restore.RemoveRowNumber(keyspace.Timestamp(snapshotTS), row); hasData && !yield(row, err) {
 				return
 			}
 		}

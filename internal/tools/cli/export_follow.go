@@ -12,7 +12,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/query"
 )
 
 // cursorReportInterval spaces the cursors that --follow prints.
@@ -22,7 +22,7 @@ const cursorReportInterval = time.Second
 func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*jorvikv1.Order], filter client.OrderFilter, flags *clientFlags) error {
 	filters := &jorvikv1.ListOrdersRequest{ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State}
 	// The feed has no filters, so no gateway checks them.
-	if err := order.ValidateOrderFilters(filters); err != nil {
+	if err := query.ValidateOrderFilters(filters); err != nil {
 		return err
 	}
 	if !flags.outputJSON {
@@ -51,7 +51,7 @@ func followOrders(cmd *cobra.Command, store *client.Client, table exportTable[*j
 			}
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		orders := slices.DeleteFunc(response.Orders, func(changed *jorvikv1.Order) bool { return !order.MatchesFilters(changed, filters) })
+		orders := slices.DeleteFunc(response.Orders, func(changed *jorvikv1.Order) bool { return !query.MatchesFilters(changed, filters) })
 		encoded, err := table.encodeMessages(orders, flags.outputJSON)
 		if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // initReportDelay omits the reasons for the waits that ordinarily follow the start of a server.
@@ -117,9 +117,9 @@ func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore 
 // getTableSpecs gives every table that an order touches one shard per node.
 func getTableSpecs() []meta.TableSpec {
 	var specs []meta.TableSpec
-	for _, table := range order.Tables {
+	for _, table := range schema.Tables {
 		spec := meta.TableSpec{Table: table.ID, ShardsPerNode: 1}
-		if table.ID == order.TableAdjustment {
+		if table.ID == schema.TableAdjustment {
 			spec.ShardsPerNode = 0.05
 		}
 		specs = append(specs, spec)

@@ -15,7 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/tools/backupfile"
 )
 
@@ -28,7 +28,7 @@ func writeCouponBackup(t *testing.T, snapshotTime time.Time, values ...[]byte) (
 	_, err = backupfile.Write(file, snapshotTS, func(yield func([]byte, error) bool) {
 		for index, value := range values {
 			code := string(rune('A' + index))
-			key := append(keyspace.AppendPrefix(nil, order.TableCoupon, code), code...)
+			key := append(keyspace.AppendPrefix(nil, schema.TableCoupon, code), code...)
 			row := slices.Concat(wire.AppendBytes([]byte{1, byte(kv.RowValue)}, key), wire.AppendUint64(nil, snapshotTS), value)
 			checksum := crc32.Update(uint32(snapshotTS^snapshotTS>>32), crc32.MakeTable(crc32.Castagnoli), row)
 			if !yield(binary.LittleEndian.AppendUint32(row, checksum), nil) {

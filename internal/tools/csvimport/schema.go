@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // Schema names the columns of one kind of file. TargetColumn and ValueColumn are optional.
@@ -54,7 +54,7 @@ func parseIdentifier(column, cell string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("%s %.140q %w", column, cell, err)
 	}
-	if err := order.ValidateIdentifier(column, identifier); err != nil {
+	if err := schema.ValidateIdentifier(column, identifier); err != nil {
 		message := status.Convert(err).Message()
 		if !utf8.ValidString(identifier) {
 			message += `; save the file as "CSV UTF-8"`

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 var ignoredTestColumns = CouponColumns{Ignored: []string{"note", "owner", "description", "used"}}
@@ -209,7 +209,7 @@ func FuzzEscapeText(f *testing.F) {
 		f.Add(identifier)
 	}
 	f.Fuzz(func(t *testing.T, identifier string) {
-		if order.ValidateIdentifier("coupon_code", identifier) == nil {
+		if schema.ValidateIdentifier("coupon_code", identifier) == nil {
 			requireRoundTrip(t, identifier)
 		}
 	})

@@ -1,0 +1,167 @@
+package expiry
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+	"github.com/jorvik-market/jorvik/internal/orders/ordertest"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// heldOrderStore has held orders that were placed at its start, and records how late each is read for its expiry.
+type heldOrderStore struct {
+	*simenv.Simulator
+	setCursor func(keyspace.Timestamp)
+	rows      []kv.Row // Sorted by key.
+	delays    map[string]time.Duration
+}
+
+func (h heldOrderStore) findIndex(key []byte) int {
+	index, _ := slices.BinarySearchFunc(h.rows, key, func(row kv.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+	return index
+}
+
+func (h heldOrderStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	result := txn.ReadResult{SnapshotTS: keyspace.NewTimestamp(h.GetTrueTime())}
+	for _, key := range keys {
+		row := h.rows[h.findIndex(key)]
+		expiry, _ := schema.GetExpiry(key, row.Value, row.CommitTS)
+		h.delays[string(key)] = h.GetTrueTime().Sub(expiry.Time())
+		result.Rows = append(result.Rows, kv.Row{Key: key})
+	}
+	h.After(time.Millisecond, func() { done(result) })
+}
+
+func (h heldOrderStore) SetExpiryCursor(_ keyspace.Range, cursor keyspace.Timestamp, _ func(error)) {
+	if h.setCursor != nil {
+		h.setCursor(cursor)
+	}
+}
+
+func newOpenExpirer(simulator *simenv.Simulator, coordinator Coordinator) *Expirer {
+	runtime := simulator.AddHost("server").Start()
+	return &Expirer{runtime: runtime, loop: runtime.NewLoop("expiry"), coordinator: coordinator, isOpen: true, shards: map[keyspace.Range]*shardExpiry{}}
+}
+
+func (heldOrderStore) Submit([]txn.Transaction) {}
+
+func (h heldOrderStore) Scan(request txn.ScanRequest, done func(txn.ReadResult)) {
+	page := txn.ReadResult{NextExpiry: math.MaxUint64}
+	for index := h.findIndex(request.Start); index < len(h.rows) && request.Filter.ChangedAfter == 0 && page.Resume == nil; index++ {
+		row := h.rows[index]
+		switch expiry, _ := schema.GetExpiry(row.Key, row.Value, row.CommitTS); {
+		case len(page.Rows) == request.Limit:
+			page.Resume = row.Key
+		case expiry > request.Filter.ExpiresBy:
+			page.NextExpiry = min(page.NextExpiry, expiry)
+		case expiry > request.Filter.ExpiresAfter:
+			page.Rows = append(page.Rows, row)
+		}
+	}
+	h.After(time.Millisecond, func() { done(page) })
+}
+
+func TestLaterHoldsThatFillTheQueueDelayNoEarlierOne(t *testing.T) {
+	const keySize = 4 << 10 // Few such keys fill the queue.
+	const orderCount = 2 * maxQueuedKeyBytes / keySize
+	store := heldOrderStore{Simulator: simenv.New(1, simenv.Config{}), delays: map[string]time.Duration{}}
+	for index := range orderCount {
+		request := ordertest.NewRequest("", 1)
+		if request.HoldTimeoutMs = uint32(8000 + index%1000); index == orderCount-1 {
+			request.HoldTimeoutMs = 1000
+		}
+		key := append(fmt.Appendf(schema.TableOrder.Range().Start.Key(), "%08d", index), make([]byte, keySize)...)
+		store.rows = append(store.rows, kv.Row{Key: key, Value: schema.AppendHeldRecord(nil, request), CommitTS: keyspace.NewTimestamp(store.GetTrueTime())})
+	}
+	newOpenExpirer(store.Simulator, store).SetPending(schema.TableOrder.Range(), true)
+	store.RunFor(12 * time.Second)
+	require.Equal(t, orderCount, len(store.delays))
+	for _, delay := range store.delays {
+		require.True(t, 0 <= delay && delay < 2*time.Second, delay)
+	}
+}
+
+// outageStore fails every read of the orders before firstHealthyKey until endsAt.
+type outageStore struct {
+	heldOrderStore
+	firstHealthyKey []byte
+	endsAt          time.Duration
+}
+
+func (o outageStore) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	if o.Now() < o.endsAt && slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Compare(key, o.firstHealthyKey) < 0 }) {
+		o.After(time.Millisecond, func() { done(txn.ReadResult{Err: apierror.ErrOverloaded}) })
+	} else {
+		o.heldOrderStore.Read(snapshotTS, keys, done)
+	}
+}
+
+// Scan omits the orders that have been read, as it would once they had expired.
+func (o outageStore) Scan(request txn.ScanRequest, done func(txn.ReadResult)) {
+	o.heldOrderStore.Scan(request, func(page txn.ReadResult) {
+		page.Rows = slices.DeleteFunc(page.Rows, func(row kv.Row) bool {
+			_, isExpired := o.delays[string(row.Key)]
+			return isExpired
+		})
+		done(page)
+	})
+}
+
+func TestRetriesThatExceedTheQueueDelayNoOtherHold(t *testing.T) {
+	const keySize, outage = 4 << 10, 30 * time.Second
+	const failingCount = 2 * maxQueuedKeyBytes / keySize
+	store := outageStore{heldOrderStore: heldOrderStore{Simulator: simenv.New(1, simenv.Config{}), delays: map[string]time.Duration{}}}
+	placedAt := store.GetTrueTime()
+	for index := range failingCount + 1 {
+		request, key := ordertest.NewRequest("", 1), append(fmt.Appendf(schema.TableOrder.Range().Start.Key(), "%08d", index), make([]byte, keySize)...)
+		if request.HoldTimeoutMs = uint32(1000 + index%1000); index == failingCount {
+			request.HoldTimeoutMs, store.firstHealthyKey = 20_000, key
+		}
+		store.rows = append(store.rows, kv.Row{Key: key, Value: schema.AppendHeldRecord(nil, request), CommitTS: keyspace.NewTimestamp(placedAt)})
+	}
+	store.endsAt = store.Now() + outage
+	var cursor keyspace.Timestamp
+	store.setCursor = func(raised keyspace.Timestamp) {
+		cursor = raised
+		require.True(t, len(store.delays) > failingCount || cursor.Time().Before(placedAt.Add(time.Second)), "cursor %v has passed a held order", cursor.Time())
+	}
+	newOpenExpirer(store.Simulator, store).SetPending(schema.TableOrder.Range(), true)
+	store.RunFor(outage - time.Second)
+	require.Equal(t, 1, len(store.delays), "holds that expired in the outage")
+	require.Less(t, store.delays[string(store.firstHealthyKey)], 2*time.Second)
+	store.RunFor(15 * time.Second)
+	require.Equal(t, failingCount+1, len(store.delays), "holds that expired in all")
+	require.True(t, cursor.Time().After(placedAt.Add(outage)), "cursor %v", cursor.Time())
+}
+
+type transactionRecorder struct {
+	Coordinator
+	transactions []txn.Transaction
+}
+
+func (r *transactionRecorder) Submit(transactions []txn.Transaction) { r.transactions = transactions }
+
+// An expiry can make a failed condition true again (S16).
+func TestExpiryDoesNotCommitFast(t *testing.T) {
+	request, recorder := ordertest.NewRequest("a", 1), &transactionRecorder{}
+	request.HoldTimeoutMs = 1
+	row := kv.Row{Key: schema.AppendKey(nil, schema.TableOrder, "a"), Value: schema.AppendHeldRecord(nil, request), CommitTS: 1}
+	batch := &expiryBatch{
+		shardExpiry: &shardExpiry{Expirer: &Expirer{coordinator: recorder}}, slot: &expirySlot{usage: new(expiryUsage)},
+		keys: [][]byte{row.Key}, expiries: make([]orderExpiry, 1),
+	}
+	batch.submitExpiries(txn.ReadResult{SnapshotTS: 1 << keyspace.LogicalBits, Rows: []kv.Row{row}})
+	require.Len(t, recorder.transactions, 1)
+	require.False(t, recorder.transactions[0].MayCommitFast)
+}

@@ -1,0 +1,254 @@
+package expiry
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+const (
+	expiryTickInterval = 200 * time.Millisecond
+	// maxEstimatedTime covers the time until the next tick has its snapshot.
+	maxEstimatedTime = 2 * expiryTickInterval
+	// expiryCursorInterval bounds the expiries that a new leader reads again.
+	expiryCursorInterval = 5 * time.Second
+	// A load begins its lead before the horizon, and moves the horizon on by as much. It reads
+	// every later deadline too, so the lead grows to loadLeadFactor times the last one's duration.
+	minLoadLead, maxLoadLead = 5 * time.Second, time.Minute
+	loadLeadFactor           = 4
+	// maxQueuedKeyBytes bounds a shard's first tries. It holds about 1.5 million UUIDs.
+	maxQueuedKeyBytes = 32 << 20
+	// maxRetryKeyBytes bounds its retries, which accumulate while a shard that they need is down.
+	maxRetryKeyBytes = 8 << 20
+)
+
+var (
+	pathExpiryLoaded   = coverage.NewPath("expiry_found_by_load")
+	pathExpiryFollowed = coverage.NewPath("expiry_found_among_changes")
+)
+
+// shardExpiry expires the holds of one range. It queues those that fall due before a horizon, a few
+// seconds ahead, and finds them with two scans: one follows new orders, and one loads the stored
+// orders whenever the horizon moves. So its memory does not grow with the hold timeout.
+type shardExpiry struct {
+	*Expirer
+	keys      keyspace.Range
+	isStopped bool
+	// now is the latest fresh snapshot, which arrived at tickedAt.
+	now      keyspace.Timestamp
+	tickedAt time.Duration
+
+	// Every held order that was placed by followedTS and falls due by loadedHorizon is queued.
+	followedTS, loadedHorizon keyspace.Timestamp
+	// horizon is above loadedHorizon while load runs.
+	horizon keyspace.Timestamp
+	// nextExpiry is a lower bound on the expiries above horizon, of the orders placed by followedTS.
+	// It spares the loads of empty windows.
+	nextExpiry   keyspace.Timestamp
+	follow, load expiryScan
+	loadDuration time.Duration
+	// minDroppedExpiry, unless zero, is a lower bound on the expiries of the retries that found no room. The next reload finds them.
+	minDroppedExpiry keyspace.Timestamp
+	reload           expiryScan
+
+	// minSuspendedExpiry, unless zero, is the lowest expiry of the restored holds that the scans have skipped.
+	minSuspendedExpiry keyspace.Timestamp
+
+	cursorSentAt time.Duration
+	expiryQueue
+}
+
+// expiryScan is one pass over the range. Each page uses the latest snapshot, so a pass may take any time.
+type expiryScan struct {
+	filter kv.ScanFilter
+	// start is the first key that the pass has not read, or nil between passes.
+	start     []byte
+	isWaiting bool
+	onFinish  func()
+}
+
+// postResult returns a callback for any loop, which runs task on the expirer's unless e has stopped.
+func postResult[T any](e *shardExpiry, task func(T)) func(T) {
+	return func(result T) {
+		e.loop.Post(func() {
+			if !e.isStopped {
+				task(result)
+			}
+		})
+	}
+}
+
+// tick advances the clock, and starts or repeats the scans.
+func (e *shardExpiry) tick() {
+	if e.isStopped {
+		return
+	}
+	if !e.isOpen {
+		handleState := postResult(e, func(state restore.ClusterState) {
+			if !e.isOpen && state.Phase == restore.PhaseOpen {
+				e.isOpen, e.suspendedTS = true, state.BackupTS
+			}
+			if e.isOpen {
+				e.tick()
+			} else {
+				e.loop.After(expiryTickInterval, e.tick)
+			}
+		})
+		e.tracker.GetClusterState(func(state restore.ClusterState, _ error) { handleState(state) })
+		return
+	}
+	if e.pollResumption(); e.suspendedTS == 0 && e.minSuspendedExpiry != 0 {
+		e.replaceShard(e.keys, true) // Its first load finds the skipped holds.
+		return
+	}
+	e.coordinator.Read(0, nil, postResult(e, func(fresh txn.ReadResult) {
+		e.loop.After(expiryTickInterval, e.tick)
+		if fresh.Err != nil {
+			return
+		}
+		if e.now, e.tickedAt = fresh.SnapshotTS, e.runtime.Now(); e.follow.start == nil {
+			e.moveHorizon()
+			e.startFollowing()
+		}
+		e.scanPage(&e.follow)
+		e.scanPage(&e.load)
+		e.startReload()
+		e.scanPage(&e.reload)
+		e.expireDueOrders()
+		e.sendCursor()
+	}))
+}
+
+// estimateTimestamp returns what the oracle issues at elapsed after the last tick. It only decides when an order is read.
+func (e *shardExpiry) estimateTimestamp(elapsed time.Duration) keyspace.Timestamp {
+	return e.now + keyspace.Timestamp(min(elapsed, maxEstimatedTime).Milliseconds())<<keyspace.LogicalBits
+}
+
+// moveHorizon runs between two passes of follow, each of which must use one horizon.
+func (e *shardExpiry) moveHorizon() {
+	lead := min(max(loadLeadFactor*e.loadDuration, minLoadLead), maxLoadLead)
+	if e.load.start != nil || e.horizon.Time().Sub(e.now.Time()) >= lead {
+		return
+	}
+	if e.firstTries.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
+		return // A load would soon lower the horizon again.
+	}
+	e.horizon = keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
+	if e.nextExpiry > e.horizon {
+		e.loadedHorizon = e.horizon
+		return
+	}
+	startedAt := e.runtime.Now()
+	e.nextExpiry = math.MaxUint64
+	e.load = expiryScan{filter: kv.ScanFilter{ExpiresAfter: e.loadedHorizon, ExpiresBy: e.horizon}, start: e.keys.Start.Key(), onFinish: func() {
+		e.loadedHorizon, e.loadDuration = e.horizon, e.runtime.Now()-startedAt
+	}}
+}
+
+func (e *shardExpiry) startFollowing() {
+	passTS := e.now
+	if e.followedTS == 0 {
+		e.followedTS = passTS // The first load finds the earlier orders.
+		return
+	}
+	e.follow = expiryScan{filter: kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon}, start: e.keys.Start.Key(), onFinish: func() {
+		e.followedTS = passTS
+	}}
+}
+
+// startReload covers every order that has been tried, which may be just before it was due.
+func (e *shardExpiry) startReload() {
+	if e.reload.start == nil && e.minDroppedExpiry != 0 {
+		filter := kv.ScanFilter{ExpiresAfter: e.minDroppedExpiry - 1, ExpiresBy: e.estimateTimestamp(maxEstimatedTime)}
+		e.reload, e.minDroppedExpiry = expiryScan{filter: filter, start: e.keys.Start.Key(), onFinish: func() {}}, 0
+	}
+}
+
+// scanPage continues a pass. The next tick repeats it after a failure, or if the queue is full.
+func (e *shardExpiry) scanPage(scan *expiryScan) {
+	usage, maxBytes := &e.firstTries, maxQueuedKeyBytes
+	if scan == &e.reload {
+		usage, maxBytes = &e.retries, maxRetryKeyBytes
+	}
+	if scan.start == nil || scan.isWaiting || usage.queuedBytes >= maxBytes {
+		return
+	}
+	scan.isWaiting = true
+	request := txn.ScanRequest{SnapshotTS: e.now, Start: scan.start, End: e.keys.End.Key(), Limit: e.limitScanRows(flow.MaxScanRows), Filter: scan.filter}
+	e.coordinator.Scan(request, postResult(e, func(page txn.ReadResult) {
+		if scan.isWaiting = false; page.Err != nil {
+			return
+		}
+		for _, row := range page.Rows {
+			expiry, _ := schema.GetExpiry(row.Key, row.Value, row.CommitTS)
+			if row.CommitTS <= e.suspendedTS {
+				e.minSuspendedExpiry = min(cmp.Or(e.minSuspendedExpiry, expiry), expiry)
+			} else if expiry <= e.horizon || scan == &e.reload { // The horizon may have been lowered since the request.
+				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
+			}
+		}
+		e.lowerHorizon()
+		if len(page.Rows) > 0 && scan == &e.load {
+			pathExpiryLoaded.Record()
+		} else if len(page.Rows) > 0 && scan == &e.follow {
+			pathExpiryFollowed.Record()
+		}
+		if page.NextExpiry != 0 && scan != &e.reload {
+			e.nextExpiry = min(e.nextExpiry, page.NextExpiry)
+		}
+		if scan.start = bytes.Clone(page.Resume); scan.start == nil {
+			scan.onFinish()
+		}
+		e.scanPage(scan)
+	}))
+}
+
+// lowerHorizon drops the latest deadlines from a full queue, so that the scans go on to find
+// earlier ones. A later load finds them again. Only orders that are due keep the queue full.
+func (e *shardExpiry) lowerHorizon() {
+	for e.firstTries.queuedBytes >= maxQueuedKeyBytes {
+		last := e.slots[len(e.slots)-1]
+		if last.minExpiry <= e.now {
+			return
+		}
+		for keys := wire.NewReader(last.keys); keys.Len() > 0; {
+			last.usage.queuedBytes -= len(keys.Bytes())
+		}
+		e.slots = slices.Delete(e.slots, len(e.slots)-1, len(e.slots))
+		e.horizon, e.nextExpiry = min(e.horizon, last.minExpiry-1), min(e.nextExpiry, last.minExpiry)
+		for _, bound := range []*keyspace.Timestamp{&e.loadedHorizon, &e.load.filter.ExpiresBy, &e.follow.filter.ExpiresBy} {
+			*bound = min(*bound, e.horizon)
+		}
+	}
+}
+
+// sendCursor records the progress in the shard. An order that is placed after followedTS also falls due after it.
+func (e *shardExpiry) sendCursor() {
+	cursor := min(e.followedTS, e.loadedHorizon)
+	for _, slot := range e.slots {
+		cursor = min(cursor, slot.minExpiry-1)
+	}
+	for _, expiry := range [...]keyspace.Timestamp{e.minDroppedExpiry, e.minSuspendedExpiry} {
+		if expiry != 0 {
+			cursor = min(cursor, expiry-1)
+		}
+	}
+	if e.reload.start != nil {
+		cursor = min(cursor, e.reload.filter.ExpiresAfter)
+	}
+	if now := e.runtime.Now(); cursor != 0 && (e.cursorSentAt == 0 || now-e.cursorSentAt >= expiryCursorInterval) {
+		e.cursorSentAt = now
+		e.coordinator.SetExpiryCursor(e.keys, cursor, func(error) {}) // A later call covers a failure.
+	}
+}

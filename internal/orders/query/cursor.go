@@ -1,0 +1,70 @@
+package query
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+)
+
+// maxTagWait exceeds the lead of the timestamps over the clocks after a failover of the oracle.
+const maxTagWait = 300 * time.Millisecond
+
+// ReadCursorSnapshot selects a fresh snapshot that a caller may keep as a cursor. It has the cluster's tag,
+// unless timestamps are further ahead of the clocks than maxTagWait.
+func (r *Reader) ReadCursorSnapshot(done func(txn.ReadResult)) {
+	r.Coordinator.Read(0, nil, func(first txn.ReadResult) {
+		if first.Err != nil || r.Metadata.GetFirstTaggedTS() == 0 {
+			done(first)
+			return
+		}
+		taggedTS := first.SnapshotTS.WithTag(uint64(r.Metadata.GetClusterID()))
+		r.waitForTag(first.SnapshotTS, taggedTS, time.Millisecond, done)
+	})
+}
+
+// waitForTag returns taggedTS once the oracle has passed it, and doubles delay until then.
+func (r *Reader) waitForTag(freshTS, taggedTS keyspace.Timestamp, delay time.Duration, done func(txn.ReadResult)) {
+	r.Loop.After(delay, func() {
+		r.Coordinator.Read(0, nil, func(later txn.ReadResult) {
+			switch {
+			case later.Err != nil || taggedTS < freshTS:
+			case taggedTS < later.SnapshotTS:
+				later.SnapshotTS = taggedTS
+			case 2*delay < maxTagWait && taggedTS.Time().Sub(r.Runtime.WallTime()) < maxTagWait:
+				r.waitForTag(freshTS, taggedTS, 2*delay, done)
+				return
+			}
+			done(later)
+		})
+	})
+}
+
+// CheckCursorOrigin returns an OUT_OF_RANGE error unless cursor is 0, has this cluster's tag, or has no tag and
+// comes with this cluster's ID. clusterID is empty or zero if the caller gave none. It is valid once a shard has answered.
+func (r *Reader) CheckCursorOrigin(cursor keyspace.Timestamp, clusterID string) error {
+	ownID, firstTaggedTS := r.Metadata.GetClusterID(), r.Metadata.GetFirstTaggedTS()
+	// An oracle below cluster version 3 issued any counter, so an earlier cursor has no tag.
+	mayHaveTag := firstTaggedTS != 0 && cursor >= firstTaggedTS
+	hasID := clusterID != "" && clusterID != meta.ClusterID(0).String()
+	switch {
+	case cursor == 0:
+		return nil
+	case hasID && clusterID != ownID.String(), mayHaveTag && cursor.HasForeignTag(uint64(ownID)):
+		return status.Errorf(codes.OutOfRange, "the cursor %d is not from cluster %v; check the gateway's address, "+
+			"or discard what was read and start again from 0", cursor, ownID)
+	case hasID, mayHaveTag && cursor.HasTag(uint64(ownID)):
+		return nil
+	}
+	return status.Errorf(codes.OutOfRange, "the cursor %d has no tag that names its cluster; pass the ID of the cluster that "+
+		"issued it in cluster_id (--cluster-id), or discard what was read and start again from 0", cursor)
+}
+
+// NewFutureCursorError returns the OUT_OF_RANGE error of a cursor that the cluster has not reached.
+func NewFutureCursorError(field string, cursor, snapshotTS keyspace.Timestamp) error {
+	return status.Errorf(codes.OutOfRange, "%s %d is above the snapshot %d; a cursor must come from an earlier call to this cluster", field, cursor, snapshotTS)
+}

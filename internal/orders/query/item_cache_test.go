@@ -1,0 +1,129 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// clockStore is a coordinator in which every item's stock is the time at which it was read.
+type clockStore struct {
+	Coordinator
+	*simenv.Simulator
+	host      *simenv.Host
+	service   *Reader
+	drawDelay func() time.Duration
+	failure   error
+	keyCount  int
+}
+
+func newClockStore(drawDelay func() time.Duration) *clockStore {
+	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay}
+	c.host = c.AddHost("gateway")
+	runtime := c.host.Start()
+	c.service = &Reader{Config: Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: c}}
+	return c
+}
+
+func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	c.keyCount += len(keys)
+	result := txn.ReadResult{SnapshotTS: keyspace.Timestamp(c.Now()), Err: c.failure}
+	for _, key := range keys {
+		row := kv.Row{Key: key, Kind: kv.RowValue, Value: []byte{0}}
+		if _, tag, _ := schema.SplitKey(key); tag != schema.TagInitial {
+			row = kv.Row{Key: key, Kind: kv.RowCounter, Counter: int64(c.Now())}
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	c.After(c.drawDelay(), func() { done(result) })
+}
+
+func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	c := newClockStore(func() time.Duration { return time.Duration(random.Int64N(int64(300 * time.Millisecond))) })
+	const callCount = 20_000
+	answeredCount, failedCount := 0, 0
+	for range callCount {
+		if c.failure = nil; random.IntN(20) == 0 {
+			c.failure = txn.ErrUnavailable
+		}
+		request := &jorvikv1.GetItemRequest{ItemId: fmt.Sprint("item", random.IntN(3)), MaxStalenessMs: 1 + random.Uint32N(400)}
+		sentAt, staleness := c.Now(), time.Duration(request.MaxStalenessMs)*time.Millisecond
+		c.service.GetRecentItem(request, func(item *jorvikv1.Item, lifetime time.Duration, err error) {
+			if answeredCount++; err != nil {
+				failedCount++
+				return
+			}
+			readAt := time.Duration(item.Stock)
+			require.Equal(t, request.ItemId, item.ItemId)
+			require.GreaterOrEqual(t, readAt, sentAt-staleness)
+			require.Equal(t, max(readAt+staleness-c.Now(), 0), lifetime)
+		})
+		c.RunFor(time.Duration(random.Int64N(int64(10 * time.Millisecond))))
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, callCount, answeredCount)
+	require.Positive(t, failedCount)
+}
+
+// A suspended machine resumes with a wall clock that has advanced, and a monotonic clock that has not.
+func TestItemFromBeforeASuspendIsNotRecent(t *testing.T) {
+	const readDelay = 10 * time.Millisecond
+	for name, delayBeforeSuspend := range map[string]time.Duration{"cached": 2 * readDelay, "being read": readDelay / 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newClockStore(func() time.Duration { return readDelay })
+			var readTimes []time.Duration
+			requestItem := func() {
+				c.service.GetRecentItem(&jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1000}, func(item *jorvikv1.Item, _ time.Duration, err error) {
+					require.NoError(t, err)
+					readTimes = append(readTimes, time.Duration(item.Stock))
+				})
+			}
+			requestItem()
+			c.RunFor(delayBeforeSuspend)
+			c.host.JumpClock(5 * time.Second)
+			resumedAt := c.Now()
+			requestItem()
+			// A later correction of the wall clock must not keep the caller waiting.
+			c.host.JumpClock(-time.Hour)
+			c.RunFor(3 * readDelay)
+			require.Len(t, readTimes, 2)
+			require.GreaterOrEqual(t, readTimes[1], resumedAt)
+		})
+	}
+}
+
+func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {
+	countKeys := func(callerCount int) int {
+		c := newClockStore(func() time.Duration { return 10 * time.Millisecond })
+		var poll func(*jorvikv1.WatchItemsResponse, error)
+		poll = func(response *jorvikv1.WatchItemsResponse, err error) {
+			require.NoError(t, err)
+			require.True(t, response == nil || len(response.Items) == 2)
+			c.service.PollItems(&jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp", "rug"}}, poll)
+		}
+		for range callerCount {
+			poll(nil, nil)
+		}
+		for step := range 100 {
+			for range callerCount {
+				isAnswered := false
+				c.service.GetRecentItem(&jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 200}, func(*jorvikv1.Item, time.Duration, error) { isAnswered = true })
+				require.True(t, isAnswered || step == 0, "only the first callers wait")
+			}
+			c.RunFor(20 * time.Millisecond)
+		}
+		return c.keyCount
+	}
+	require.Equal(t, countKeys(1), countKeys(300))
+}

@@ -1,0 +1,150 @@
+package restore
+
+import (
+	"bytes"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+// Restore implements AdminService.Restore.
+func (r *Restorer) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.RestoreResponse, error)) {
+	snapshotTS := keyspace.Timestamp(request.SnapshotTs)
+	if err := ValidateBackupSnapshot(snapshotTS, r.Runtime.WallTime()); err != nil {
+		done(nil, apierror.NewInvalidError("%v", err))
+		return
+	}
+	rows, runs, err := decodeBackupRows(request)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	respond := func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(&jorvikv1.RestoreResponse{}, nil)
+	}
+	r.claimCluster(snapshotTS, func(err error) {
+		if err != nil {
+			respond(err)
+			return
+		}
+		if len(runs) == 0 && !request.Finish {
+			r.checkRestoring(respond)
+			return
+		}
+		r.writeRows(rows, runs, snapshotTS, func(err error) {
+			switch {
+			case err != nil:
+				respond(apierror.ConvertError(err))
+			case request.Finish:
+				r.finishIfComplete(snapshotTS, request.RowCount, respond)
+			default:
+				respond(nil)
+			}
+		})
+	})
+}
+
+// writeRows writes rows, and then the receipts for their numbers, which are runs.
+func (r *Restorer) writeRows(rows []kv.Row, runs []rowRun, snapshotTS keyspace.Timestamp, done func(error)) {
+	r.Coordinator.Restore(appendSuspension(rows), snapshotTS, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		r.Coordinator.Restore(buildReceipts(runs), snapshotTS, done)
+	})
+}
+
+func (r *Restorer) finishIfComplete(snapshotTS keyspace.Timestamp, rowCount *uint64, done func(error)) {
+	r.checkReceipts(rowCount, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		r.finishRestore(snapshotTS, done)
+	})
+}
+
+// checkRestoring keeps a repeated restore from reporting success on a cluster
+// that may have changed since the first.
+func (r *Restorer) checkRestoring(done func(error)) {
+	r.GetClusterState(func(state ClusterState, err error) {
+		if state.Phase == PhaseOpen {
+			err = status.Error(codes.FailedPrecondition, "an earlier restore of this backup has finished, and the cluster serves calls; to undo later changes, restore it into a new cluster")
+		}
+		done(err)
+	})
+}
+
+// claimCluster succeeds if the cluster has the marker of this backup, or has no
+// marker and now gets it. The oracle passes snapshotTS before the marker exists.
+func (r *Restorer) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) {
+	marker := wire.AppendUint64(nil, snapshotTS)
+	checkMarker := func(result txn.Result) {
+		switch {
+		case result.Status == kv.StatusCommitted, result.Status == kv.StatusExists && bytes.Equal(result.Value, marker):
+			done(nil)
+		case result.Status == kv.StatusExists:
+			done(status.Errorf(codes.FailedPrecondition, "the cluster was restored from a backup other than that of snapshot_ts %d", snapshotTS))
+		case result.Status == kv.StatusFenced:
+			done(status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster"))
+		default:
+			done(apierror.ConvertFailure(result))
+		}
+	}
+	insertMarker := func(err error) {
+		if err != nil {
+			done(apierror.ConvertError(err))
+			return
+		}
+		r.Coordinator.Submit([]txn.Transaction{{
+			Mutations: []kv.Mutation{{Kind: kv.Insert, Key: schema.RestoreMarkerKey, Value: marker}},
+			Handler:   txn.FinishFunc(checkMarker),
+		}})
+	}
+	r.Coordinator.Inspect(schema.RestoreMarkerKey, func(result txn.Result) {
+		if result.Status != kv.StatusNotFound {
+			checkMarker(result)
+			return
+		}
+		r.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
+	})
+}
+
+// finishRestore moves the oracle to a band that the backup's source does not use, and then opens the cluster.
+func (r *Restorer) finishRestore(backupTS keyspace.Timestamp, done func(error)) {
+	band := keyspace.SelectBand(backupTS, uint64(r.Metadata.GetClusterID()))
+	r.Metadata.SetTimestampBand(band, func(err error) {
+		if err != nil {
+			done(apierror.ConvertError(err))
+			return
+		}
+		r.openRestoredCluster(backupTS, band, done)
+	})
+}
+
+// openRestoredCluster advances PhaseRestoring to PhaseOpen. Repeated calls take different timestamps,
+// so the first marker decides the start of the history, and the others copy it.
+func (r *Restorer) openRestoredCluster(backupTS keyspace.Timestamp, band keyspace.Band, done func(error)) {
+	r.fenceMarker(schema.OpenMarkerKeys[0], func(freshTS keyspace.Timestamp) ClusterState {
+		return ClusterState{MinSnapshotTS: freshTS, BackupTS: backupTS, Band: band}
+	}, func(result txn.Result) {
+		if result.Status != kv.StatusFenced {
+			done(apierror.ConvertFailure(result))
+			return
+		}
+		r.writeOpenMarkers(result.Value, done)
+	})
+}

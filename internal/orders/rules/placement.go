@@ -1,0 +1,123 @@
+package rules
+
+import (
+	"math"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+// MeasurePlacement returns the number of mutations of request, and an upper
+// bound on the size of their keys and values.
+func MeasurePlacement(request *jorvikv1.PlaceOrderRequest) (mutationCount, byteCount int) {
+	const (
+		keyOverhead    = keyspace.PrefixSize + 2
+		recordOverhead = 1 + 5 + 3*2 + 9
+		holdSize       = 1 + 9
+		lineOverhead   = 2 + 2*9
+	)
+	mutationCount = 3 + len(request.Lines)
+	if request.CouponCode != "" {
+		mutationCount++
+	}
+	byteCount = recordOverhead + holdSize + 2*len(request.OrderId) + 3*len(request.ShopperId) + 2*len(request.CouponCode) + len(request.SaleId)
+	for _, line := range request.Lines {
+		byteCount += lineOverhead + 2*len(line.ItemId)
+		if line.PerShopperLimit > 0 {
+			mutationCount++
+			byteCount += len(request.ShopperId) + len(request.SaleId) + len(line.ItemId)
+		}
+	}
+	return mutationCount, byteCount + mutationCount*keyOverhead
+}
+
+// AppendPlacementMutations appends, in this order: the record, each line's
+// stock, the coupon if any, the balance, the hold, and the purchased counter of
+// each line with a limit. classifyRejection depends on the order.
+func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request *jorvikv1.PlaceOrderRequest) []kv.Mutation {
+	orderKey := a.BuildKey(schema.TableOrder, request.OrderId)
+	record := a.Commit(schema.AppendHeldRecord(a.Buffer, request))
+	hold := a.Commit(schema.AppendHold(a.Buffer, schema.StateHeld, request.Amount))
+	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: record})
+	for _, line := range request.Lines {
+		stock := newAddition(a.BuildKey(schema.TableStock, line.ItemId), -line.Quantity)
+		stock.MayExhaust = true
+		mutations = append(mutations, stock)
+	}
+	if request.CouponCode != "" {
+		mutations = append(mutations, kv.Mutation{
+			Kind:  kv.CompareAndPut,
+			Key:   a.BuildKey(schema.TableCoupon, request.CouponCode),
+			Value: orderKey[keyspace.PrefixSize:],
+		})
+	}
+	mutations = append(mutations,
+		newAddition(a.BuildKey(schema.TableShopper, request.ShopperId), -request.Amount),
+		kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(request.ShopperId, request.OrderId), Value: hold})
+	for _, line := range request.Lines {
+		if line.PerShopperLimit > 0 {
+			key := a.BuildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId)
+			mutations = append(mutations, kv.Mutation{Kind: kv.AddOrCreate, Key: key, Delta: line.Quantity, Bound: line.PerShopperLimit})
+		}
+	}
+	return mutations
+}
+
+// newAddition returns an Add that keeps its counter within [0, MaxInt64].
+func newAddition(key []byte, delta int64) kv.Mutation {
+	if delta < 0 {
+		return kv.Mutation{Kind: kv.Add, Key: key, Delta: delta}
+	}
+	return kv.Mutation{Kind: kv.Add, Key: key, Delta: delta, Bound: math.MaxInt64}
+}
+
+// BuildRejectionFence returns the fence for the failure of a placement's mutation, or nil if no business rule has failed.
+func BuildRejectionFence(request *jorvikv1.PlaceOrderRequest, mutationIndex int, failure kv.Status) []byte {
+	reason, itemID := classifyRejection(request, mutationIndex, failure)
+	if reason == jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED {
+		return nil
+	}
+	return schema.EncodeRejectionFence(reason, request, itemID)
+}
+
+// classifyRejection returns the business rule behind a failed mutation, or
+// UNSPECIFIED for the record and the hold, which have none.
+func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, failure kv.Status) (reason jorvikv1.RejectReason, itemID string) {
+	selectReason := func(ifAbsent, otherwise jorvikv1.RejectReason) jorvikv1.RejectReason {
+		switch failure {
+		case kv.StatusNotFound:
+			return ifAbsent
+		case kv.StatusReserved:
+			return jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED
+		case kv.StatusClosed:
+			return jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE
+		default:
+			return otherwise
+		}
+	}
+	balanceIndex := 1 + len(request.Lines)
+	if request.CouponCode != "" {
+		balanceIndex++
+	}
+	switch {
+	case mutationIndex == 0:
+		return jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED, ""
+	case mutationIndex <= len(request.Lines):
+		return selectReason(jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT), request.Lines[mutationIndex-1].ItemId
+	case mutationIndex < balanceIndex:
+		return selectReason(jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED), ""
+	case mutationIndex == balanceIndex:
+		return selectReason(jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS), ""
+	}
+	purchasedIndex := balanceIndex + 1
+	for _, line := range request.Lines {
+		if line.PerShopperLimit > 0 {
+			if purchasedIndex++; purchasedIndex == mutationIndex {
+				return jorvikv1.RejectReason_REJECT_REASON_LIMIT_EXCEEDED, line.ItemId
+			}
+		}
+	}
+	return jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED, ""
+}

@@ -1,0 +1,103 @@
+package schema
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+)
+
+// InternalRowVisitor receives the rows that no listing shows. A table is TableStock or TableShopper.
+type InternalRowVisitor interface {
+	VisitCounter(table keyspace.Table, identifier string)
+	VisitInitialValue(table keyspace.Table, identifier string)
+	VisitAdjustmentSum(table keyspace.Table, identifier string, sum int64)
+	VisitAdjustment(table keyspace.Table, identifier string, delta int64)
+	VisitPurchaseCount(shopperID, saleID, itemID string, count int64)
+	VisitRefund(commitTS keyspace.Timestamp, contentsHash []byte)
+}
+
+// VisitInternalRow passes a row that IsStorableRow accepts to visitor, if it has a method for that kind.
+func VisitInternalRow(row kv.Row, visitor InternalRowVisitor) error {
+	if row.Kind == kv.RowFence {
+		return nil
+	}
+	table := keyspace.Table(row.Key[0])
+	switch identifier, tag, suffix := SplitKey(row.Key); {
+	case table == TableOrder || table == TableCoupon || tag == TagHold:
+	case table == TableAdjustment:
+		return visitRequestRecord(row, visitor)
+	case tag == TagInitial:
+		visitor.VisitInitialValue(table, string(identifier))
+	case tag == TagAdjusted:
+		visitor.VisitAdjustmentSum(table, string(identifier), row.Counter)
+	case tag == TagPurchased:
+		saleID, itemID, _ := bytes.Cut(suffix, []byte{0})
+		visitor.VisitPurchaseCount(string(identifier), string(saleID), string(itemID), row.Counter)
+	default:
+		visitor.VisitCounter(table, string(identifier))
+	}
+	return nil
+}
+
+func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
+	requestID, tag, _ := SplitKey(row.Key)
+	reader := wire.NewReader(row.Value)
+	reader.Byte() // Only an applied request has a value.
+	if tag == TagRefund {
+		visitor.VisitRefund(row.CommitTS, reader.Rest())
+	} else if table := keyspace.Table(reader.Byte()); table != 0 { // SetAvailability has no table.
+		delta := reader.Varint()
+		visitor.VisitAdjustment(table, string(reader.Rest()), delta)
+	}
+	if reader.Err() != nil {
+		return apierror.NewCorruptionError("record of request_id", string(requestID))
+	}
+	return nil
+}
+
+// HashRefundTotals returns the contents hash of a single refund that has all the refunds of order.
+func HashRefundTotals(order *jorvikv1.Order) [sha256.Size]byte {
+	return HashRefundContents(&jorvikv1.RefundOrderRequest{OrderId: order.OrderId, Amount: order.RefundedAmount, ReturnedLines: order.ReturnedLines})
+}
+
+// IsStorableRow reports whether row's key is one that calls can reach, and whether they can
+// decode what it holds. That excludes the markers, which would open a partly restored cluster.
+func IsStorableRow(row kv.Row) bool {
+	table := keyspace.Table(row.Key[0])
+	stored, tag, _ := SplitKey(row.Key)
+	identifier := string(stored)
+	if table == TableOrder {
+		identifier = decodeOrderID(stored)
+	}
+	untaggedKey := AppendKey(nil, table, identifier)
+	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) || tag == TagNone && len(row.Key) != len(untaggedKey) {
+		return false
+	}
+	var err error
+	isLedger := table == TableStock || table == TableShopper
+	switch {
+	case table == TableOrder && row.Kind == kv.RowFence:
+		_, _, err = DecodeFence(identifier, row.Value)
+	case table == TableOrder && row.Kind == kv.RowValue:
+		_, err = DecodeOrderRow(row)
+	case isLedger && tag == TagInitial && row.Kind == kv.RowValue:
+		_, err = DecodeInitial(identifier, row.Value)
+	case table == TableShopper && tag == TagHold && row.Kind == kv.RowValue:
+		_, err = DecodeHoldRow(row)
+	case row.Kind == kv.RowCounter && len(row.Value) > 0:
+		_, err = kv.DecodeGate(row.Value)
+		return err == nil && table == TableStock && tag == TagNone && row.Counter >= 0
+	case isLedger && row.Kind == kv.RowCounter:
+		return tag == TagAdjusted || row.Counter >= 0 && (tag == TagNone || tag == TagPurchased && table == TableShopper)
+	case table == TableAdjustment:
+		return row.Kind != kv.RowCounter && (tag == TagNone || tag == TagRefund && len(row.Key) == len(untaggedKey)+1)
+	default:
+		return tag == TagNone && table == TableCoupon && row.Kind == kv.RowValue
+	}
+	return err == nil
+}

@@ -1,0 +1,254 @@
+package schema
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+)
+
+// Stored values. Strings have a length prefix and integers are varints.
+//
+//	order:   state and flags, [commit_ts of the placement, unless held],
+//	         [hold timeout, if flagged], [refunds, if flagged], shopper ID,
+//	         coupon code, sale ID, amount, (item ID, quantity, limit)...
+//	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
+//	hold:    state, amount
+//	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
+//	initial: the starting stock or balance
+
+// The states of an order and of its hold.
+const (
+	StateHeld      = jorvikv1.OrderState_ORDER_STATE_HELD
+	StateCaptured  = jorvikv1.OrderState_ORDER_STATE_CAPTURED
+	StateCancelled = jorvikv1.OrderState_ORDER_STATE_CANCELLED
+	StateExpired   = jorvikv1.OrderState_ORDER_STATE_EXPIRED
+)
+
+const (
+	// The first byte of an order record has its state, and flags.
+	stateMask      = 0x0f
+	flagHasTimeout = 0x10
+	flagHasRefunds = 0x20
+	// flagIsCapturedLate marks a restored hold that was captured after its expiry.
+	flagIsCapturedLate = 0x40
+)
+
+// AppendHeldRecord appends the record that a placement inserts. Its commit_ts
+// is that of the version.
+func AppendHeldRecord(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
+	if request.HoldTimeoutMs == 0 {
+		buffer = append(buffer, byte(StateHeld))
+	} else {
+		buffer = wire.AppendUvarint(append(buffer, byte(StateHeld)|flagHasTimeout), uint64(request.HoldTimeoutMs))
+	}
+	buffer = appendOrderHeader(buffer, request)
+	for _, line := range request.Lines {
+		buffer = appendLine(buffer, line)
+	}
+	return buffer
+}
+
+func appendOrderHeader(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
+	buffer = wire.AppendBytes(buffer, request.ShopperId)
+	buffer = wire.AppendBytes(buffer, request.CouponCode)
+	buffer = wire.AppendBytes(buffer, request.SaleId)
+	return wire.AppendUvarint(buffer, uint64(request.Amount))
+}
+
+func appendLine(buffer []byte, line *jorvikv1.OrderLine) []byte {
+	buffer = wire.AppendBytes(buffer, line.ItemId)
+	buffer = wire.AppendUvarint(buffer, uint64(line.Quantity))
+	return wire.AppendUvarint(buffer, uint64(line.PerShopperLimit))
+}
+
+// AppendFinalRecord appends the record that replaces held after a capture, a
+// cancellation or an expiry.
+func AppendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []byte {
+	buffer = wire.AppendUint64(append(buffer, byte(state)|held.Value[0]&^stateMask), held.CommitTS)
+	return append(buffer, held.Value[1:]...)
+}
+
+// EncodeRefundedRecord returns the record that replaces captured, with the refunds of order.
+func EncodeRefundedRecord(captured []byte, order *jorvikv1.Order) []byte {
+	refunds := wire.AppendUvarint(wire.AppendUint64(nil, order.StateCommitTs), uint64(order.RefundedAmount))
+	for _, line := range order.Lines {
+		refunds = wire.AppendUvarint(refunds, uint64(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)))
+	}
+	reader := wire.NewReader(captured)
+	readRecordTimes(&reader, 0)
+	record := append([]byte{captured[0] | flagHasRefunds}, captured[1:len(captured)-reader.Len()]...)
+	if captured[0]&flagHasRefunds != 0 {
+		reader.Bytes()
+	}
+	return append(wire.AppendBytes(record, refunds), reader.Rest()...)
+}
+
+// decodeRefunds completes order, whose latest change is a refund, and reports whether refunds are well formed.
+func decodeRefunds(order *jorvikv1.Order, refunds []byte) bool {
+	reader := wire.NewReader(refunds)
+	order.RefundCommitTs, order.StateCommitTs = order.StateCommitTs, reader.Uint64()
+	order.RefundedAmount = int64(reader.Uvarint())
+	for _, line := range order.Lines {
+		if quantity := int64(reader.Uvarint()); quantity != 0 {
+			order.ReturnedLines = append(order.ReturnedLines, &jorvikv1.ReturnedLine{ItemId: line.ItemId, Quantity: quantity})
+		}
+	}
+	return reader.Err() == nil && reader.Len() == 0 && order.State == StateCaptured
+}
+
+// readRecordTimes reads what precedes the refunds, in the version that committed at versionTS. expiry is zero without a timeout.
+func readRecordTimes(reader *wire.Reader, versionTS keyspace.Timestamp) (state jorvikv1.OrderState, commitTS, expiry keyspace.Timestamp) {
+	first := reader.Byte()
+	if state, commitTS = parseState(first&^(flagHasTimeout|flagHasRefunds|flagIsCapturedLate), reader), versionTS; state != StateHeld {
+		commitTS = keyspace.Timestamp(reader.Uint64())
+	}
+	if first&flagHasTimeout == 0 {
+		return state, commitTS, 0
+	}
+	timeoutMs := reader.Uvarint()
+	if timeoutMs == 0 || timeoutMs > math.MaxUint32 {
+		reader.Fail()
+	}
+	return state, commitTS, keyspace.NewTimestamp(commitTS.Time().Add(time.Duration(timeoutMs) * time.Millisecond))
+}
+
+// GetExpiry is the kv.ExpiryFunc of the cluster: an order falls due at the first timestamp of its
+// expires_at. Stores record its results, so a later release must give the same for the same record.
+func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.Timestamp, isHeld bool) {
+	if keyspace.Table(key[0]) != TableOrder || len(value) == 0 || value[0]&flagHasTimeout == 0 {
+		return 0, false
+	}
+	reader := wire.NewReader(value)
+	state, _, expiry := readRecordTimes(&reader, commitTS)
+	return expiry, state == StateHeld
+}
+
+// DecodeOrder decodes the version of an order record that committed at versionTS.
+func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
+	reader := wire.NewReader(record)
+	state, commitTS, expiry := readRecordTimes(&reader, versionTS)
+	order := &jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: timestamppb.New(commitTS.Time())}
+	if state != StateHeld {
+		order.StateCommitTs = uint64(versionTS)
+	}
+	if expiry != 0 {
+		order.ExpiresAt = timestamppb.New(expiry.Time())
+	}
+	var refunds []byte
+	order.IsCapturedLate = len(record) > 0 && record[0]&flagIsCapturedLate != 0
+	hasRefunds := len(record) > 0 && record[0]&flagHasRefunds != 0
+	if hasRefunds {
+		refunds = reader.Bytes()
+	}
+	order.ShopperId = string(reader.Bytes())
+	order.CouponCode = string(reader.Bytes())
+	order.SaleId = string(reader.Bytes())
+	order.Amount = int64(reader.Uvarint())
+	for reader.Len() > 0 {
+		order.Lines = append(order.Lines, &jorvikv1.OrderLine{
+			ItemId:          string(reader.Bytes()),
+			Quantity:        int64(reader.Uvarint()),
+			PerShopperLimit: int64(reader.Uvarint()),
+		})
+	}
+	if reader.Err() != nil || len(order.Lines) == 0 || hasRefunds && !decodeRefunds(order, refunds) {
+		return nil, apierror.NewCorruptionError("order record", orderID)
+	}
+	return order, nil
+}
+
+// DecodeOrderRow is DecodeOrder for a row of TableOrder.
+func DecodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
+	orderID, _, _ := SplitKey(row.Key)
+	return DecodeOrder(decodeOrderID(orderID), row.Value, row.CommitTS)
+}
+
+// HasSameContents reports whether request would have placed order. The order of
+// the lines is not significant.
+func HasSameContents(order *jorvikv1.Order, request *jorvikv1.PlaceOrderRequest) bool {
+	return order.ShopperId == request.ShopperId && order.CouponCode == request.CouponCode &&
+		order.SaleId == request.SaleId && order.Amount == request.Amount && order.ComputeHoldTimeoutMs() == request.HoldTimeoutMs &&
+		(hasEqualLines(order.Lines, request.Lines) || hasEqualLines(sortLines(order.Lines), sortLines(request.Lines)))
+}
+
+func hasEqualLines(first, second []*jorvikv1.OrderLine) bool {
+	return slices.EqualFunc(first, second, func(a, b *jorvikv1.OrderLine) bool {
+		return a.ItemId == b.ItemId && a.Quantity == b.Quantity && a.PerShopperLimit == b.PerShopperLimit
+	})
+}
+
+func sortLines(lines []*jorvikv1.OrderLine) []*jorvikv1.OrderLine {
+	return slices.SortedFunc(slices.Values(lines), func(a, b *jorvikv1.OrderLine) int { return cmp.Compare(a.ItemId, b.ItemId) })
+}
+
+// AppendHold appends the value of an order's hold.
+func AppendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
+	return wire.AppendUvarint(append(buffer, byte(state)), uint64(amount))
+}
+
+// DecodeHoldRow decodes a row with TagHold.
+func DecodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
+	shopperID, _, orderID := SplitKey(row.Key)
+	reader := wire.NewReader(row.Value)
+	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: decodeOrderID(orderID), State: parseState(reader.Byte(), &reader), Amount: int64(reader.Uvarint())}
+	if reader.Err() != nil {
+		return nil, apierror.NewCorruptionError("hold of order", hold.OrderId)
+	}
+	return hold, nil
+}
+
+// DecodeCouponRow decodes a row of TableCoupon.
+func DecodeCouponRow(row kv.Row) (*jorvikv1.Coupon, error) {
+	code, _, _ := SplitKey(row.Key)
+	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: decodeOrderID(row.Value)}, nil
+}
+
+// parseState fails reader unless stored is a state.
+func parseState(stored byte, reader *wire.Reader) jorvikv1.OrderState {
+	state := jorvikv1.OrderState(stored)
+	if state < StateHeld || state > StateExpired {
+		reader.Fail()
+	}
+	return state
+}
+
+// IsTimedHold reports whether row is a held order with a timeout.
+func IsTimedHold(row kv.Row) bool {
+	if row.Kind != kv.RowValue {
+		return false
+	}
+	_, isHeld := GetExpiry(row.Key, row.Value, row.CommitTS)
+	return isHeld
+}
+
+// AppendLateCaptureRecord is AppendFinalRecord for the capture of a restored hold after its expiry.
+func AppendLateCaptureRecord(buffer []byte, held kv.Row) []byte {
+	record := AppendFinalRecord(buffer, held, StateCaptured)
+	record[len(buffer)] |= flagIsCapturedLate
+	return record
+}
+
+// DecodeValues decodes the rows that exist.
+func DecodeValues[T any](rows []kv.Row, decodeRow func(kv.Row) (T, error)) ([]T, error) {
+	var elements []T
+	for _, row := range rows {
+		if row.Kind != kv.RowValue {
+			continue
+		}
+		element, err := decodeRow(row)
+		if err != nil {
+			return nil, err
+		}
+		elements = append(elements, element)
+	}
+	return elements, nil
+}

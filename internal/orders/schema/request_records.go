@@ -1,0 +1,52 @@
+package schema
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+)
+
+// AdjustmentResult is the first byte of an adjustment's record or fence. The
+// request's contents follow: table, delta, identifier.
+type AdjustmentResult byte
+
+// The results of an adjustment, and of a change of availability.
+const (
+	AdjustmentApplied AdjustmentResult = iota
+	AdjustmentNotFound
+	AdjustmentOutOfBounds
+)
+
+// EncodeAdjustment returns the record or the fence of an adjustment.
+func EncodeAdjustment(result AdjustmentResult, table keyspace.Table, identifier string, delta int64) []byte {
+	return append(wire.AppendVarint([]byte{byte(result), byte(table)}, delta), identifier...)
+}
+
+// RefundResult is the first byte of a refund's record or fence. A hash of the request's contents follows.
+type RefundResult byte
+
+// The results of a refund.
+const (
+	RefundApplied RefundResult = iota
+	RefundOrderNotFound
+	RefundOrderNotCaptured
+	RefundExceedsOrder
+)
+
+// HashRefundContents ignores the order of the lines.
+func HashRefundContents(request *jorvikv1.RefundOrderRequest) [sha256.Size]byte {
+	contents := wire.AppendUvarint(wire.AppendBytes(nil, request.OrderId), uint64(request.Amount))
+	for _, line := range slices.SortedFunc(slices.Values(request.ReturnedLines), func(a, b *jorvikv1.ReturnedLine) int { return cmp.Compare(a.ItemId, b.ItemId) }) {
+		contents = wire.AppendUvarint(wire.AppendBytes(contents, line.ItemId), uint64(line.Quantity))
+	}
+	return sha256.Sum256(contents)
+}
+
+// EncodeRefund returns the record or the fence of a refund.
+func EncodeRefund(result RefundResult, contentsHash [sha256.Size]byte) []byte {
+	return append([]byte{byte(result)}, contentsHash[:]...)
+}

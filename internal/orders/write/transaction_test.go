@@ -1,0 +1,119 @@
+package write
+
+import (
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/ordertest"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// transactionRecorder is a coordinator that finishes no transaction. Every order is held, and
+// every initial value is 1.
+type transactionRecorder struct {
+	Coordinator
+	transactions []txn.Transaction
+}
+
+func (*transactionRecorder) IsOverloaded() bool { return false }
+
+func (r *transactionRecorder) Submit(transactions []txn.Transaction) {
+	r.transactions = append(r.transactions, transactions...)
+}
+
+func (*transactionRecorder) Inspect(key []byte, done func(txn.Result)) {
+	if keyspace.Table(key[0]) != schema.TableOrder {
+		done(txn.Result{Status: kv.StatusNotFound})
+		return
+	}
+	done(heldResult)
+}
+
+func (*transactionRecorder) Fence(_, _ []byte, done func(txn.Result)) { done(heldResult) }
+
+func (*transactionRecorder) Read(_ keyspace.Timestamp, _ [][]byte, done func(txn.ReadResult)) {
+	done(txn.ReadResult{Rows: []kv.Row{{Kind: kv.RowValue, Value: wire.AppendUvarint(nil, 1)}}})
+}
+
+func failOnAnswer[Response any](t require.TestingT) func(Response, error) {
+	return func(_ Response, err error) { require.Fail(t, "answered without a transaction", "error: %v", err) }
+}
+
+func TestRecordImpliesExactlyThePrewrittenKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		request := ordertest.DrawRequest(t)
+		if rapid.Bool().Draw(t, "hasUUID") {
+			request.OrderId = uuid.UUID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "uuid")).String()
+		}
+		service, recorder := newRecordedService()
+		service.PlaceOrder(request, failOnAnswer[*jorvikv1.PlaceOrderResponse](t))
+		mutations := recorder.transactions[0].Mutations
+		var expected [][]byte
+		for _, secondary := range mutations[1:] {
+			expected = append(expected, secondary.Key)
+			require.False(t, schema.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(secondary.Key)))
+		}
+		require.True(t, schema.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(mutations[0].Key)))
+
+		actual, err := schema.FastLayout.ListSecondaryKeys(mutations[0].Key, mutations[0].Value)
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, actual)
+	})
+}
+
+// Each of the others can make a failed condition true again, or has keys that its primary does not imply (S16).
+func TestOnlyPlacementsMayCommitFast(t *testing.T) {
+	s, recorder := newRecordedService()
+	s.PlaceOrder(ordertest.NewRequest("a", 1), failOnAnswer[*jorvikv1.PlaceOrderResponse](t))
+	require.True(t, recorder.transactions[0].MayCommitFast)
+
+	for name, call := range map[string]func(){
+		"capture": func() {
+			s.CaptureOrder(&jorvikv1.CaptureOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CaptureOrderResponse](t))
+		},
+		"cancellation": func() {
+			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))
+		},
+		"restock": func() {
+			s.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "r", ItemId: "item", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
+		},
+		"funding": func() {
+			s.AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: "r", ShopperId: "shopper", Delta: 1}, failOnAnswer[*jorvikv1.AdjustBalanceResponse](t))
+		},
+		"availability": func() {
+			s.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+		},
+		"creation": func() {
+			s.CreateCoupons(&jorvikv1.CreateCouponsRequest{CouponCodes: []string{"coupon"}}, failOnAnswer[*jorvikv1.CreateCouponsResponse](t))
+		},
+	} {
+		recorder.transactions = nil
+		call()
+		require.Len(t, recorder.transactions, 1, name)
+		require.False(t, recorder.transactions[0].MayCommitFast, name)
+	}
+}
+
+func TestAdjustmentsAndAvailabilityLockTheirPrimaryFirst(t *testing.T) {
+	service, recorder := newRecordedService()
+	service.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "a", ItemId: "lamp", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
+	service.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "b", ItemIds: []string{"lamp"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+	require.Len(t, recorder.transactions, 2)
+	for _, transaction := range recorder.transactions {
+		require.True(t, transaction.LocksPrimaryFirst)
+	}
+}
+
+func newRecordedService() (*Writer, *transactionRecorder) {
+	recorder := &transactionRecorder{}
+	return newSimulatedWriter(simenv.New(1, simenv.Config{}), recorder), recorder
+}
