@@ -76,19 +76,6 @@ func countCommonPrefix(a, b []byte) int {
 	return size
 }
 
-// addCells passes each cell to add.
-func addCells(cells Cells, add func(Cell) error) error {
-	if cells == nil {
-		return nil
-	}
-	for cell := range cells {
-		if err := add(cell); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func cloneCell(cell Cell) Cell {
 	return Cell{bytes.Clone(cell.Key), cell.Version, bytes.Clone(cell.Value)}
 }

@@ -67,6 +67,18 @@ func TestReadsFormatVersion2(t *testing.T) {
 	require.True(t, getFixtureContents().isEqual(actual))
 }
 
+func TestLargeSegmentsOfEarlierVersionsAreRewritten(t *testing.T) {
+	config := Config{IsSynchronous: true, tuning: defaultTuning}
+	config.tuning.majorRunSize = 1000
+	store := openTestStore(t, NewEngine(config), copyFixture(t, "version2"))
+	for segment := range iterateSegments(store.(*runStore).view.runs) {
+		require.EqualValues(t, formatVersion, segment.format)
+	}
+	actual, err := loadContents(store)
+	require.NoError(t, err)
+	require.True(t, getFixtureContents().isEqual(actual))
+}
+
 func TestVersion1StoreGetsItsOwnerFromACommit(t *testing.T) {
 	config := newSmallConfig(vfs.Default, true)
 	config.tuning.mergeFanIn, config.tuning.minTierSize = 2, 10_000

@@ -59,6 +59,8 @@ type keyIndex struct {
 	isLoading atomic.Bool
 	// isIncomplete is set if a chunk may lack the keys of some runs.
 	isIncomplete atomic.Bool
+	// unindexedRunCount counts the runs that lookups have had to search since the last checkpoint.
+	unindexedRunCount atomic.Int64
 
 	// mutex is held for each change of a chunk, size and rank.
 	mutex sync.Mutex

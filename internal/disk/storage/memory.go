@@ -128,8 +128,12 @@ type memoryStore struct {
 func (s *memoryStore) Commit(checkpoint Checkpoint) (View, error) {
 	cells := slices.Clone(s.cells)
 	var checker orderChecker
-	if err := addCells(checkpoint.Cells, func(cell Cell) error { return cmp.Or(checker.checkCell(&cell), cells.appendCell(cell)) }); err != nil {
-		return nil, err
+	if checkpoint.Cells != nil {
+		for cell := range checkpoint.Cells {
+			if err := cmp.Or(checker.checkCell(&cell), cells.appendCell(cell)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	slices.SortStableFunc(cells, compareCells)
 	cells = slices.CompactFunc(cells, func(a, b Cell) bool { return compareCells(a, b) == 0 })

@@ -28,7 +28,7 @@ type mergeJob struct {
 	mergeProgress
 	// priority is the backlog in runs, or 0 if there is no job.
 	priority int
-	// isOptional is set if the inputs are merged only if they hold enough garbage.
+	// isOptional is set if the inputs are merged only if they hold enough garbage, or lack key lists.
 	isOptional bool
 	newFilter  func() Filter
 	generation uint64
@@ -71,7 +71,7 @@ func (s *runStore) planMerge(class mergeClass) mergeJob {
 
 // mayMergeNow reports whether inputs are merged without waiting for the end of a peak.
 func (s *runStore) mayMergeNow(inputs []*run) bool {
-	return s.engine.tuning.isDueInPeak(inputs) || !s.engine.peaks.deferUntilPeakEnds(s)
+	return s.hasCostlyLookups || s.engine.tuning.isDueInPeak(inputs) || !s.engine.peaks.deferUntilPeakEnds(s)
 }
 
 // mayContinueMerge also counts the runs that have gathered behind the merge, so that a peak without end does not stop it for good.

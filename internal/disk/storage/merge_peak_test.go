@@ -57,3 +57,17 @@ func TestSmallRunsMergeDuringAPeak(t *testing.T) {
 		require.Equal(t, 1, countRuns(store))
 	})
 }
+
+func TestMergesDoNotWaitWhileLookupsSearchEveryRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openPeakStore(t, 1)
+		for version := range testPeakFanIn / 2 {
+			commitPeakRun(t, store, version)
+		}
+		index := store.(*runStore).index
+		index.evictLevels(index.size.Load())
+		require.NoError(t, lookUpCells(store, generateRows(200, testPeakFanIn/2-1)))
+		commitPeakRun(t, store, testPeakFanIn)
+		require.Equal(t, 1, countRuns(store))
+	})
+}

@@ -90,6 +90,17 @@ func (t *tuning) findDueTier(sequences [][]*run, class mergeClass, maxSize int64
 	return due
 }
 
+// needsKeyLists reports whether so many segments predate key lists that reading them slows each restart.
+func (t *tuning) needsKeyLists(runs []*run) bool {
+	var size int64
+	for segment := range iterateSegments(runs) {
+		if segment.format < firstKeyListFormat {
+			size += segment.size
+		}
+	}
+	return size >= t.majorRunSize
+}
+
 // estimateGarbage returns the share of the runs' files that merging them would
 // free: cells that a split has hidden, and a sample of those that the filter rejects.
 func estimateGarbage(runs []*run, newFilter func() Filter) (float64, error) {

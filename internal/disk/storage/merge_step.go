@@ -82,7 +82,7 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 	outputSize, fileSize := sumRunSizes(job.inputs)
 	if job.isOptional {
 		fraction, err := estimateGarbage(job.inputs, job.newFilter)
-		if err != nil || fraction < maxGarbageFraction {
+		if err != nil || fraction < maxGarbageFraction && !s.engine.tuning.needsKeyLists(job.inputs) {
 			return job.mergeProgress, err
 		}
 		outputSize = int64((1 - fraction) * float64(fileSize))
@@ -108,8 +108,8 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 	if len(job.pieces) > 0 {
 		keys.Start = job.pieces[len(job.pieces)-1].keys.End
 	}
-	piece, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: afterWrite}, func(add func(Cell) error) (err error) {
-		keys.End, err = s.copyLiveCells(job, add, func() bool { return writtenSize >= s.engine.tuning.pieceSize })
+	piece, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: afterWrite}, func(writer *runWriter) (err error) {
+		keys.End, err = s.copyLiveCells(job, writer, func() bool { return writtenSize >= s.engine.tuning.pieceSize })
 		return err
 	})
 	if err != nil {
@@ -121,9 +121,9 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 	return mergeProgress{appendRun(job.pieces, piece), restrictRuns(job.inputs, keyspace.Range{Start: keys.End, End: allPositions.End})}, nil
 }
 
-// copyLiveCells passes the cells that the job's filter keeps to add, for whole
+// copyLiveCells passes the cells that the job's filter keeps to writer, for whole
 // positions until isFull. It returns the first position that it has left out.
-func (s *runStore) copyLiveCells(job *mergeJob, add func(Cell) error, isFull func() bool) (end keyspace.Position, err error) {
+func (s *runStore) copyLiveCells(job *mergeJob, writer *runWriter, isFull func() bool) (end keyspace.Position, err error) {
 	filter := func(cell Cell) ([]byte, bool) { return cell.Value, true }
 	if job.newFilter != nil {
 		filter = job.newFilter()
@@ -140,7 +140,7 @@ func (s *runStore) copyLiveCells(job *mergeJob, add func(Cell) error, isFull fun
 		if s.generation.Load() != job.generation {
 			err = errMergeAbandoned
 		} else if value, isKept := filter(cell); isKept {
-			err = add(Cell{cell.Key, cell.Version, value})
+			err = writer.addCell(&Cell{cell.Key, cell.Version, value})
 		}
 		return err == nil
 	})

@@ -11,6 +11,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
+const typicalBlockSize = 1 << 10
+
 var errStoreClosed = errors.New("store is closed")
 
 // runStore is one open store. Its caller and the merge workers change it.
@@ -41,6 +43,8 @@ type runStore struct {
 	filterVersion uint64
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
 	mayHoldGarbage bool
+	// hasCostlyLookups is set if, for lack of memory, lookups have read more than the last checkpoint wrote.
+	hasCostlyLookups bool
 	// mergingRuns holds the runs that each class is working on.
 	mergingRuns [mergeClassCount][]*run
 	// workFinished is signaled after each merge, and when the key index has been loaded.
@@ -117,8 +121,8 @@ func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
 	if err := s.waitForMergeBacklog(); err != nil {
 		return nil, err
 	}
-	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true}, func(add func(Cell) error) error {
-		return addCells(checkpoint.Cells, add)
+	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true}, func(writer *runWriter) error {
+		return writer.addCells(checkpoint.Cells)
 	})
 	if err != nil {
 		return nil, err
@@ -128,6 +132,7 @@ func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
 	defer s.mutex.Unlock()
 	if written != nil {
 		s.nextSource++
+		s.hasCostlyLookups = s.index.unindexedRunCount.Swap(0)*typicalBlockSize > written.size
 		if !s.engine.IsSynchronous {
 			s.engine.peaks.recordCheckpoint(written.size)
 		}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -15,6 +16,17 @@ type writeOptions struct {
 	mayEvictRetired bool
 }
 
+// writerBuffers is the memory that one checkpoint or merge leaves to the next.
+type writerBuffers struct {
+	// buffer holds the bytes of the segment that follow its current size.
+	buffer, keyLists []byte
+}
+
+// maxPooledWriterSize keeps a huge cell's buffer out of the pool.
+const maxPooledWriterSize = 8 << 20
+
+var writerBufferPool = sync.Pool{New: func() any { return new(writerBuffers) }}
+
 // runWriter writes sorted cells as the segments of one run, in bounded memory.
 type runWriter struct {
 	directory *segmentDirectory
@@ -26,12 +38,10 @@ type runWriter struct {
 	file     vfs.File
 	// keyLists, pages and footer describe the finished partitions of the segment.
 	// keyListEnds holds the end of each list in keyLists.
-	keyLists    []byte
 	keyListEnds []int
 	pages       []*indexPage
 	footer      []byte
-	// buffer holds the bytes of the segment that follow its current size.
-	buffer []byte
+	writerBuffers
 
 	// sample holds the first cells, until they have determined the encoding.
 	sample       cellSample
@@ -55,16 +65,20 @@ func newRunWriter(directory *segmentDirectory, options writeOptions) *runWriter 
 	return &runWriter{directory: directory, tuning: directory.engine.tuning, writeOptions: options}
 }
 
-// writeRun durably writes and opens a run of the cells that produce passes to
-// add. It returns nil if there are none. After an error no file remains.
-func writeRun(directory *segmentDirectory, options writeOptions, produce func(add func(Cell) error) error) (written *run, err error) {
-	writer := newRunWriter(directory, options)
+// writeRun durably writes and opens a run of the cells that produce
+// adds. It returns nil if there are none. After an error no file remains.
+func writeRun(directory *segmentDirectory, options writeOptions, produce func(*runWriter) error) (written *run, err error) {
+	writer, buffers := newRunWriter(directory, options), writerBufferPool.Get().(*writerBuffers)
+	writer.buffer, writer.keyLists = buffers.buffer[:0], buffers.keyLists[:0]
 	defer func() {
+		if *buffers = writer.writerBuffers; cap(buffers.buffer) <= maxPooledWriterSize {
+			writerBufferPool.Put(buffers)
+		}
 		if err != nil {
 			writer.abortRun()
 		}
 	}()
-	if err := produce(writer.addCell); err != nil {
+	if err := produce(writer); err != nil {
 		return nil, err
 	}
 	record, err := writer.finishRun()
@@ -76,12 +90,24 @@ func writeRun(directory *segmentDirectory, options writeOptions, produce func(ad
 
 func (w *runWriter) getSegment() *segmentRecord { return &w.segments[len(w.segments)-1] }
 
-// addCell fails if the cells are out of order.
-func (w *runWriter) addCell(cell Cell) error {
-	if w.encoder != nil {
-		return w.encodeCell(&cell)
+// addCells adds cells, which may be nil.
+func (w *runWriter) addCells(cells Cells) (err error) {
+	if cells != nil {
+		// Unlike a range statement, this copies no cell.
+		cells(func(cell Cell) bool {
+			err = w.addCell(&cell)
+			return err == nil
+		})
 	}
-	if err := w.sample.addCell(cell); err != nil || !w.sample.isFull(w.tuning.sampleCellCount) {
+	return err
+}
+
+// addCell fails if the cells are out of order.
+func (w *runWriter) addCell(cell *Cell) error {
+	if w.encoder != nil {
+		return w.encodeCell(cell)
+	}
+	if err := w.sample.addCell(*cell); err != nil || !w.sample.isFull(w.tuning.sampleCellCount) {
 		return err
 	}
 	return w.encodeSample()
@@ -123,8 +149,9 @@ func (w *runWriter) encodeCell(cell *Cell) error {
 		sharedSize = 0
 	}
 	bounds := &w.blockBounds[w.partition.blockCount]
-	for field := range timeFieldCount {
-		bounds[field] = max(bounds[field], w.directory.engine.GetExpiry.getTime(cell, field))
+	bounds[CommitTime] = max(bounds[CommitTime], GetCommitTime(cell.Version))
+	if getExpiry := w.directory.engine.GetExpiry; getExpiry != nil {
+		bounds[ExpiryTime] = max(bounds[ExpiryTime], getExpiry(Cell{cell.Key, cell.Version, cell.Value}))
 	}
 	w.buffer = w.encoder.appendCell(w.buffer, cell, w.checker.position-previousPosition, sharedSize)
 	if w.blockCellCount++; w.blockCellCount < maxBlockCells && len(w.buffer)-w.blockStart < w.tuning.blockSize {

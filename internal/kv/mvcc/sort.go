@@ -37,29 +37,41 @@ func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
 	sorter := locatorSorterPool.Get().(*locatorSorter)
 	defer locatorSorterPool.Put(sorter)
 	sorted := sorter.sortLocators(s.locators)
-	groupStart := 0
-	for i, location := range sorted {
-		if ahead := i + prefetch.GroupSize; ahead < len(sorted) {
-			record := s.getRecord(sorted[ahead])
-			prefetch.Bytes(record[:min(len(record), s.prefetchSize)])
+	for len(sorted) > 0 {
+		s.prefetchRecord(sorted, prefetch.GroupSize)
+		// The comparisons overlap the cache misses of a counter's many records.
+		end, count, order := 1, 1, 0
+		for ; end < len(sorted) && sorted[end].getSortKey() == sorted[0].getSortKey(); end++ {
+			s.prefetchRecord(sorted, end+prefetch.GroupSize)
+			if order == 0 {
+				if order = s.compareRecords(sorted[0], sorted[end]); order == 0 {
+					count++
+				}
+			}
 		}
-		if i+1 < len(sorted) && sorted[i+1].getSortKey() == location.getSortKey() {
-			continue
-		}
-		if !s.yieldGroup(sorted[groupStart:i+1], yield) {
+		if !s.yieldGroup(sorted[:end], count, order, yield) {
 			return
 		}
-		groupStart = i + 1
+		sorted = sorted[end:]
 	}
 }
 
-// yieldGroup sorts and yields records that share a sort key and are in the order of their arrival.
-func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) bool {
+func (s *cellSorter) prefetchRecord(locators []locator, index int) {
+	if index < len(locators) {
+		record := s.getRecord(locators[index])
+		prefetch.Bytes(record[:min(len(record), s.prefetchSize)])
+	}
+}
+
+// yieldGroup sorts and yields records that share a sort key and are in the order of their
+// arrival. The first count are equal, and order is how they compare with the next, or zero.
+func (s *cellSorter) yieldGroup(group []locator, count, order int, yield func(storage.Cell) bool) bool {
 	// Most groups are one record, the deltas of one counter, or a balance and a hold.
-	count, order := s.countEqualRecords(group)
-	if order > 0 || order < 0 && len(group) > 2 {
+	if order > 0 && len(group) == 2 {
+		group[0], group[1] = group[1], group[0]
+	} else if order != 0 && len(group) > 2 {
 		slices.SortStableFunc(group, s.compareRecords)
-		count, _ = s.countEqualRecords(group)
+		count = s.countEqualRecords(group)
 	}
 	for {
 		// Equal records are a counter's, or a version that was committed twice.
@@ -73,19 +85,17 @@ func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) 
 		if group = group[count:]; len(group) == 0 {
 			return true
 		}
-		count, _ = s.countEqualRecords(group)
+		count = s.countEqualRecords(group)
 	}
 }
 
-// countEqualRecords returns the length of the prefix of group that equals its first
-// record, and how that compares with the next record: zero if there is none.
-func (r *records) countEqualRecords(group []locator) (count, order int) {
-	for count = 1; count < len(group); count++ {
-		if order = r.compareRecords(group[0], group[count]); order != 0 {
-			break
-		}
+// countEqualRecords returns the length of the prefix of group that equals its first record.
+func (r *records) countEqualRecords(group []locator) int {
+	count := 1
+	for count < len(group) && r.compareRecords(group[0], group[count]) == 0 {
+		count++
 	}
-	return count, order
+	return count
 }
 
 // mergeCounter returns the value of a counter's newest record, followed by the deltas of its older records.
