@@ -158,7 +158,7 @@ func TestKnownLossNeedsAcceptLoss(t *testing.T) {
 	assert.NotEqual(t, client.StatusCommitted, c.placeOrder(newOrder("lamp", 2), 3*time.Second).Status)
 	c.waitUntilUnready("server-3", "declare-lost")
 
-	c.runNodeCommand("declare-lost", "--accept-loss")
+	c.acceptLoss()
 	assert.Equal(t, retained.CommitTs, c.requireCommit(newOrder("lamp", 0)).CommitTs)
 	assert.Greater(t, c.requireCommit(newOrder("lamp", 2)).CommitTs, lost.CommitTs)
 	assert.EqualValues(t, 98, c.readStock("lamp"))

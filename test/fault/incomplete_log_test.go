@@ -77,8 +77,7 @@ func TestAcceptedLossContinuesAfterEveryLogHasLostItsEnd(t *testing.T) {
 		}
 		c.requireNodeCommandFailure("--accept-loss would continue", "declare-lost", c.getAddress("server-1"))
 	}
-	c.runNodeCommand("declare-lost", "--accept-loss")
-	c.restart("gateway-1", "gateway-2")
+	c.acceptLoss()
 	for index, expected := range outcomes {
 		assert.Equal(t, expected.CommitTs, c.requireCommit(newOrder("lamp", index)).CommitTs)
 	}

@@ -32,6 +32,21 @@ func (c *testCluster) runNodeCommand(args ...string) string {
 	return output
 }
 
+// acceptLoss runs `declare-lost --accept-loss`, and restarts the gateways and the client with the new ID.
+func (c *testCluster) acceptLoss(addresses ...string) {
+	c.t.Helper()
+	formerID := c.GetClusterID()
+	output := c.runNodeCommand(slices.Concat([]string{"declare-lost", "--accept-loss"}, addresses)...)
+	require.NoError(c.t, c.ReloadClusterID())
+	require.NotEqual(c.t, formerID, c.GetClusterID())
+	require.True(c.t, strings.Contains(output, "JORVIK_CLUSTER_ID="+c.GetClusterID()+"\n"), output)
+	c.restart(listNames(c.Gateways())...)
+	var err error
+	c.store, err = client.New(c.getConnection())
+	require.NoError(c.t, err)
+	c.t.Cleanup(c.store.Close)
+}
+
 // requireNodeCommandFailure requires exit status 1, and an output that contains expected.
 func (c *testCluster) requireNodeCommandFailure(expected string, args ...string) {
 	c.t.Helper()

@@ -203,6 +203,11 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	c.logger.Info("exit", "host", s.Address(), "error", err)
 	s.Kill()
 	switch {
+	case errors.Is(err, meta.ErrRestart):
+		c.startServer(s)
+		return
+	case errors.Is(err, meta.ErrWrongCluster) && s.fault != nil:
+		s.replaceDisk(simenv.NewDisk()) // The disk is from before an accepted loss.
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EIO) && c.Now() <= s.readFailureEndTime:
 	// The flags are right, so a wrong address means that the identity file is another server's.
 	case s.fault != nil && (strings.Contains(err.Error(), "empty the directory") || strings.Contains(err.Error(), "wrong address")):
@@ -241,6 +246,24 @@ func (c *cluster) startGateway(g *gateway) {
 	g.coordinator = txn.NewCoordinator(config)
 	g.service = order.NewService(order.Config{Runtime: process, Coordinator: g.coordinator, Metadata: g.metaClient, MaxScanRows: c.scenario.maxScanRows})
 	g.requestLoop = process.NewLoop("requests")
+}
+
+// switchClusterID restarts the gateways with the ID that an accepted loss has drawn.
+func (c *cluster) switchClusterID(id meta.ClusterID) {
+	c.logger.Info("new cluster ID", "cluster_id", id)
+	c.clusterID = id
+	c.restartGateways()
+}
+
+func (c *cluster) restartGateways() {
+	if c.isAwaitingResult {
+		c.After(pollInterval/5, c.restartGateways)
+		return
+	}
+	for _, g := range c.gateways {
+		g.crash(simenv.CrashMode{})
+		c.startGateway(g)
+	}
 }
 
 func (g *gateway) crash(mode simenv.CrashMode) {

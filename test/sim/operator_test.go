@@ -38,6 +38,8 @@ type operator struct {
 	silentAddresses []keyspace.Address
 	// lastResults is the outcome of the last round of a command.
 	lastResults []recovery.Result
+	// isLossUnfinished reports a command with --accept-loss that has failed after it drew an ID.
+	isLossUnfinished bool
 	// confirmedAt is the last time at which eraseOldCopy had no wait to end.
 	confirmedAt time.Duration
 }
@@ -74,6 +76,8 @@ func (o *operator) superviseShards() {
 	}
 	switch {
 	case o.runningCount > 0:
+	case o.isLossUnfinished:
+		o.runCommands(lost, true, func() {})
 	case !o.isActive && o.scenario.damagesManyStores && o.lacksOnlyForcedEntries():
 		pathForcedEntryLost.Record()
 		o.runCommands(lost, true, func() {})
@@ -245,6 +249,12 @@ func (o *operator) declareLost(servers []*server, done func()) { o.runCommands(s
 // runCommands sometimes runs two commands at once. It calls done after the last has ended.
 func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func()) {
 	declaration := meta.Declaration{Timeout: declarationTimeout, AcceptsLoss: acceptsLoss}
+	if acceptsLoss {
+		// The command asks for each server that the cluster still lists, and refuses any other.
+		servers = slices.DeleteFunc(slices.Clone(o.removedServers), func(s *server) bool {
+			return !slices.Contains(servers, s) && !slices.Contains(o.silentAddresses, s.Address())
+		})
+	}
 	for _, s := range servers {
 		declaration.Addresses = append(declaration.Addresses, s.Address())
 	}
@@ -285,8 +295,10 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 			}
 		}
 	}
+	formerID, hasDrawnID := o.clusterID, false
 	client := meta.NewClient(meta.ClientConfig{
 		Runtime: process, Network: process, ClusterID: o.clusterID, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true,
+		OnNewClusterID: func(meta.ClusterID) { hasDrawnID = true },
 	})
 	client.DeclareLost(declaration, func(_ recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
@@ -294,7 +306,20 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 			// A server that an earlier command asked for may have left the cluster since. The next command asks again if it has not.
 			o.silentAddresses = nil
 		}
+		newID := client.GetClusterID()
+		if replaced, isReplaced := errors.AsType[*meta.ReplacedClusterError](err); isReplaced {
+			newID = replaced.NewID
+		}
+		if silence, isSilence := errors.AsType[*recovery.SilenceError](err); isSilence {
+			o.silentAddresses = append(o.silentAddresses, silence.Addresses...)
+		}
 		o.After(0, func() {
+			if newID != formerID && (err == nil || o.clusterID == formerID) {
+				o.switchClusterID(newID)
+			}
+			if hasDrawnID && (err == nil || o.clusterID == newID) {
+				o.isLossUnfinished = err != nil
+			}
 			host.Kill()
 			done()
 		})

@@ -26,6 +26,8 @@ type simulation struct {
 	scenario scenario
 	logger   *slog.Logger
 	exports  []io.Closer
+	// isAwaitingResult is set during waitForResult, whose process must not crash.
+	isAwaitingResult bool
 	// logState runs before a liveness failure.
 	logState func()
 }
@@ -120,6 +122,8 @@ func (s *simulation) waitUntil(goal string, check func() error) {
 // waitForResult runs until operation calls done, and returns its arguments.
 func waitForResult[T any](s *simulation, operation func(done func(T, error))) (result T, err error) {
 	isDone := false
+	s.isAwaitingResult = true
+	defer func() { s.isAwaitingResult = false }()
 	operation(func(actual T, actualErr error) { result, err, isDone = actual, actualErr, true })
 	if !s.RunUntil(func() bool { return isDone }, recoveryTimeout) {
 		s.failf("liveness: an operation that returns %T did not call done within %v", result, recoveryTimeout)

@@ -15,6 +15,11 @@ func (t Timestamp) WithTag(clusterID uint64) Timestamp {
 	return t - t.getBandOffset() + tagRangeStart + 2 + Timestamp(clusterID%(tagRangeSize-4))
 }
 
+// HaveDistinctTags reports whether each of two clusters takes the other's tag for a foreign one.
+func HaveDistinctTags(clusterID, otherID uint64) bool {
+	return Timestamp(0).WithTag(otherID).HasForeignTag(clusterID)
+}
+
 // HasTag reports whether t has the tag of clusterID. It allows for a caller that has added or subtracted 1.
 func (t Timestamp) HasTag(clusterID uint64) bool {
 	own := t.WithTag(clusterID)

@@ -51,6 +51,10 @@ func (s *Server) CheckReady() error {
 	switch {
 	case a.isDraining.Load():
 		return errors.New("the node is shutting down")
+	case s.getMembership().isSuspended():
+		return fmt.Errorf("the node is %s", s.getMembership().describeSuspension())
+	case errors.Is(s.client.GetClusterMismatch(), ErrClusterReplaced):
+		return fmt.Errorf("%w; this server can join that cluster only on an empty data directory, so keep its present one", s.client.GetClusterMismatch())
 	case s.GetClusterID() == 0:
 		const advice = "set --cluster-id or JORVIK_CLUSTER_ID to the ID that `jorvik status` shows, or run `jorvik init` for a new cluster"
 		return fmt.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence(advice))

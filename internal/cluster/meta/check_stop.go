@@ -34,7 +34,7 @@ type StopReport struct {
 // CheckStop finds out whether every shard stays available while target stops and
 // restarts. It asks the servers themselves, and changes nothing.
 func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
-	c.discoverServers(func(seeds []keyspace.Address, err error) {
+	c.discoverServers(func(probes survey, err error) {
 		if err != nil {
 			done(StopReport{}, err)
 			return
@@ -52,7 +52,7 @@ func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
 			default:
 				directory = new(newDirectory(answer.Status))
 			}
-			run := &recovery.Run{Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds}
+			run := &recovery.Run{Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: probes.listAssignedAddresses()}
 			run.Survey(directory, func(survey *recovery.Survey) {
 				c.probeAndInspectServers(survey.Servers, func(inspections map[keyspace.Address]inspection) {
 					check := stopCheck{stopping: stopping, isZone: target.Address == "", survey: survey, inspections: inspections}

@@ -174,6 +174,7 @@ func (c *Client) send(open *call) {
 	switch {
 	case destination == "":
 		c.locator.Search()
+	case hint.ClusterID == 0 && c.locator.isServer: // Every receiver would refuse it.
 	case open.request.isToSeed():
 		c.config.Network.SendToSeed(destination, transport.ChannelMetaRequest, encode(open.request))
 	default:
@@ -253,7 +254,7 @@ func (c *Client) handleReply(from keyspace.Address, r reply) {
 	case c.onAnnouncement != nil:
 		c.onAnnouncement(r)
 	}
-	if r.Error != nil && errors.Is(r.Error, ErrWrongCluster) {
+	if r.Error != nil && errors.Is(r.Error, ErrWrongCluster) && !errors.Is(c.GetClusterMismatch(), ErrClusterReplaced) {
 		c.setClusterMismatch(r.Error)
 	}
 	index, isFound := c.findCall(r.ID)

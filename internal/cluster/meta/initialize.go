@@ -67,6 +67,8 @@ func (i *initializer) start() {
 			"to create another, first stop those servers or start them on empty directories without an ID", ErrRefused, describeClusters(assigned)))
 	case id == 0:
 		i.createCluster()
+	case slices.ContainsFunc(assigned, func(server probeReply) bool { return server.Membership.isSuspended() }):
+		i.done(InitResult{}, fmt.Errorf("%w: `jorvik node declare-lost --accept-loss` has suspended servers of cluster %s; repeat that command", ErrRefused, id))
 	case len(joined) > 0:
 		i.resumeCluster(joined)
 	case id == i.client.created.ClusterID && len(i.survey.foreign) == 0:

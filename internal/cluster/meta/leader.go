@@ -110,6 +110,9 @@ func (l *leader) repeat(interval time.Duration, task func()) {
 func (l *leader) propose(c command) { l.group.Propose(encode(c)) }
 
 func (l *leader) tick() {
+	if l.server.getMembership().isSuspended() {
+		return
+	}
 	now := l.runtime.Now()
 	if now-l.lastTickAt > l.config.getLivenessTimeout() {
 		l.observingSince = now

@@ -23,6 +23,7 @@ type Locator struct {
 
 	mutex        sync.Mutex
 	hint         leaderHint
+	isSuspended  bool
 	callbacks    []func()
 	searchCount  uint64
 	nextSearchAt time.Duration
@@ -80,10 +81,19 @@ func (l *Locator) getHint() leaderHint {
 func (l *Locator) setCluster(id ClusterID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.hint.ClusterID != id || id == 0 {
+	if !l.isSuspended && (l.hint.ClusterID != id || id == 0) {
 		l.hint = leaderHint{ClusterID: id}
 		l.network.SetClusterID(cmp.Or(uint64(id), transport.Isolated))
 	}
+}
+
+// suspend leaves the process without a cluster for the rest of its life. It still searches, which no
+// server answers, because a repeated command finds a server that has not joined only in that way.
+func (l *Locator) suspend() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hint, l.isSuspended = leaderHint{}, true
+	l.network.SetClusterID(transport.Isolated)
 }
 
 // setMembers takes the members from the leader itself, whose epoch is below the

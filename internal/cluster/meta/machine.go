@@ -121,7 +121,7 @@ func (m *machine) handleRequest(from keyspace.Address, r request) {
 	case r.Locate != nil:
 		respond(reply{})
 	case r.Probe:
-		respond(m.server.newProbeReply(m.state.Nodes))
+		respond(m.server.newProbeReply(&m.state))
 	case r.Initialize != nil && m.isLeading:
 		m.initialize(r.Initialize, respond)
 	case m.leader != nil:

@@ -11,10 +11,14 @@ import (
 
 // Membership is the cluster that a data directory belongs to.
 type Membership struct {
-	// ClusterID is set when the server joins.
+	// ClusterID is set when the server joins. Only an accepted loss changes it.
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
 	// PendingClusterID is the cluster that the server is about to join, and that may already create replicas in it.
 	PendingClusterID ClusterID `json:"pending_cluster_id,omitzero"`
+	// FormerClusterID is set while the server is suspended (S32). It is the ID under which the suspending command found it.
+	FormerClusterID ClusterID `json:"former_cluster_id,omitzero"`
+	// EarlierClusterIDs are the IDs that the directory has had before GetID, oldest first.
+	EarlierClusterIDs []ClusterID `json:"earlier_cluster_ids,omitzero"`
 	// InitialGroup is the first descriptor of the metadata group, on its members.
 	InitialGroup *keyspace.Descriptor `json:"initial_metadata_group,omitzero"`
 	// IsInitialReplicaPending is set until the replica of InitialGroup is durable. A replica that
@@ -28,9 +32,13 @@ type Membership struct {
 // GetID returns the cluster that the server has joined or is about to join, or zero.
 func (m Membership) GetID() ClusterID { return cmp.Or(m.ClusterID, m.PendingClusterID) }
 
+func (m Membership) hasHad(id ClusterID) bool {
+	return id == m.GetID() || slices.Contains(m.EarlierClusterIDs, id)
+}
+
 // CheckConfiguredID fails if id is not zero, and the directory has joined a cluster and never had that ID.
 func (m Membership) CheckConfiguredID(id ClusterID) error {
-	if m.ClusterID != 0 && id != 0 && id != m.ClusterID {
+	if m.ClusterID != 0 && id != 0 && !m.hasHad(id) {
 		return m.newConfiguredIDError(id)
 	}
 	return nil
@@ -78,8 +86,13 @@ func (s *Server) updateMembership(change func(*Membership) error, done func(erro
 	}
 }
 
-// openNetwork lets the server exchange messages with the cluster that its directory names, and with no other.
-func (s *Server) openNetwork() { s.client.locator.setCluster(s.GetClusterID()) }
+// openNetwork lets the server exchange messages with the cluster that its directory names, unless it is suspended.
+func (s *Server) openNetwork() {
+	if s.getMembership().isSuspended() {
+		s.client.locator.suspend()
+	}
+	s.client.locator.setCluster(s.GetClusterID())
+}
 
 // applyConfiguredID makes ServerConfig.ClusterID the pending cluster of a directory that has not
 // joined, unless that holds replicas of another. It calls done if the server may continue.
@@ -87,9 +100,9 @@ func (s *Server) applyConfiguredID(done func()) {
 	configured := s.config.ClusterID
 	s.updateMembership(func(m *Membership) error {
 		switch {
-		case m.ClusterID != 0:
+		case m.ClusterID != 0 || len(m.EarlierClusterIDs) > 0 && (configured == 0 || m.hasHad(configured)):
 		case len(s.host.GetReplicas()) == 0:
-			m.PendingClusterID = configured
+			*m = Membership{PendingClusterID: configured}
 		case m.PendingClusterID != 0 && configured != 0 && configured != m.PendingClusterID:
 			return m.newConfiguredIDError(configured)
 		default:
@@ -126,8 +139,13 @@ func (s *Server) handleAnnouncement(announcement reply) {
 // that wait for `jorvik init` it is no ErrWrongCluster, which would hide that advice.
 func (s *Server) explainOtherCluster(id ClusterID) error {
 	address, ownID := s.config.Network.LocalAddress(), s.client.GetClusterID()
-	if id == 0 || ownID == 0 {
+	switch membership := s.getMembership(); {
+	case membership.isSuspended():
+		return fmt.Errorf("%w: %s is %s", ErrWrongCluster, address, membership.describeSuspension())
+	case id == 0 || ownID == 0:
 		return fmt.Errorf("%w: %s has no --cluster-id, or the caller has none", errNoCluster, address)
+	case membership.hasHad(id):
+		return &ReplacedClusterError{Address: address, FormerID: id, NewID: ownID}
 	}
 	return fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, address, ownID, id)
 }
@@ -136,7 +154,7 @@ func (s *Server) explainOtherCluster(id ClusterID) error {
 func (s *Server) join(offered Membership, done func()) {
 	hasJoined := false
 	s.updateMembership(func(m *Membership) error {
-		if hasJoined = m.ClusterID == 0 && (m.PendingClusterID == 0 || m.PendingClusterID == offered.ClusterID); hasJoined {
+		if hasJoined = m.ClusterID == 0 && !m.isSuspended() && (m.PendingClusterID == 0 || m.PendingClusterID == offered.ClusterID); hasJoined {
 			m.ClusterID, m.PendingClusterID, m.JoinEpoch = offered.ClusterID, 0, offered.JoinEpoch
 			m.InitialGroup, m.IsInitialReplicaPending = offered.InitialGroup, offered.InitialGroup != nil
 		}

@@ -21,12 +21,17 @@ var (
 	// ErrWrongCluster reports that two processes belong to different clusters.
 	ErrWrongCluster = errors.New("wrong cluster")
 
+	// ErrClusterReplaced reports that an accepted loss has given the cluster a new ID. It is also an ErrWrongCluster.
+	ErrClusterReplaced = fmt.Errorf("%w", ErrWrongCluster)
+	// ErrRestart asks the process of a Server to open its data directory again, under the new ID that it now has.
+	ErrRestart = errors.New("the server restarts under its new cluster ID")
+
 	errNotLeader = errors.New("not the metadata leader")
 	errNoCluster = errors.New("no cluster ID")
 )
 
 // errorCodes numbers the errors that cross the network. Append only.
-var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader, errNoCluster}
+var errorCodes = []error{ErrUnavailable, ErrSnapshotExpired, ErrRefused, ErrWrongCluster, errNotLeader, errNoCluster, ErrClusterReplaced}
 
 // request is a message of transport.ChannelMetaRequest with one operation set.
 // Every operation is idempotent.
@@ -43,6 +48,12 @@ type request struct {
 	Recovery  *recovery.Request `json:",omitzero"`
 	Change    *replica.Change   `json:",omitzero"`
 
+	// These are the steps of an accepted loss (S32), which a suspended server answers too.
+	LossSurvey *recovery.SurveyRequest `json:",omitzero"`
+	Suspend    *suspendRequest         `json:",omitzero"`
+	// SwitchTo is the new ID.
+	SwitchTo ClusterID `json:",omitzero"`
+
 	// Only the leader answers these.
 	Initialize    *initialization       `json:",omitzero"`
 	Heartbeat     *heartbeat            `json:",omitzero"`
@@ -58,7 +69,8 @@ type request struct {
 
 // isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
 func (r request) isToSeed() bool {
-	return r.Locate != nil || r.Probe || r.Recovery != nil && r.Recovery.Survey != nil && r.Recovery.Survey.IsToSeed
+	return r.Locate != nil || r.Probe || r.Recovery != nil && r.Recovery.Survey != nil && r.Recovery.Survey.IsToSeed ||
+		r.LossSurvey != nil && r.LossSurvey.IsToSeed
 }
 
 // reply is a message of transport.ChannelMetaReply.
@@ -101,6 +113,10 @@ type probeReply struct {
 	Seeds      []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
+	// Incarnation identifies the process. Only the reply to a LossSurvey has it.
+	Incarnation uint64 `json:",omitzero"`
+	// Lists is zero unless the server has a replica of the metadata group.
+	Lists recovery.MetadataLists `json:",omitzero"`
 }
 
 type heartbeat struct {
@@ -217,7 +233,11 @@ type remoteError struct {
 func (e *remoteError) Error() string { return e.Message }
 
 func (e *remoteError) Is(target error) bool {
-	return e.Code < uint(len(errorCodes)) && errorCodes[e.Code] == target
+	if e.Code >= uint(len(errorCodes)) {
+		return false
+	}
+	sentinel := errorCodes[e.Code]
+	return errors.Is(sentinel, target)
 }
 
 func newErrorReply(err error) reply {

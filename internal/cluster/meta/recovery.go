@@ -21,16 +21,21 @@ const (
 type recoveryCluster struct{ client *Client }
 
 func (r recoveryCluster) Call(address keyspace.Address, step recovery.Request, done func(recovery.Response, error)) {
-	c, timeout := r.client, recoveryStepTimeout
+	timeout := recoveryStepTimeout
 	if step.Survey != nil {
 		timeout = recoverySurveyTimeout
 	}
+	r.client.callServer(address, request{Recovery: &step}, timeout, func(answer reply, err error) { done(answer.Recovery, err) })
+}
+
+// callServer calls the server at address, and does not blame the metadata group for its silence.
+func (c *Client) callServer(address keyspace.Address, r request, timeout time.Duration, done func(reply, error)) {
 	c.loop.Post(func() {
-		c.startCall(address, request{Recovery: &step}, timeout, func(answer reply, err error) {
+		c.startCall(address, r, timeout, func(answer reply, err error) {
 			if errors.Is(err, ErrUnavailable) {
 				err = fmt.Errorf("no answer from %s within %v", address, timeout)
 			}
-			done(answer.Recovery, err)
+			done(answer, err)
 		})
 	})
 }
@@ -66,7 +71,7 @@ func newDirectory(status Status) recovery.Directory {
 // Declaration is an operator's statement that servers will not return.
 type Declaration struct {
 	Addresses []keyspace.Address
-	// AcceptsLoss lets a shard continue without commits that are known to exist (R4).
+	// AcceptsLoss lets a shard continue without commits that are known to exist (R4). The cluster then gets a new ID (S32).
 	AcceptsLoss bool
 	// Timeout bounds the wait for every shard to commit.
 	Timeout time.Duration
@@ -76,6 +81,7 @@ type Declaration struct {
 
 // DeclareLost recovers every group that has no leader (S27), and succeeds once all groups
 // commit. It needs no quorum. Placement then replaces the declared servers without delay.
+// With AcceptsLoss, GetClusterID returns the new ID once a server may have switched to it.
 func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progress, error)) {
 	finish := func(progress recovery.Progress, err error) {
 		if err != nil || len(progress.Named) == 0 {
@@ -85,7 +91,7 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 		// Without this hint, placement only waits for DeadNodeDelay.
 		c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) { done(progress, nil) })
 	}
-	c.discoverServers(func(seeds []keyspace.Address, err error) {
+	c.discoverServers(func(probes survey, err error) {
 		if err != nil {
 			done(recovery.Progress{}, err)
 			return
@@ -102,26 +108,32 @@ func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progres
 			}
 		}
 		run := &recovery.Declaration{
-			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: seeds,
+			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: probes.listAssignedAddresses(),
 			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: finishRound,
 		}
-		run.Execute(finish)
+		if !declaration.AcceptsLoss {
+			run.Execute(finish)
+			return
+		}
+		c.switchClusterID(run, probes, func(progress recovery.Progress, err error) {
+			if err != nil {
+				done(progress, err)
+				return
+			}
+			run.Execute(finish)
+		})
 	})
 }
 
-// discoverServers returns the running servers of the client's cluster.
-func (c *Client) discoverServers(done func([]keyspace.Address, error)) {
+// discoverServers fails unless some server of the client's cluster answers.
+func (c *Client) discoverServers(done func(survey, error)) {
 	c.loop.Post(func() {
 		c.runSurvey(func(result survey) {
-			var addresses []keyspace.Address
-			for _, server := range result.listAssigned() {
-				addresses = append(addresses, server.Node.Address)
-			}
-			if len(addresses) == 0 {
-				done(nil, result.newAbsenceError(c.GetClusterID()))
+			if len(result.listAssigned()) == 0 {
+				done(result, result.newAbsenceError(c.GetClusterID()))
 				return
 			}
-			done(addresses, nil)
+			done(result, nil)
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -60,6 +61,8 @@ type Server struct {
 	membership atomic.Pointer[Membership]
 	// membershipUpdates is owned by the client's loop; the first is in progress.
 	membershipUpdates []func()
+	// isRestarting is owned by the client's loop.
+	isRestarting bool
 
 	searcherMutex sync.Mutex
 	searchedAt    map[keyspace.Address]time.Duration
@@ -72,7 +75,9 @@ func NewServer(config ServerConfig) *Server {
 	s.agent.server = s
 	s.membership.Store(&config.Membership)
 	s.client.locator.isServer = true
-	s.client.locator.setCluster(config.Membership.ClusterID)
+	if s.HasJoined() {
+		s.openNetwork()
+	}
 	return s
 }
 
@@ -124,7 +129,7 @@ func (s *Server) postToLeader(task func(*leader)) {
 
 func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	r, err := decode[request](message)
-	if err != nil {
+	if err != nil || s.isRestarting {
 		return
 	}
 	respond := func(answer reply) { s.sendReply(from, r, answer) }
@@ -135,6 +140,12 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	switch m := s.machine.Load(); {
 	case r.Bootstrap != nil:
 		s.bootstrap(*r.Bootstrap, respond)
+	case r.Suspend != nil:
+		s.suspend(*r.Suspend, respond)
+	case r.SwitchTo != 0:
+		s.switchCluster(r.SwitchTo, respond)
+	case r.LossSurvey != nil && s.getMembership().isSelectedBy(r.ClusterID):
+		s.handleLossSurvey(r.LossSurvey, respond)
 	case !r.Probe && (ownID == 0 || r.ClusterID != ownID):
 		respond(newErrorReply(s.explainOtherCluster(r.ClusterID)))
 	case r.Recovery != nil:
@@ -148,7 +159,7 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 	case r.Locate != nil:
 		respond(reply{})
 	case r.Probe:
-		respond(s.newProbeReply(nil))
+		respond(s.newProbeReply(&state{}))
 	default:
 		respond(newErrorReply(errNotLeader))
 	}
@@ -169,15 +180,22 @@ func (s *Server) recordSearcher(address keyspace.Address) {
 	s.searchedAt[address] = s.config.Runtime.Now()
 }
 
-func (s *Server) newProbeReply(registered []nodeRecord) reply {
+// newProbeReply includes what metadata lists, which is the state of the server's replica of the metadata group.
+func (s *Server) newProbeReply(metadata *state) reply {
 	now := s.config.Runtime.Now()
 	s.searcherMutex.Lock()
 	maps.DeleteFunc(s.searchedAt, func(_ keyspace.Address, at time.Duration) bool { return now-at > searcherExpiry })
 	peers := slices.Collect(maps.Keys(s.searchedAt))
 	s.searcherMutex.Unlock()
 	peers = append(peers, s.client.locator.getHint().Members...)
-	for _, node := range registered {
-		peers = append(peers, node.Address)
+	var lists recovery.MetadataLists
+	for _, node := range metadata.Nodes {
+		if peers = append(peers, node.Address); !node.IsDecommissioning {
+			lists.Addresses = append(lists.Addresses, node.Address)
+		}
+	}
+	for _, spec := range metadata.Tables {
+		lists.Tables = append(lists.Tables, spec.Table)
 	}
 	for _, status := range s.host.GetReplicas() {
 		for _, member := range slices.Concat(status.Descriptor.Replicas, status.AwaitedVoters) {
@@ -187,7 +205,7 @@ func (s *Server) newProbeReply(registered []nodeRecord) reply {
 	slices.Sort(peers)
 	return reply{Probe: probeReply{
 		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: keyspace.LatestClusterVersion},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers),
+		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), Lists: lists,
 	}}
 }
 

@@ -36,7 +36,7 @@ func (c *Client) runSurvey(done func(survey)) {
 	openCount := 0
 	var probeAll func(addresses []keyspace.Address, areSeeds bool)
 	handleAnswer := func(address keyspace.Address, answer probeReply, err error) {
-		if ownID, id := c.GetClusterID(), answer.Membership.GetID(); ownID != 0 && id != 0 && id != ownID {
+		if ownID, id := c.GetClusterID(), answer.Membership.GetID(); ownID != 0 && id != 0 && !answer.Membership.isSelectedBy(ownID) {
 			result.foreign, result.silent = append(result.foreign, answer), append(result.silent, address)
 		} else if err != nil {
 			result.silent = append(result.silent, address)
@@ -142,6 +142,13 @@ func (s survey) listAssigned() []probeReply {
 	return slices.DeleteFunc(slices.Clone(s.servers), func(server probeReply) bool { return server.Membership.GetID() == 0 })
 }
 
+func (s survey) listAssignedAddresses() (addresses []keyspace.Address) {
+	for _, server := range s.listAssigned() {
+		addresses = append(addresses, server.Node.Address)
+	}
+	return addresses
+}
+
 // describeClusters names each cluster of servers, with the addresses of its servers.
 func describeClusters(servers []probeReply) string {
 	addresses := map[ClusterID][]keyspace.Address{}
@@ -155,10 +162,23 @@ func describeClusters(servers []probeReply) string {
 	return strings.Join(descriptions, ", and ")
 }
 
+// checkNotReplaced fails if a server outside ignored has left cluster id through an accepted loss.
+func (s survey) checkNotReplaced(id ClusterID, ignored []keyspace.Address) error {
+	for _, server := range s.foreign {
+		if membership := server.Membership; membership.hasHad(id) && !slices.Contains(ignored, server.Node.Address) {
+			replaced := &ReplacedClusterError{Address: server.Node.Address, FormerID: id, NewID: cmp.Or(membership.FormerClusterID, membership.GetID())}
+			return fmt.Errorf("nothing was changed: %w; repeat the command with --cluster-id %s", replaced, replaced.NewID)
+		}
+	}
+	return nil
+}
+
 // newAbsenceError explains why the survey has found no server that has joined cluster id.
 // It is an ErrUnavailable only if a later survey may find one.
 func (s survey) newAbsenceError(id ClusterID) error {
-	switch {
+	switch err := s.checkNotReplaced(id, nil); {
+	case err != nil:
+		return err
 	case len(s.foreign) > 0:
 		return fmt.Errorf("%w: no server of cluster %s answers; %s", ErrWrongCluster, id, describeClusters(s.foreign))
 	case len(s.silent) > 0:

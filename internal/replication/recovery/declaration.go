@@ -46,6 +46,8 @@ type Declaration struct {
 	run          Run
 	deadline     time.Duration
 	blockedCount int
+	// isPrepared reports that Prepare has resolved Addresses.
+	isPrepared bool
 	// unresolved holds the addresses that have never answered, until the directory has.
 	unresolved []keyspace.Address
 	// hasCommitted holds the groups that have had a leader since the command began.
@@ -68,14 +70,24 @@ type Progress struct {
 // Execute runs on Loop, and succeeds once every group has a confirmed leader and every key has a group.
 func (d *Declaration) Execute(done func(Progress, error)) {
 	d.deadline, d.hasCommitted = d.Runtime.Now()+d.Timeout, map[keyspace.ShardID]bool{}
-	d.run = Run{Loop: d.Loop, Cluster: d.Cluster, Seeds: d.Seeds, Authority: Authority{IsOperator: true, AcceptsLoss: d.AcceptsLoss}}
-	d.run.SurveyAll(func(survey *Survey) {
-		if err := d.resolveAddresses(survey); err != nil {
+	if d.isPrepared {
+		d.run.Cluster = d.Cluster
+		d.run.SurveyAll(func(survey *Survey) { d.runRound(survey, done) })
+		return
+	}
+	d.surveyAndResolve(func(survey *Survey, err error) {
+		if err != nil {
 			done(Progress{Survey: survey}, err)
 			return
 		}
 		d.runRound(survey, done)
 	})
+}
+
+func (d *Declaration) surveyAndResolve(done func(*Survey, error)) {
+	d.progress = Progress{}
+	d.run = Run{Loop: d.Loop, Cluster: d.Cluster, Seeds: d.Seeds, Authority: Authority{IsOperator: true, AcceptsLoss: d.AcceptsLoss}}
+	d.run.SurveyAll(func(survey *Survey) { done(survey, d.resolveAddresses(survey)) })
 }
 
 func (d *Declaration) resolveAddresses(survey *Survey) error {

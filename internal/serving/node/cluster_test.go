@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -102,7 +103,18 @@ func (c *cluster) startWithFlags(s *server, id meta.ClusterID, seeds ...keyspace
 	s.node, err = Open(Config{
 		Runtime: process, Network: c.addNames(process), FS: process.FS(), Engine: storage.NewMemoryEngine(process.FS()), Directory: testDirectory,
 		ClusterID: id, Seeds: seeds, Zone: s.zone, Logger: process.Logger(), MemoryBudget: MinMemoryBudget, Meta: c.config, TuneHost: c.tuneHost,
-		OnFatal: func(err error) { s.fatalErr = err },
+		OnFatal: func(err error) {
+			if !errors.Is(err, meta.ErrRestart) {
+				s.fatalErr = err
+				return
+			}
+			c.After(c.DrawDuration(0, 50*time.Millisecond), func() {
+				if process.IsAlive() {
+					s.Kill()
+					require.NoError(c.t, c.startWithFlags(s, id, seeds...))
+				}
+			})
+		},
 	})
 	return err
 }

@@ -55,7 +55,7 @@ type Config struct {
 	// TuneHost, if not nil, may change the host's limits and timings.
 	TuneHost func(*replica.Config)
 	// OnFatal reports that the node must stop, because its directory belongs to
-	// another cluster or cannot be written. It must not block. The default logs.
+	// another cluster or cannot be written. After meta.ErrRestart, open it again. It must not block. The default logs.
 	OnFatal func(error)
 }
 

@@ -56,7 +56,7 @@ func (c *cluster) requireDeclarationWithLoss(addresses ...keyspace.Address) {
 }
 
 func (c *cluster) runDeclaration(declaration meta.Declaration) {
-	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) { c.metadata.DeclareLost(declaration, done) })
+	progress, err := c.declareLost(declaration)
 	require.NoError(c.t, err, "%+v", progress.Results)
 }
 

@@ -8,9 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -54,43 +52,6 @@ func TestGatewayReportsARollbackOfAllDisks(t *testing.T) {
 		}
 		c.RunFor(10 * time.Second)
 		require.ErrorContains(t, gateway.rollbackErr, "leads the metadata group in term")
-	})
-}
-
-func TestGatewayFollowsTheDirectoryAfterAnAcceptedLoss(t *testing.T) {
-	runSeeds(t, func(t *testing.T, c *cluster) {
-		c.bootstrap(3)
-		gateway, lost, survivor := c.addObservedGateway(), c.servers[:2], c.servers[2]
-		survivor.Kill()
-		c.RunFor(6 * time.Second)
-		for i := range 10 {
-			lost[i%2].Kill()
-			c.start(lost[i%2])
-			c.RunFor(5 * time.Second)
-		}
-		for _, s := range lost {
-			s.Kill()
-		}
-		c.start(survivor)
-		c.addServers(2)
-		c.RunFor(3 * time.Second)
-		command, _ := c.newClient(survivor.Address())
-		_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-			command.DeclareLost(meta.Declaration{Addresses: c.seeds[:2], AcceptsLoss: true, Timeout: time.Minute}, done)
-		})
-		require.NoError(t, err)
-		c.waitUntilHealthy()
-		c.RunFor(time.Minute)
-
-		var expected []keyspace.Route
-		for _, shard := range c.getStatus().Shards {
-			expected = append(expected, shard.Route)
-		}
-		actual, _ := gateway.GetRoutes()
-		require.Equal(t, expected, actual)
-		require.ElementsMatch(t, []keyspace.Address{"server-2", "server-3", "server-4"}, gateway.ListMetaMembers())
-		require.Contains(t, gateway.log.String(), "has lost changes of the shard directory")
-		require.NoError(t, gateway.rollbackErr)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -29,11 +28,7 @@ func (c *cluster) addUnjoinedSpare() *server {
 	spare := c.servers[3]
 	c.dropHeartbeats(spare)
 	c.RunFor(3 * time.Second)
-	command, _ := c.newClient(c.seeds...)
-	_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-		command.DeclareLost(meta.Declaration{Addresses: c.seeds[:2], AcceptsLoss: true, Timeout: time.Minute}, done)
-	})
-	require.NoError(c.t, err)
+	c.requireDeclarationWithLoss(c.seeds[:2]...)
 	require.NotEmpty(c.t, spare.node.Host().GetReplicas())
 	require.ErrorContains(c.t, spare.node.CheckReady(), "has not joined")
 	spare.Kill()

@@ -23,7 +23,6 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 		spare := c.servers[3]
 		c.dropHeartbeats(spare)
 		c.seeds = []keyspace.Address{"server-0", "server-3"}
-		c.metadata, _ = c.newClient(c.seeds...)
 		c.RunFor(5 * time.Second)
 		c.requireDeclarationWithLoss("server-1", "server-2", "never-registered")
 		c.requireRows()

@@ -65,7 +65,7 @@ type Config struct {
 }
 
 // Run serves until ctx ends, hands over the node's leaderships and stops. HTTP
-// answers from the start, while the node still recovers.
+// answers from the start, while the node still recovers. After meta.ErrRestart, run it again.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	var opened atomic.Pointer[node.Node]

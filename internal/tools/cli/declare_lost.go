@@ -27,7 +27,10 @@ nor a metadata quorum, and has no effect on later faults.
 It trusts the remaining disks: if one is an old copy, an order that only the declared nodes had is lost.
 A shard that lacks a known commit, or a majority of its voters, stays unavailable until you pass
 --accept-loss, which needs no address. Start a declared node again only on an empty data directory, and
-keep its present one until you have checked the latest confirmed orders.`,
+keep its present one until you have checked the latest confirmed orders.
+
+--accept-loss gives the cluster a new ID, which it prints first, even if nothing is lost. Every node must answer
+or be named. It restarts the others, and no order commits until the gateways have that ID.`,
 		Example: `  jorvik node declare-lost db3:7402 --join db1:7402,db2:7402
   jorvik node declare-lost db2:7402 db3:7402 --accept-loss --join db1:7402`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -45,15 +48,24 @@ keep its present one until you have checked the latest confirmed orders.`,
 		}
 		printer := &declarationPrinter{writer: cmd.OutOrStdout()}
 		declaration.OnRound = printer.writeRound
+		formerID := metadata.GetClusterID()
 		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { metadata.DeclareLost(declaration, done) })
+		newID := metadata.GetClusterID()
 		if errors.Is(err, context.Canceled) {
-			return fmt.Errorf("some shards may not have been recovered; repeat the command: %w", err)
+			return fmt.Errorf("some shards may not have been recovered; repeat the command with --cluster-id %s: %w", newID, err)
 		}
 		if err != nil {
 			printer.writeFailures(progress)
+			if newID != formerID {
+				return fmt.Errorf("%w; the cluster's ID is now %s, so repeat the command with that --cluster-id", err, newID)
+			}
 			return err
 		}
 		printer.writeSuccess(progress, declaration.Addresses)
+		if newID != formerID {
+			fmt.Fprintf(cmd.OutOrStdout(), "The cluster's ID is now %s. Stop every gateway, store that ID in place of %s,\n"+
+				"start the gateways, restart the clients, and run `jorvik audit`.\n", newID, formerID)
+		}
 		return nil
 	})
 	command.Flags().BoolVar(&declaration.AcceptsLoss, "accept-loss", false, "continue without commits that are known to be missing, or without a majority of the voters")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"time"
 
@@ -48,10 +49,15 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 				return err
 			}
 			config.Logger = startProcess(cmd, flags.process, config.Credentials, config.Authenticator)
-			if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
-				return err
+			for {
+				if config.Listener, config.HTTPListener, err = openListeners(flags.listenAddress, flags.httpAddress); err != nil {
+					return err
+				}
+				if err := server.Run(cmd.Context(), config); !errors.Is(err, meta.ErrRestart) {
+					return err
+				}
+				config.Logger.Info("restarting under the new cluster ID")
 			}
-			return server.Run(cmd.Context(), config)
 		},
 	}
 	set := command.Flags()

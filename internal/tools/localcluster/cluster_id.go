@@ -3,6 +3,7 @@ package localcluster
 import (
 	"os"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 )
 
@@ -17,11 +18,12 @@ func (c *Cluster) GetClusterID() string {
 func (c *Cluster) ReloadClusterID() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	var newest meta.Membership
 	for _, server := range selectServers(c.processes) {
-		// A server reports its own unreadable directory.
-		if membership, err := node.ReadMembership(server.DataDirectory); err == nil && membership.ClusterID != 0 {
-			c.clusterID = membership.ClusterID.String()
-			break
+		// A server reports its own unreadable directory. One that an accepted loss has left out has fewer earlier IDs.
+		membership, err := node.ReadMembership(server.DataDirectory)
+		if err == nil && membership.ClusterID != 0 && (newest.ClusterID == 0 || len(membership.EarlierClusterIDs) > len(newest.EarlierClusterIDs)) {
+			newest, c.clusterID = membership, membership.ClusterID.String()
 		}
 	}
 	return c.writeManifest()

@@ -1,0 +1,35 @@
+# An accepted loss creates a new cluster (S32)
+
+**Problem.** After `--accept-loss`, the declared disks hold another history under the same ID. The directory's reclamations and the planner's given-up
+children tried to recognize them by the gaps between Raft terms. Each fix found another trace, and one that lost orders remained.
+
+**Decision.** The command moves the surviving servers to a new random ID before it forces anything. The transport then keeps every other disk out.
+It takes two steps, suspend and switch, because with one an interrupted command leaves servers that no single ID selects. An explicit-state model
+of three servers found a second history for one ID if the ID is kept, supplied or reused, if the former ID stays, if a suspended server runs, or if the request lacks the surveyed process.
+
+**Changes to that design while building it.**
+
+| Change | Reason |
+|---|---|
+| A suspended server is also selected by the IDs of earlier runs since its former one. | With two commands at once, one could switch server A to Y1 while the other had suspended B again under Y2. No ID then selected both. With this rule the model still finds one history for each ID, in exhaustive searches of 5.8 and 1.6 million states. |
+| The server restarts inside its process, and does not call `exec`. | It already closes and opens cleanly. `exec` from another thread loses the parent's death signal, and would run a binary that was replaced meanwhile. |
+| A suspended server still sends its search for the leader, which nobody answers. | An empty spare is known only through that message. A repeated command missed the spares that the first had suspended, and failed with "no second server". |
+| The names are resolved once, in the check. | Under the new ID, an automatic recovery can remove a replaced disk's former identity first. The second resolution then refused the address, with "nothing was changed". This was reasoned, not observed. |
+| A named address with a new disk keeps that disk. | The name stands for the former disk, as without `--accept-loss`. On three servers with two new disks there would be no spare otherwise. |
+| The check also plans each group. | A missing spare or a silent former member would otherwise be reported only after the ID had changed. |
+
+An empty spare that is in no `--join` of the command, and has not contacted a seed since that seed's restart, is left out. It holds nothing, and joins once it has the new ID.
+
+## Tests
+
+`interrupted_loss_test.go` runs the declared majority behind a partition, where it keeps committing, and a gateway for every ID that is ever drawn. Each read must have every row
+that was confirmed under its ID. It kills the command at each request that changes a server, and runs two commands at once with delays of up to 4 s.
+`TestAcceptedLossOfTheMetadataQuorumOfNineServers` uses real processes.
+
+| Test | Change |
+|---|---|
+| `node/given_up_child_test.go` | `TestChildOfAnUndoneSplitGetsNoKeys`. The tests of dropped routes are deleted, since no gateway outlives the ID. |
+| `TestDeclarationFailsWhileARangeHasNoShard`, `TestStatusNamesRangesWithoutAShard` | `TestAcceptedLossChangesNothingWhileARangeHasNoStore`. The command no longer creates that state; `meta` keeps its unit test of the status. |
+| `TestAcceptedLossFromADiskBeforeEarlierLossesReachesTheDirectory` | `TestRepeatedAcceptedLossesKeepTheSurvivorsRows`. A disk from before a loss lacks the ID. |
+| `TestGatewayFollowsTheDirectoryAfterAnAcceptedLoss` | `TestAcceptedLossKeepsOutEveryDiskAndGatewayOfTheFormerID` |
+| Every other test with `--accept-loss`, and the simulation's operator | They restart the gateways with the new ID. |
