@@ -38,8 +38,9 @@ type call struct {
 
 // operation is a kind of call other than placing an order.
 type operation struct {
-	name      string
-	batchSize int // The most calls that share a message.
+	name       string
+	batchSize  int  // The most calls that share a message.
+	usesClient bool // The Go client has its own timeout.
 	// beginWrite precedes the first send of a call, and is nil for a read. A write is repeated until
 	// it has a result, which reconciliation needs.
 	beginWrite func(*call) error
@@ -122,15 +123,23 @@ func (c *caller) runBatch(calls []call) {
 	if len(begun) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.callContext, c.limitTimeout(gatewaypool.CallTimeout))
-	c.send(ctx, c.gateways.Pick(), begun)
-	cancel()
+	c.sendWrites(begun)
 	c.recordCalls(&c.log, begun)
 	if open := (openWrites{c.operation, keepTransient(begun)}); c.completeWrites(c.callContext, &open) != nil {
 		c.openWritesMutex.Lock()
 		defer c.openWritesMutex.Unlock()
 		c.openWrites = append(c.openWrites, open)
 	}
+}
+
+func (c *caller) sendWrites(calls []call) {
+	ctx := context.WithoutCancel(c.callContext) // See sendRead.
+	if !c.usesClient {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(c.callContext, c.limitTimeout(gatewaypool.CallTimeout))
+		defer cancel()
+	}
+	c.send(ctx, c.gateways.Pick(), calls)
 }
 
 // recordCalls records the results of first sends. Every error is a miss.

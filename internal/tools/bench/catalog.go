@@ -102,19 +102,18 @@ func (l *loader) createItems(ctx context.Context, gateway *gatewaypool.Gateway, 
 }
 
 func (l *loader) createAccounts(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
-	request := &jorvikv1.CreateAccountsRequest{Accounts: make([]*jorvikv1.Account, 0, end-start)}
-	for shopper := start; shopper < end; shopper++ {
-		request.Accounts = append(request.Accounts, &jorvikv1.Account{ShopperId: l.getShopperID(shopper), Balance: l.getInitialBalance(shopper)})
+	request, accounts := &jorvikv1.CreateAccountsRequest{Accounts: make([]*jorvikv1.Account, end-start)}, make([]jorvikv1.Account, end-start)
+	shopperIDs := buildStrings(len(accounts), func(buffer []byte, index int) []byte { return l.appendShopperID(buffer, start+int64(index)) })
+	for index := range accounts {
+		accounts[index].ShopperId, accounts[index].Balance = shopperIDs[index], l.getInitialBalance(start+int64(index))
+		request.Accounts[index] = &accounts[index]
 	}
 	response, err := gateway.CreateAccounts(ctx, request)
 	return len(response.GetExistingShopperIds()), err
 }
 
 func (l *loader) createCoupons(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error) {
-	request := &jorvikv1.CreateCouponsRequest{CouponCodes: make([]string, 0, end-start)}
-	for coupon := start; coupon < end; coupon++ {
-		request.CouponCodes = append(request.CouponCodes, l.getCouponCode(coupon))
-	}
-	response, err := gateway.CreateCoupons(ctx, request)
+	couponCodes := buildStrings(int(end-start), func(buffer []byte, index int) []byte { return l.appendCouponCode(buffer, start+int64(index)) })
+	response, err := gateway.CreateCoupons(ctx, &jorvikv1.CreateCouponsRequest{CouponCodes: couponCodes})
 	return len(response.GetExistingCouponCodes()), err
 }

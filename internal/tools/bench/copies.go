@@ -3,6 +3,8 @@ package bench
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
@@ -46,7 +48,7 @@ func (t *copyTable) recordOutcome(original int64, outcome *jorvikv1.Outcome) *jo
 	defer t.mutex.Unlock()
 	group := t.groups[original]
 	if group.outcome == nil {
-		t.groups[original] = copyGroup{floorTS: group.floorTS, outcome: outcome}
+		t.groups[original] = copyGroup{floorTS: group.floorTS, outcome: proto.CloneOf(outcome)}
 	}
 	return group.outcome
 }

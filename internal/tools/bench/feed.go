@@ -107,13 +107,15 @@ func (f *feed) readStream(ctx context.Context, request *jorvikv1.WatchOrdersRequ
 	if err != nil {
 		return err
 	}
+	var response jorvikv1.WatchOrdersResponse
+	orders := reusedList[jorvikv1.Order, *jorvikv1.Order]{reset: resetOrder, others: &response}
 	for pass := (feedPass{}); ; {
-		response, err := stream.Recv()
-		if err != nil {
+		response.Reset()
+		if err := stream.RecvMsg(&orders); err != nil {
 			return err
 		}
 		now := f.getElapsed()
-		f.recordOrders(response.Orders, request.AfterTs, isLive, now, &pass)
+		f.recordOrders(orders.elements, request.AfterTs, isLive, now, &pass)
 		if response.ResolvedTs <= request.AfterTs {
 			continue
 		}

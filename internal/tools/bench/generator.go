@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"math/bits"
 	"slices"
@@ -227,15 +226,24 @@ func (g *generator) appendOrderID(buffer []byte, index int64) []byte {
 
 // appendUUID appends a version 4 UUID.
 func appendUUID(buffer []byte, source random) []byte {
-	var raw [16]byte
-	binary.BigEndian.PutUint64(raw[:8], source.nextUint64())
-	binary.BigEndian.PutUint64(raw[8:], source.nextUint64())
-	raw[6] = raw[6]&0x0f | 0x40
-	raw[8] = raw[8]&0x3f | 0x80
-	for _, group := range [...][]byte{raw[:4], raw[4:6], raw[6:8], raw[8:10]} {
-		buffer = append(hex.AppendEncode(buffer, group), '-')
+	high, low := source.nextUint64()&^0xf000|0x4000, source.nextUint64()&^(0xc0<<56)|0x80<<56
+	second, third := formatHex(uint32(high)), formatHex(uint32(low>>32))
+	buffer = append(binary.BigEndian.AppendUint64(buffer, formatHex(uint32(high>>32))), '-')
+	for _, group := range [...]uint64{second >> 32, second, third >> 32} {
+		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(group)), '-')
 	}
-	return hex.AppendEncode(buffer, raw[10:])
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, uint32(third)), formatHex(uint32(low)))
+}
+
+// formatHex returns the eight hexadecimal digits of value, one in each byte.
+func formatHex(value uint32) uint64 {
+	const ones = 0x0101010101010101
+	digits := uint64(value)
+	digits = (digits | digits<<16) & 0x0000ffff0000ffff
+	digits = (digits | digits<<8) & 0x00ff00ff00ff00ff
+	digits = (digits | digits<<4) & 0x0f0f0f0f0f0f0f0f
+	isLetter := (digits + 6*ones) >> 4 & ones
+	return digits + '0'*ones + isLetter*('a'-'0'-10)
 }
 
 func (g *generator) appendShopperID(buffer []byte, shopper int64) []byte {

@@ -45,7 +45,6 @@ func raise(value *atomic.Int64, candidate int64) {
 
 // itemLedger holds the running totals that bound an item's stock. All are in units.
 type itemLedger struct {
-	ordered             atomic.Int64 // By orders that were sent.
 	sold                atomic.Int64 // By orders whose commit was acknowledged.
 	returnsSent         atomic.Int64 // By restocks and cancellations that were sent, and by sold orders that may expire.
 	returnsAcknowledged atomic.Int64
@@ -66,15 +65,20 @@ type itemLedger struct {
 // ledger checks each answer against the answers before it.
 type ledger struct {
 	*generator
-	violations     *violations
-	items          []itemLedger
+	violations *violations
+	items      []itemLedger
+	// ordered has the units of the orders that were sent, by sender and item. Senders would contend for one counter.
+	ordered        [][]atomic.Int64
 	acknowledgedTS atomic.Uint64 // The highest acknowledged commit_ts.
 	clusterStartMs atomic.Int64  // A lower bound of the run's start on the cluster's clock, or 0.
 	tick           time.Duration // The resolution of the items' histories.
 }
 
-func newLedger(g *generator, v *violations) *ledger {
+func newLedger(g *generator, v *violations, senderCount int) *ledger {
 	l := &ledger{generator: g, violations: v, items: make([]itemLedger, g.Spec.Items)}
+	for range senderCount {
+		l.ordered = append(l.ordered, make([]atomic.Int64, g.Spec.Items))
+	}
 	l.tick = max((g.schedule.duration / maxTickCount).Truncate(time.Millisecond), time.Millisecond)
 	for item := range l.items {
 		l.items[item].stockLimit.Store(math.MaxInt64)
@@ -83,10 +87,17 @@ func newLedger(g *generator, v *violations) *ledger {
 	return l
 }
 
-func (l *ledger) recordSend(o *order) {
+func (l *ledger) recordSend(senderNumber int64, o *order) {
 	for _, line := range o.lines {
-		l.items[line.item].ordered.Add(line.quantity)
+		l.ordered[senderNumber][line.item].Add(line.quantity)
 	}
+}
+
+func (l *ledger) sumOrdered(item int) (unitCount int64) {
+	for _, ordered := range l.ordered {
+		unitCount += ordered[item].Load()
+	}
+	return unitCount
 }
 
 func (l *ledger) recordCancellationSend(o *order) {
@@ -182,7 +193,7 @@ func (l *ledger) checkStockRejection(o *order, outcome *jorvikv1.Outcome, now ti
 	if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT {
 		l.recordSoldOut(line, l.getDue(o.original), now)
 	}
-	return l.WorkerCount > 1 || item.ordered.Load() > l.initialStock
+	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || l.sumOrdered(line.item) > l.initialStock
 }
 
 func (l *ledger) recordSoldOut(line orderLine, due, now time.Duration) {
@@ -228,7 +239,10 @@ func (l *ledger) checkStock(before *stockBaseline, actual *jorvikv1.Item) error 
 	itemID, totals := l.itemIDs[before.item], &l.items[before.item]
 	low, supplied := int64(0), l.initialStock
 	if l.WorkerCount == 1 {
-		low = max(0, l.initialStock+before.returns-totals.ordered.Load())
+		// Sold units have been ordered, so this bound is higher, and usually suffices.
+		if low = max(0, l.initialStock+before.returns-totals.sold.Load()); actual.Stock < low {
+			low = max(0, l.initialStock+before.returns-l.sumOrdered(before.item))
+		}
 	} else if l.Spec.RestockRate > 0 { // The restocks of other workers are not in the totals.
 		supplied = actual.TotalSupplied
 	}

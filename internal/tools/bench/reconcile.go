@@ -15,7 +15,9 @@ const (
 	maxNewAccountsChecked = 1_000_000
 	// Accounts of an earlier run must also be read beforehand, which warms caches.
 	maxReusedAccountsChecked = 20_000
-	sampledOrderCount        = 1000
+	// maxUnitsPerLimitPass bounds the memory of reconcileLimits.
+	maxUnitsPerLimitPass = 8 << 20
+	sampledOrderCount    = 1000
 )
 
 // reconcile compares the final state with the answers. No sender is running.
@@ -41,7 +43,7 @@ func (r *run) reconcile(ctx context.Context) (*Report, error) {
 	totals := r.sumOrders()
 	r.reconcileCoupons()
 	r.reconcileFunds()
-	r.reconcileLimits()
+	r.reconcileLimits(totals)
 	if err := r.checkAfterExpiries(ctx, func(found *violations) error { return r.reconcileBalances(ctx, totals.spent, found) }); err != nil {
 		return nil, fmt.Errorf("reading balances: %w", err)
 	}
@@ -159,12 +161,15 @@ func (r *run) reconcileFunds() {
 	smallestRejected := map[int64]int64{}
 	var o order
 	for index := range r.orderCount {
-		r.generate(index, &o)
-		switch status := *r.getFinalStatus(index); {
+		status := *r.getFinalStatus(index)
+		if status.getResult() != statusCommitted && status.getRejectReason() != jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS {
+			continue
+		}
+		switch r.generate(index, &o); {
 		case o.shopper >= int64(len(lowestBalances)):
 		case status.getResult() == statusCommitted:
 			lowestBalances[o.shopper] -= o.amount
-		case status.getRejectReason() == jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS:
+		default:
 			smallestRejected[o.shopper] = min(cmp.Or(smallestRejected[o.shopper], o.amount), o.amount)
 		}
 	}
@@ -175,11 +180,22 @@ func (r *run) reconcileFunds() {
 	}
 }
 
-func (r *run) reconcileLimits() {
-	limit := r.Spec.PerShopperLimit
-	if limit == 0 {
+func (r *run) reconcileLimits(totals orderTotals) {
+	if r.Spec.PerShopperLimit == 0 {
 		return
 	}
+	var unitCount int64
+	for _, units := range totals.sold {
+		unitCount += units
+	}
+	passCount := unitCount/maxUnitsPerLimitPass + 1
+	for pass := range passCount {
+		r.reconcileLimitsOf(func(shopper int64) bool { return shopper%passCount == pass })
+	}
+}
+
+func (r *run) reconcileLimitsOf(isIncluded func(shopper int64) bool) {
+	limit := r.Spec.PerShopperLimit
 	type units struct{ active, ever int32 }
 	purchased := map[purchase]units{}
 	var rejected []int64
@@ -192,7 +208,9 @@ func (r *run) reconcileLimits() {
 		if status.getResult() != statusCommitted {
 			continue
 		}
-		r.generate(index, &o)
+		if r.generate(index, &o); !isIncluded(o.shopper) {
+			continue
+		}
 		for _, line := range o.lines {
 			key := purchase{int32(o.shopper), int32(line.item)}
 			total := purchased[key]
@@ -206,7 +224,7 @@ func (r *run) reconcileLimits() {
 	}
 	for _, index := range rejected {
 		r.generate(index, &o)
-		if !slices.ContainsFunc(o.lines, func(line orderLine) bool {
+		if isIncluded(o.shopper) && !slices.ContainsFunc(o.lines, func(line orderLine) bool {
 			return int64(purchased[purchase{int32(o.shopper), int32(line.item)}].ever)+line.quantity > limit
 		}) {
 			r.violations.add("order %s was rejected for a limit that it does not exceed", r.getOrderID(index))

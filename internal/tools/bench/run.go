@@ -109,14 +109,14 @@ func Run(ctx context.Context, config Config, onStart func(hotItemID string)) (*R
 
 func newRun(config Config) *run {
 	r := &run{generator: newGenerator(config), violations: &violations{}, recorder: &recorder{}}
-	r.ledger = newLedger(r.generator, r.violations)
+	senderCount := r.chooseSenderCount()
+	r.ledger = newLedger(r.generator, r.violations, senderCount)
 	if r.Spec.repeatsOrders() {
 		r.copies = &copyTable{groups: map[int64]copyGroup{}}
 	}
 	if r.Spec.hasPayments() {
 		r.payments = &paymentQueue{byTick: map[int64]*[settlementNone][]committedOrder{}}
 	}
-	senderCount := r.chooseSenderCount()
 	for number := range senderCount {
 		statuses := make([]orderStatus, countShare(r.orderCount, int64(number), int64(senderCount)))
 		r.senders = append(r.senders, &sender{run: r, number: int64(number), statuses: statuses, firstOutcomes: map[int32]*jorvikv1.Outcome{}})

@@ -108,7 +108,7 @@ func (s *sender) markSent(sends []send) {
 			sent.floorTS, isFirst = s.copies.recordSend(s.scratch.original, sent.floorTS)
 		}
 		if isFirst {
-			s.ledger.recordSend(&s.scratch)
+			s.ledger.recordSend(s.number, &s.scratch)
 		}
 		if s.scratch.duplicated {
 			duplicate := *sent
@@ -255,7 +255,7 @@ func (s *sender) handleError(r *reply, now time.Duration) {
 func (s *sender) compareDuplicate(r *reply) {
 	first, exists := s.firstOutcomes[r.index]
 	if !exists {
-		s.firstOutcomes[r.index] = r.outcome
+		s.firstOutcomes[r.index] = proto.CloneOf(r.outcome)
 		return
 	}
 	delete(s.firstOutcomes, r.index)

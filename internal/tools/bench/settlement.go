@@ -31,7 +31,7 @@ var settlementKinds = [settlementNone]struct {
 
 // newSettlements returns the operation that settles the order of each call.
 func (r *run) newSettlements(kind settlement, batchSize int) operation {
-	op := operation{name: settlementKinds[kind].name, batchSize: batchSize}
+	op := operation{name: settlementKinds[kind].name, batchSize: batchSize, usesClient: r.callClient != nil}
 	op.beginWrite = func(each *call) error {
 		r.getSender(each.order.index).setFlag(each.order.index, settlementKinds[kind].flag, true)
 		if kind == settlementCancel {

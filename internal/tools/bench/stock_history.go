@@ -15,7 +15,7 @@ const (
 	// maxTickCount bounds the events of each kind that a worker keeps for an item.
 	maxTickCount = 60_000
 	// maxExportedEventCount is about the most events of each kind in the report of one of several workers.
-	maxExportedEventCount = 100_000
+	maxExportedEventCount = 60_000
 	// workerClockMarginMs is added to the measured difference between the clocks of workers.
 	workerClockMarginMs = 100
 )

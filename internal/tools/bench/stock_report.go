@@ -93,7 +93,7 @@ func (r *run) buildStockReport(ctx context.Context, totals orderTotals) (stock S
 	stock.Sold, stock.AtEnd, stock.Histories = totals.sold, r.stockAtEnd, map[int]*itemHistory{}
 	for item := range r.ledger.items {
 		counters := &r.ledger.items[item]
-		stock.Ordered = append(stock.Ordered, counters.ordered.Load())
+		stock.Ordered = append(stock.Ordered, r.ledger.sumOrdered(item))
 		stock.LastRejectionMs = append(stock.LastRejectionMs, counters.lastRejectionMs.Load())
 		if len(counters.history.SoldOuts) > 0 {
 			stock.Histories[item] = &counters.history

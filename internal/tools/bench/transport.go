@@ -24,7 +24,7 @@ type send struct {
 // reply is the result of a send: an outcome or an error.
 type reply struct {
 	send
-	outcome *jorvikv1.Outcome
+	outcome *jorvikv1.Outcome // The transport may reuse it after handleReplies.
 	code    codes.Code
 	message string
 }
@@ -47,15 +47,15 @@ type streamTransport struct {
 	sender       *sender
 	gatewayIndex int
 	stream       *orderStream
-	request      jorvikv1.PlaceOrdersRequest
+	request      encodedMessage
 	order        order
 }
 
 func (t *streamTransport) submit(sends []send) {
-	t.request.Orders = resizePointers(t.request.Orders, len(sends))
-	for index, s := range sends {
+	t.request = t.request[:0]
+	for _, s := range sends {
 		t.sender.generate(int64(s.index), &t.order)
-		t.sender.fillRequest(&t.order, t.request.Orders[index])
+		t.request = t.sender.appendStreamedRequest(t.request, &t.order)
 	}
 	if t.stream != nil && t.stream.isDraining.Load() {
 		_ = t.stream.client.CloseSend() // Its receiver continues until every send has a result.
@@ -68,8 +68,8 @@ func (t *streamTransport) submit(sends []send) {
 			return
 		}
 	}
-	// If Send fails, Recv returns the cause and the receiver fails the registered sends.
-	_ = t.stream.client.Send(&t.request)
+	// If SendMsg fails, Recv returns the cause and the receiver fails the registered sends.
+	_ = t.stream.client.SendMsg(t.request)
 }
 
 // close leaves the stream open for its remaining results, until the run's context is cancelled.
@@ -129,9 +129,10 @@ func (s *orderStream) register(sends []send) bool {
 func (s *orderStream) receive() {
 	defer s.cancel()
 	var replies []reply
+	var response jorvikv1.PlaceOrdersResponse
+	results := reusedList[jorvikv1.PlaceOrderResult, *jorvikv1.PlaceOrderResult]{reset: resetPlaceOrderResult, others: &response}
 	for {
-		response, err := s.client.Recv()
-		if err != nil {
+		if err := s.client.RecvMsg(&results); err != nil {
 			// Whatever closed the stream, the outcome of its unanswered orders is unknown.
 			s.sender.failSends(s.takeUnanswered(), status.Error(codes.Unavailable, err.Error()))
 			return
@@ -139,7 +140,7 @@ func (s *orderStream) receive() {
 		if response.Draining {
 			s.isDraining.Store(true)
 		}
-		replies = s.matchResults(response.Results, replies[:0])
+		replies = s.matchResults(results.elements, replies[:0])
 		s.sender.handleReplies(replies)
 	}
 }

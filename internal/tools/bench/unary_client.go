@@ -33,7 +33,7 @@ type unaryResult[Tag any] struct {
 }
 
 // decode reads a successful result into response, and turns a malformed one into an error.
-func (r *unaryResult[Tag]) decode(response interface{ UnmarshalVT([]byte) error }) {
+func (r *unaryResult[Tag]) decode(response unmarshaler) {
 	if r.code == codes.OK && (len(r.response) < messagePrefixSize || response.UnmarshalVT(r.response[messagePrefixSize:]) != nil) {
 		r.code, r.message = codes.Internal, fmt.Sprintf("malformed response %x", r.response)
 	}
@@ -101,7 +101,7 @@ func (t *unaryClient[Tag]) connect() error {
 	}
 	c := &unaryConnection[Tag]{
 		run: t.run, handle: t.handle, socket: socket, writer: bufio.NewWriterSize(socket, socketBufferSize), nextStreamID: 1,
-		calls: map[uint32]*unaryResult[Tag]{}, maxCallCount: maxCallsInFlight, sendWindow: initialWindowSize,
+		maxCallCount: maxCallsInFlight, sendWindow: initialWindowSize,
 		headers: []hpack.HeaderField{
 			{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"},
 			{Name: ":path", Value: t.method}, {Name: ":authority", Value: address},
