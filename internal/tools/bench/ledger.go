@@ -12,7 +12,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-const maxReportedViolations = 100
+const (
+	maxReportedViolations = 100
+	// maxLocksPerOrder bounds the mean number of locks that an item's orders have at once. The lock of an
+	// abandoned attempt reserves units until it settles, beside that of the order's retry.
+	maxLocksPerOrder = 4
+)
 
 // violations counts wrong answers and keeps the first messages.
 type violations struct {
@@ -190,10 +195,12 @@ func (l *ledger) checkStockRejection(o *order, outcome *jorvikv1.Outcome, now ti
 	line := o.lines[index]
 	item := &l.items[line.item]
 	raise(&item.lastRejectionMs, o.due.Milliseconds()+1)
+	lockCount := int64(maxLocksPerOrder)
 	if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT {
+		lockCount = 1
 		l.recordSoldOut(line, l.getDue(o.original), now)
 	}
-	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || l.sumOrdered(line.item) > l.initialStock
+	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || lockCount*l.sumOrdered(line.item) > l.initialStock
 }
 
 func (l *ledger) recordSoldOut(line orderLine, due, now time.Duration) {

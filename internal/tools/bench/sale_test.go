@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -261,6 +262,30 @@ func TestStockReservedIsCountedApart(t *testing.T) {
 	assert.Equal(t, Counts{Scheduled: 1000, Committed: 100, StockReserved: 900}, report.Summary.Counts)
 	expectedIdeal := &IdealSales{Committed: 100, SoldOutItems: 10, IdealUnits: 100, ActualUnits: 100, Share: 1}
 	assert.Equal(t, expectedIdeal, report.Sales.Ideal)
+}
+
+func TestStockReservedNeedsOrdersThatCanLockTheStock(t *testing.T) {
+	// One item gets 1,000 orders. The last of each worker is rejected for its coupon, which the edit replaces.
+	for stock, expected := range map[int64]string{1000: "", 4000: "unexpected outcome|but only 1000 of its 4000 units were ordered"} {
+		for _, workerCount := range []int64{1, 2} {
+			t.Run(fmt.Sprint(stock), func(t *testing.T) {
+				t.Parallel()
+				config := newTestConfig(t, "", func(response proto.Message) error {
+					editResults(func(result *jorvikv1.PlaceOrderResult) {
+						if result.Outcome.CommitTs == 0 {
+							result.Outcome.RejectReason, result.Outcome.ItemId = jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED, "test-item-0"
+						}
+					})(response)
+					return nil
+				})
+				config.Spec.Items, config.Spec.Stock, config.Spec.Coupons, config.SenderCount = 1, &stock, 1000/workerCount-1, 1
+				report := runMerged(t, config, workerCount)
+				assert.Equal(t, workerCount, report.Summary.Counts.StockReserved)
+				assert.Equal(t, expected == "", len(report.Violations) == 0, "violations %v", report.Violations)
+				assert.Regexp(t, expected, strings.Join(report.Violations, "\n"))
+			})
+		}
+	}
 }
 
 func TestMergeDetectsAChangeThatTheSharedFeedLacks(t *testing.T) {

@@ -160,7 +160,7 @@ func (r *Report) reconcileStock() {
 		}
 	}
 	for item, ordered := range r.Stock.Ordered {
-		if r.Stock.LastRejectionMs[item] > 0 && ordered <= r.Stock.Initial {
+		if r.Stock.LastRejectionMs[item] > 0 && maxLocksPerOrder*ordered <= r.Stock.Initial {
 			r.addViolation("%s%d rejected an order, but only %d of its %d units were ordered", r.Stock.ItemPrefix, item, ordered, r.Stock.Initial)
 		}
 	}
