@@ -33,3 +33,17 @@ that was confirmed under its ID. It kills the command at each request that chang
 | `TestAcceptedLossFromADiskBeforeEarlierLossesReachesTheDirectory` | `TestRepeatedAcceptedLossesKeepTheSurvivorsRows`. A disk from before a loss lacks the ID. |
 | `TestGatewayFollowsTheDirectoryAfterAnAcceptedLoss` | `TestAcceptedLossKeepsOutEveryDiskAndGatewayOfTheFormerID` |
 | Every other test with `--accept-loss`, and the simulation's operator | They restart the gateways with the new ID. |
+
+## What it replaces
+
+The directory's reclamations, the child in a leader's report and the planner's given-up children are deleted. A forced term still exceeds every term in the directory, since a
+survivor under the same ID may have missed a recovery that skipped terms. `History.WasGivenUpBy` stays, with the rest of S28.
+
+A log entry of 09c3f79 could unlist a given-up child as it applied. It no longer does, so a cluster that stops for the upgrade between that entry and the metadata group's next checkpoint can list the child again.
+
+| Test | Change |
+|---|---|
+| The known bugs `GivenUpChildIsListedAfterTheDirectoryLosesSeveralSplits` and `ServerWithAGivenUpChildAdvisesADeclaration`, `meta/reclaim_test.go`, and four tests of `replica/given_up_child_test.go` | `TestChildOfAnUndoneSplitGetsNoKeys` returns every such child's servers, and requires each row, no listing, and the new ID in `/readyz`. The others ran below the layer that has the ID. |
+| The known bug `IntactChildOfASilentParentWithAnAcceptedLossStaysUnlisted` | `TestChildOfASilentParentWithAnAcceptedLossIsListed` |
+| `TestSplitUnlistsNoShardThatAnEarlierReleaseListed` | `TestNoSplitCreatesAChildOverAListedShard` |
+| The recovery model's property "one owner", and `ignores_reclaimed_range` | Deleted. That model has one ID. |

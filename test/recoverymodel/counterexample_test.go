@@ -98,7 +98,6 @@ var weakenedCases = []weakenedCase{
 	{"ignores_recorded_term", ignoresRecordedTerm, recordedOldDisks, propertyRecordedCommit},
 	{"plans_without_record", plansWithoutRecord, recordedDeclaration, propertyRecordedCommit},
 	{"ignores_record_of_child", ignoresRecordOfChild, recordedChild, propertyRecordedCommit},
-	{"ignores_reclaimed_range", ignoresReclaimedRange, givenUpChildWalks, propertyOneOwner},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

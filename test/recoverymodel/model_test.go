@@ -107,7 +107,6 @@ var designCases = []struct {
 	{splitOldDisk, safety | reachability | propertySkippedSplit},
 	{splitEmptyDisk, safety | reachability | propertySkippedSplit},
 	{splitDamage, damageSafety | propertySkippedSplit},
-	{givenUpChildWalks, propertyOneOwner},
 
 	{mutualDeclarations, propertyR1},
 	{learnerDeclarations, propertyR1},

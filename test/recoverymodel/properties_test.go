@@ -44,8 +44,6 @@ const (
 	propertySkippedSplit
 	// propertyNoCopiedEntry: no other server takes an entry of a copy that has run.
 	propertyNoCopiedEntry
-	// propertyOneOwner: once an accepted loss has given the child's keys to the parent, no command recovers the child beside it.
-	propertyOneOwner
 	// propertyRecordedCommit is propertyR1 for the commits that the metadata group has recorded, with any number of faulty disks.
 	propertyRecordedCommit
 
@@ -57,7 +55,7 @@ const (
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "one owner", "recorded commit"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "recorded commit"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}

@@ -19,7 +19,7 @@ type recoverFunc func(g *group, running serverSet) bool
 
 // findUnreachable returns the checked reachability properties that the state violates.
 func (m *model) findUnreachable() (violated property) {
-	if m.checked&(reachability|propertyPrefix|propertyOneOwner) == 0 {
+	if m.checked&(reachability|propertyPrefix) == 0 {
 		return 0
 	}
 	start, entryCount, maxStopCount := m.state, len(m.entries), m.maxStopCount
@@ -43,7 +43,6 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyR5, func() bool {
 			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
 		})
-		check(propertyOneOwner, func() bool { return !m.recoversGivenUpChild(running, recovery.UnseenTermCount) })
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount

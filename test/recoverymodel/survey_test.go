@@ -93,7 +93,7 @@ func (m *model) buildSurvey(r *run) *recovery.Survey {
 		}
 		report.Replicas = m.appendReport(nil, i, view.replica)
 		// Only such a run looks at the other group, and no other step comes between its own.
-		if r.acceptsLoss && (r.group == parentGroup || m.weakening != ignoresReclaimedRange) {
+		if r.acceptsLoss {
 			report.Replicas = m.appendReport(report.Replicas, i, m.getView(&m.groups[parentGroup+childGroup-r.group], i))
 		}
 		survey.Servers = append(survey.Servers, report)

@@ -101,9 +101,6 @@ const (
 	plansWithoutRecord
 	ignoresRecordOfChild
 
-	// Accepted losses.
-	ignoresReclaimedRange
-
 	weakeningCount
 )
 

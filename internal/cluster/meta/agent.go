@@ -170,9 +170,6 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	if err != nil {
 		return
 	}
-	if answer.Challenge == 0 {
-		s.client.observeReclaimVersion(answer.ReclaimVersion)
-	}
 	a.commitReporter.observeReply(beat.Commits, answer)
 	a.challenge, a.acknowledgedVersion = answer.Challenge, answer.ReportVersion
 	if a.acknowledgedVersion > a.reportVersion {
@@ -227,10 +224,7 @@ func (a *agent) buildReport() nodeReport {
 func newLeadershipReport(status replica.Status) *leadershipReport {
 	// Four significant bits keep a growing shard from changing every report.
 	droppedBits := max(bits.Len64(uint64(status.SizeBytes))-4, 0)
-	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, DescriptorTerm: status.DescriptorTerm, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
-	if child := status.Child; child != nil {
-		report.Child = &leadershipReport{Descriptor: child.Descriptor, Term: child.Entry.Term, DescriptorTerm: child.Entry.Term}
-	}
+	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
 	for _, follower := range status.Followers {
 		if follower.IsLost {
 			report.Lost = append(report.Lost, follower.ID)

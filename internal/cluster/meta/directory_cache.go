@@ -33,9 +33,8 @@ type directoryCache struct {
 
 	// The client's loop owns the remaining fields.
 	routes map[keyspace.ShardID]keyspace.Route
-	// version is comparable only within term of the metadata group, because an accepted loss (R4) takes it back.
+	// version is comparable only within term of the metadata group, because old copies of its disks take it back.
 	version, term  uint64
-	reclaimVersion uint64
 	publishedCount uint64
 	isFetching     bool
 	nextFetchAt    time.Duration
@@ -127,10 +126,6 @@ func (c *Client) fetchDirectory() {
 		if err == nil {
 			c.checkServedTerm(r)
 			isRestarted := c.observeDirectoryTerm(r)
-			// A deposed leader may answer with an older version.
-			if r.Hint.Term == cache.term && c.observeReclaimVersion(r.Directory.ReclaimVersion) && query.AfterVersion != 0 {
-				isRestarted = true
-			}
 			if !isRestarted {
 				cache.merge(r.Directory)
 			}
@@ -157,7 +152,7 @@ func (c *Client) observeDirectoryTerm(r reply) (isRestarted bool) {
 		return false
 	}
 	if isOlder {
-		c.config.Logger.Warn("the metadata group has lost changes of the shard directory, as after --accept-loss; fetching it again",
+		c.config.Logger.Warn("the metadata group has lost changes of the shard directory, as after a start on old copies of its disks; fetching it again",
 			"version", r.Directory.Version, "former_version", cache.version)
 	}
 	isRestarted = cache.version != 0 && !c.config.IsDirectoryLazy

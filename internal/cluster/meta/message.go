@@ -169,14 +169,11 @@ type replicaReport struct {
 }
 
 type leadershipReport struct {
-	Descriptor keyspace.Descriptor
-	Term       uint64
-	// DescriptorTerm is replica.Status.DescriptorTerm, or zero from an earlier release.
-	DescriptorTerm uint64 `json:",omitzero"`
-	SizeBytes      int64
-	Lost, Lagging  []keyspace.ReplicaID `json:",omitzero"`
+	Descriptor    keyspace.Descriptor
+	Term          uint64
+	SizeBytes     int64
+	Lost, Lagging []keyspace.ReplicaID `json:",omitzero"`
 	// Child has the descriptor and the term of replica.Status.Child, if that is set.
-	Child *leadershipReport `json:",omitzero"`
 }
 
 type heartbeatReply struct {
@@ -191,8 +188,6 @@ type heartbeatReply struct {
 	IsDecommissioning bool `json:",omitzero"`
 	// Recovering is a shard that must be rebuilt before the node counts as ready.
 	Recovering keyspace.ShardID `json:",omitzero"`
-	// ReclaimVersion is that of directoryReply. A server does not poll the directory.
-	ReclaimVersion uint64 `json:",omitzero"`
 }
 
 type directoryRequest struct {
@@ -209,8 +204,6 @@ type directoryReply struct {
 	Routes  []keyspace.Route `json:",omitzero"`
 	Version uint64
 	HasMore bool `json:",omitzero"`
-	// ReclaimVersion is state.ReclaimVersion. A route that a client has fetched under another one may be obsolete.
-	ReclaimVersion uint64 `json:",omitzero"`
 	// Term is one in which the leader has committed. HasLostTerm reports that its history lacks the request's ServedTerm.
 	Term        uint64 `json:",omitzero"`
 	HasLostTerm bool   `json:",omitzero"`

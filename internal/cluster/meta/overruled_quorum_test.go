@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -102,4 +103,31 @@ func TestDirectoryTakesTheReplacementOfOneVoterAtOnce(t *testing.T) {
 	s.copied.Replicas = []keyspace.Replica{s.own.Replicas[0], s.copied.Replicas[0]}
 	s.reportLeader(s.copied)
 	require.Equal(t, s.copied, s.state.findShard(2).Descriptor)
+}
+
+func (s copyScenario) reportShard(from keyspace.Address, descriptor keyspace.Descriptor, term uint64) {
+	s.sendHeartbeat(from, []replicaReport{{ShardID: descriptor.ID, Leadership: &leadershipReport{Descriptor: descriptor, Term: term}}})
+}
+
+// The directory is from before the split, and the parent has no leader that could report it.
+func TestChildOfASilentParentWithAnAcceptedLossIsListed(t *testing.T) {
+	s := newCopyScenario(t)
+	s.reportShard("a", s.own, recovery.UnseenTermCount+3)
+	child := s.own
+	child.ID, child.Range.Start, child.Epoch = 4, 4, 7
+	s.reportShard("b", child, recovery.UnseenTermCount+4)
+	require.NotNil(t, s.state.findShard(child.ID))
+}
+
+// It passes only while the bug exists. Release 838b2c3 has listed shard 3, whose split an accepted loss had undone, beside its parent.
+func TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement(t *testing.T) {
+	const forcedTerm = 3 + recovery.UnseenTermCount
+	s := newCopyScenario(t)
+	child := s.copied
+	child.ID, child.Range.Start = 3, 4
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
+	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: child, Leader: "c"}, Term: 5})
+	s.reportShard("a", s.own, forcedTerm+1)
+	require.EqualValues(t, forcedTerm, s.state.findShard(2).Term, "the directory has taken the parent's new leader")
+	require.True(t, s.sessions["a"].hasDeferredShard)
 }

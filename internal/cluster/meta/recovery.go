@@ -49,7 +49,7 @@ func (r recoveryCluster) GetDirectory(done func(recovery.Directory, error)) {
 }
 
 func newDirectory(status Status) recovery.Directory {
-	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}, ReclaimedTerm: status.ReclaimedTerm}
+	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}, HighestTerm: status.HighestTerm}
 	for _, node := range status.Nodes {
 		directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
 		if node.IsDecommissioning {

@@ -66,7 +66,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbe
 		l.mergeLeaderships(from, s)
 	}
 	l.acceptCommits(from, beat.Commits)
-	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s), ReclaimVersion: l.state.ReclaimVersion}
+	answer := heartbeatReply{ReportVersion: s.reportVersion, Obsolete: l.findObsoleteReplicas(s)}
 	if beat.IsStarting {
 		l.checkRecovery(s, &answer)
 	}
@@ -88,14 +88,10 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
 			switch record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
 			case !l.state.isNewer(record):
-			case l.state.isGivenUp(record) || l.state.hasOtherOwner(led.Descriptor) || l.overrulesQuorum(led.Descriptor):
+			case l.overrulesQuorum(led.Descriptor):
 				s.hasDeferredShard = true
 			default:
-				record.Reclaimed = l.state.findReclamation(led)
 				changed = append(changed, record)
-				if child, isFound := l.state.findUnlistedChild(from, led); isFound {
-					changed = append(changed, child)
-				}
 			}
 		}
 	}
@@ -110,7 +106,7 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 	})
 }
 
-// mergeDeferredLeaderships spares a child that has waited for its parent's report the time until the next heartbeat.
+// mergeDeferredLeaderships spares a leadership that waited for another shard's report the time until the next heartbeat.
 func (l *leader) mergeDeferredLeaderships() {
 	for _, node := range l.state.Nodes {
 		if s := l.sessions[node.Address]; l.isLive(s) && s.hasDeferredShard {

@@ -25,13 +25,11 @@ type state struct {
 	Shards []shardRecord
 	// DirectoryVersion is the highest Version in Shards.
 	DirectoryVersion uint64
-	// ReclaimVersion is the DirectoryVersion of the last change that has set a shardRecord's Reclaimed.
-	ReclaimVersion uint64 `json:",omitzero"`
-	NextShardID    keyspace.ShardID
-	TimestampBound keyspace.Timestamp
-	TimestampBand  keyspace.Band `json:",omitzero"`
-	SafePoint      keyspace.Timestamp
-	Versions       storedVersion `json:",omitzero"`
+	NextShardID      keyspace.ShardID
+	TimestampBound   keyspace.Timestamp
+	TimestampBand    keyspace.Band `json:",omitzero"`
+	SafePoint        keyspace.Timestamp
+	Versions         storedVersion `json:",omitzero"`
 	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
@@ -59,8 +57,6 @@ type shardRecord struct {
 	Commit recovery.EntryID `json:",omitzero"`
 	// Version is unique, and higher for a later change.
 	Version uint64 `json:",omitzero"`
-	// Reclaimed is that of the shard's last accepted loss, or of its first report if an ancestor may have had one.
-	Reclaimed reclamation `json:",omitzero"`
 }
 
 // command is one log entry. Its fields apply independently.
@@ -186,11 +182,9 @@ func (s *state) isNewer(reported shardRecord) bool {
 // mergeShard takes the newer descriptor and the newer leader, so reports may
 // arrive in any order.
 func (s *state) mergeShard(reported shardRecord) {
-	if !s.isNewer(reported) || s.isGivenUp(reported) {
+	if !s.isNewer(reported) {
 		return
 	}
-	// A child that has returned during the recovery may have preceded this report.
-	s.Shards = slices.DeleteFunc(s.Shards, func(known shardRecord) bool { return known.ID != reported.ID && reported.Reclaimed.excludes(known) })
 	index, isFound := s.searchShards(reported.ID)
 	if !isFound {
 		s.Shards = slices.Insert(s.Shards, index, reported)
@@ -204,14 +198,11 @@ func (s *state) mergeShard(reported shardRecord) {
 	}
 	s.DirectoryVersion++
 	known.Version = s.DirectoryVersion
-	if reported.Reclaimed.Term != 0 {
-		known.Reclaimed, s.ReclaimVersion = reported.Reclaimed, s.DirectoryVersion
-	}
 }
 
 // getDirectoryChanges returns the oldest page of the changes after afterVersion.
 func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
-	changes := directoryReply{Version: s.DirectoryVersion, ReclaimVersion: s.ReclaimVersion, IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
+	changes := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
 	if afterVersion >= s.DirectoryVersion {
 		return changes
 	}
@@ -235,7 +226,7 @@ func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
 // findRoutes returns the routes that hold positions, which it sorts.
 func (s *state) findRoutes(positions []keyspace.Position) directoryReply {
 	slices.Sort(positions)
-	found := directoryReply{Version: s.DirectoryVersion, ReclaimVersion: s.ReclaimVersion, IsForRestore: s.IsForRestore}
+	found := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore}
 	for i := range s.Shards {
 		shard := &s.Shards[i]
 		if index, _ := slices.BinarySearch(positions, shard.Range.Start); index < len(positions) && shard.Range.Contains(positions[index]) {

@@ -21,8 +21,8 @@ type Status struct {
 	SafePoint keyspace.Timestamp
 	// IsForRestore reports that Client.InitializeForRestore created the cluster.
 	IsForRestore bool `json:",omitzero"`
-	// ReclaimedTerm is recovery.Directory.ReclaimedTerm.
-	ReclaimedTerm uint64 `json:",omitzero"`
+	// HighestTerm is recovery.Directory.HighestTerm.
+	HighestTerm uint64 `json:",omitzero"`
 	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
 	MissingRanges []keyspace.Range `json:",omitzero"`
 }
@@ -77,7 +77,7 @@ func (s Status) CountMemberships(address keyspace.Address) int {
 func (l *leader) getStatus() Status {
 	status := Status{
 		ClusterID: l.clusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
-		Meta: keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()}, ReclaimedTerm: l.state.getReclaimedTerm(),
+		Meta:          keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
 		MissingRanges: l.listMissingRanges(),
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
@@ -86,6 +86,7 @@ func (l *leader) getStatus() Status {
 		if record.ID == keyspace.MetaShardID {
 			continue
 		}
+		status.HighestTerm = max(status.HighestTerm, record.Term)
 		shard := ShardStatus{Route: record.Route, RecordedCommit: record.Commit}
 		if record.Term == 0 || !l.isLive(l.sessions[record.Leader]) {
 			shard.Leader = ""

@@ -8,9 +8,3 @@ type storedVersion struct {
 }
 
 var latestVersion = storedVersion{Cluster: keyspace.LatestClusterVersion}
-
-// GetClusterVersion returns keyspace.LatestClusterVersion, since the transport refuses every other.
-func (c *Client) GetClusterVersion() keyspace.ClusterVersion { return keyspace.LatestClusterVersion }
-
-// GetGatewayVersion returns keyspace.LatestClusterVersion, since the transport refuses every other.
-func (c *Client) GetGatewayVersion() keyspace.ClusterVersion { return keyspace.LatestClusterVersion }

@@ -46,7 +46,7 @@ func (p *planner) planSplit(shard *shardState) {
 }
 
 // hasShardBetween reports whether a shard starts after start and before end. Release 838b2c3 may have listed a
-// given-up descendant there, which serves its keys. The directory would drop it for a new child with that range.
+// descendant of an undone split there, which serves its keys. A new child with that range would hide its orders.
 func (p *planner) hasShardBetween(start, end keyspace.Position) bool {
 	return slices.ContainsFunc(p.shards, func(other *shardState) bool { return start < other.Range.Start && other.Range.Start < end })
 }

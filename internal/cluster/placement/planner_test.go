@@ -299,3 +299,17 @@ func BenchmarkPlanIdle1000Nodes(b *testing.B) {
 		Plan(*cluster)
 	}
 }
+
+// Release 838b2c3 may have listed a descendant of an undone split beside its oversized ancestor.
+func TestNoSplitCreatesAChildOverAListedShard(t *testing.T) {
+	cluster := newCluster(3, 1)
+	cluster.Shards, cluster.SplitSizeBytes = cluster.Shards[1:2], 1
+	cluster.Shards[0].SizeBytes = 2
+	isSplit := func(step Step) bool { return step.Kind == replica.Split }
+	require.True(t, slices.ContainsFunc(Plan(*cluster), isSplit))
+
+	listed := cluster.Shards[0]
+	listed.ID, listed.SizeBytes, listed.Leader, listed.Range.Start = 100, 0, "", listed.Range.End-1
+	cluster.Shards = append(cluster.Shards, listed)
+	require.False(t, slices.ContainsFunc(Plan(*cluster), isSplit))
+}

@@ -39,7 +39,6 @@ type Config struct {
 
 // Cluster is a process's knowledge of its cluster. It is safe for concurrent use.
 type Cluster interface {
-	GetClusterVersion() keyspace.ClusterVersion
 	GetRoutes() (routes []keyspace.Route, version uint64)
 	ListMetaMembers() []keyspace.Address
 }
@@ -118,7 +117,7 @@ func (m *Monitor) Watch(addresses []keyspace.Address) {
 }
 
 func (m *Monitor) watchLocked(isReported bool, addresses ...keyspace.Address) {
-	if m.cluster == nil || m.cluster.GetClusterVersion() < keyspace.ClusterVersion2 {
+	if m.cluster == nil {
 		return
 	}
 	now := m.config.Runtime.Now()

@@ -14,53 +14,46 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-type fixedCluster keyspace.ClusterVersion
+type fixedCluster struct{}
 
-func (c fixedCluster) GetClusterVersion() keyspace.ClusterVersion { return keyspace.ClusterVersion(c) }
-func (fixedCluster) GetRoutes() ([]keyspace.Route, uint64)        { return nil, 0 }
-func (fixedCluster) ListMetaMembers() []keyspace.Address          { return []keyspace.Address{"a", "b", "c"} }
+func (fixedCluster) GetRoutes() ([]keyspace.Route, uint64) { return nil, 0 }
+func (fixedCluster) ListMetaMembers() []keyspace.Address   { return []keyspace.Address{"a", "b", "c"} }
 
-func startMonitors(version keyspace.ClusterVersion) (s *simenv.Simulator, hosts []*simenv.Host, monitors []*Monitor) {
+func startMonitors() (s *simenv.Simulator, hosts []*simenv.Host, monitors []*Monitor) {
 	s = simenv.New(1, simenv.Config{})
-	for _, address := range fixedCluster(0).ListMetaMembers() {
+	for _, address := range (fixedCluster{}).ListMetaMembers() {
 		host := s.AddHost(address)
 		process := host.Start()
 		m := New(Config{Runtime: process, Network: process})
 		m.SetClusterID(1)
-		m.Start(fixedCluster(version), Server{GetDiskDelay: func() time.Duration { return 0 }, OnViewChange: func(health.View) {}})
+		m.Start(fixedCluster{}, Server{GetDiskDelay: func() time.Duration { return 0 }, OnViewChange: func(health.View) {}})
 		hosts, monitors = append(hosts, host), append(monitors, m)
 	}
 	return s, hosts, monitors
 }
 
-func TestRelayCarriesRequestsAndRepliesOnlyFromVersion2(t *testing.T) {
-	for version, expected := range map[keyspace.ClusterVersion][]keyspace.Address{keyspace.ClusterVersion1: nil, keyspace.ClusterVersion2: {"b"}} {
-		s, hosts, monitors := startMonitors(version)
-		s.Partition(hosts[:1], hosts[1:2])
-		s.Intercept(func(message simenv.Message) bool {
-			require.True(t, version > keyspace.ClusterVersion1 || message.Channel != transport.ChannelMonitor)
-			return true
-		})
-		monitors[1].Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
-			monitors[1].Send(from, transport.ChannelOracleReply, message)
-		})
-		monitors[1].Handle(transport.ChannelRaft, func(keyspace.Address, []byte) { t.Error("a Raft message was relayed") })
-		var actual []keyspace.Address
-		monitors[0].Handle(transport.ChannelOracleReply, func(from keyspace.Address, message []byte) {
-			require.Equal(t, "request", string(message))
-			actual = append(actual, from)
-		})
-		for s.Now() < 2*time.Second && actual == nil {
-			monitors[0].Send("b", transport.ChannelOracleRequest, []byte("request"))
-			monitors[0].Send("b", transport.ChannelRaft, nil)
-			s.RunFor(50 * time.Millisecond)
-		}
-		require.Equal(t, expected, actual)
+func TestRelayCarriesRequestsAndReplies(t *testing.T) {
+	s, hosts, monitors := startMonitors()
+	s.Partition(hosts[:1], hosts[1:2])
+	monitors[1].Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) {
+		monitors[1].Send(from, transport.ChannelOracleReply, message)
+	})
+	monitors[1].Handle(transport.ChannelRaft, func(keyspace.Address, []byte) { t.Error("a Raft message was relayed") })
+	var actual []keyspace.Address
+	monitors[0].Handle(transport.ChannelOracleReply, func(from keyspace.Address, message []byte) {
+		require.Equal(t, "request", string(message))
+		actual = append(actual, from)
+	})
+	for s.Now() < 2*time.Second && actual == nil {
+		monitors[0].Send("b", transport.ChannelOracleRequest, []byte("request"))
+		monitors[0].Send("b", transport.ChannelRaft, nil)
+		s.RunFor(50 * time.Millisecond)
 	}
+	require.Equal(t, []keyspace.Address{"b"}, actual)
 }
 
 func TestOnlyWellFormedEnvelopesOfTheOwnClusterAreDelivered(t *testing.T) {
-	_, _, monitors := startMonitors(keyspace.ClusterVersion2)
+	_, _, monitors := startMonitors()
 	deliveredCount := 0
 	for _, channel := range []transport.Channel{transport.ChannelShardRequest, transport.ChannelRaft} {
 		monitors[0].Handle(channel, func(keyspace.Address, []byte) { deliveredCount++ })

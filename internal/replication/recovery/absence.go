@@ -28,9 +28,6 @@ const (
 type HeldRange struct {
 	keyspace.Range
 	Replica keyspace.ReplicaID
-	// Term is that of the entry that gave Shard this range or its present members.
-	Shard keyspace.ShardID `json:",omitzero"`
-	Term  uint64           `json:",omitzero"`
 }
 
 // ClassifyAbsence explains why process, which has heldRanges, lacks replica id of m.

@@ -17,7 +17,7 @@ func isSplitFrom(child, keys keyspace.Range) bool {
 // A child may commit while the split entry of a forced log is on one disk only.
 func (s *Survey) hasChild(keys keyspace.Range) bool {
 	return s.listsChild(keys) || slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
-		return slices.ContainsFunc(server.HeldRanges, func(held HeldRange) bool { return isSplitFrom(held.Range, keys) && s.findReclaimingShard(held) == 0 })
+		return slices.ContainsFunc(server.HeldRanges, func(held HeldRange) bool { return isSplitFrom(held.Range, keys) })
 	})
 }
 
@@ -37,7 +37,7 @@ func (s *Survey) listsChild(keys keyspace.Range) bool {
 // listChildren returns the surveyed shards that have been split from keys, in descending order.
 func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descriptor) {
 	for _, shard := range s.ListShards() {
-		if child := s.findNewestDescriptor(shard); isSplitFrom(child.Range, keys) && s.checkGivenUp(shard) == nil {
+		if child := s.findNewestDescriptor(shard); isSplitFrom(child.Range, keys) {
 			children = append(children, child)
 		}
 	}

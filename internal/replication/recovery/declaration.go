@@ -63,8 +63,6 @@ type Progress struct {
 	Survey *Survey
 	// Results holds the groups that had no leader in Survey, or one that lacks a split.
 	Results []Result
-	// GivenUp holds the shards in Survey that have ErrGivenUp. They are no part of the cluster, and not in Results.
-	GivenUp []keyspace.ShardID
 }
 
 // Execute runs on Loop, and succeeds once every group has a confirmed leader and every key has a group.
@@ -188,11 +186,8 @@ func (d *Declaration) runRound(survey *Survey, done func(Progress, error)) {
 	attempt := d.run
 	attempt.ID = d.Runtime.Uint64()
 	var skipped []Result
-	d.progress.GivenUp = nil
 	for _, shard := range survey.ListShards() {
 		switch {
-		case survey.checkGivenUp(shard) != nil:
-			d.progress.GivenUp = append(d.progress.GivenUp, shard)
 		case survey.hasCompleteLeader(shard):
 			d.hasCommitted[shard] = true
 		case d.hasCommitted[shard]:

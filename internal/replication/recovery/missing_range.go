@@ -13,9 +13,7 @@ import (
 func (s *Survey) listMissingRanges() (missing []keyspace.Range) {
 	var ranges []keyspace.Range
 	for _, shard := range s.ListShards() {
-		if s.checkGivenUp(shard) == nil {
-			ranges = append(ranges, s.findNewestDescriptor(shard).Range)
-		}
+		ranges = append(ranges, s.findNewestDescriptor(shard).Range)
 	}
 	slices.SortFunc(ranges, func(a, b keyspace.Range) int { return cmp.Compare(a.Start, b.Start) })
 	for _, table := range s.Directory.TableRanges {

@@ -75,7 +75,7 @@ func ConfirmPlan(shard keyspace.ShardID, survey *Survey, authority Authority) (P
 }
 
 func (g *group) plan() (Plan, error) {
-	if err := cmp.Or(g.survey.checkGivenUp(g.shard), g.checkSurvey(), g.checkHistories(), g.checkRemovedStores()); err != nil {
+	if err := cmp.Or(g.checkSurvey(), g.checkHistories(), g.checkRemovedStores()); err != nil {
 		return Plan{}, err
 	}
 	candidates := g.listCandidates()
@@ -357,7 +357,7 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	// The log may lack the known entry, whose term must not be used again.
 	next.Entry = EntryID{Index: next.Entry.Index + 1, Term: max(next.Entry.Term, g.known.Entry.Term)}
 	if losesCommits {
-		// The survivor may be from before an earlier accepted loss.
+		// The survivor may have missed an earlier recovery that skipped terms.
 		next.Entry.Term = max(next.Entry.Term, g.getMinLeaderTerm(), g.survey.findRecordedCommit(g.shard).Term)
 		for _, child := range lostChildren {
 			next.Entry.Term = max(next.Entry.Term, g.survey.findRecordedCommit(child.ID).Term)
@@ -380,7 +380,7 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 // getMinLeaderTerm returns the term below which the directory may ignore a leader of the shard, or a server one of the metadata group.
 func (g *group) getMinLeaderTerm() (term uint64) {
 	if g.known.ID != keyspace.MetaShardID {
-		return g.survey.Directory.ReclaimedTerm
+		return g.survey.Directory.HighestTerm
 	}
 	for _, server := range g.survey.Servers {
 		term = max(term, server.MetadataTerm)

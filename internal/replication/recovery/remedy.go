@@ -12,8 +12,6 @@ func GetRemedy(err error) string {
 	switch {
 	case isSilence && silence.Cause != nil:
 		return "start them or, if one is gone for good, run `jorvik node declare-lost` with its address; name all that are gone in one command"
-	case errors.Is(err, ErrGivenUp):
-		return "no file has been deleted: once no other shard needs this disk, keep its directory and start the server on a new one"
 	case errors.Is(err, ErrNoConfirmingPeer):
 		return "no file has been deleted: if the server that has those commits was started on a directory that has run in a copy of the cluster, stop it, keep that directory, and start it on its own one or on a new one; otherwise leave it running, because it may hold the only copy of confirmed orders, and give a new directory to the server that lacks them and was started on an old copy, or that has been declared lost"
 	case errors.Is(err, ErrDiverged):

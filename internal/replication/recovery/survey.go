@@ -191,8 +191,8 @@ type Directory struct {
 	Commits         CommitRecords
 	// TableRanges holds the range of each table, which the shards must cover.
 	TableRanges []keyspace.Range
-	// ReclaimedTerm is the highest term that the directory has recorded for an accepted loss.
-	ReclaimedTerm uint64
+	// HighestTerm is the highest term of a data shard's listed leader.
+	HighestTerm uint64
 }
 
 // Identity is the data directory that is registered at an address.

@@ -72,7 +72,7 @@ func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record registration,
 func (h *Host) listHeldRangesLocked() (ranges []recovery.HeldRange) {
 	for _, r := range h.sortedReplicas {
 		if state := r.getPublishedState(); state.phase < phaseRepaired {
-			ranges = append(ranges, recovery.HeldRange{Range: state.heldRange, Replica: r.id, Shard: r.shard, Term: state.descriptorTerm})
+			ranges = append(ranges, recovery.HeldRange{Range: state.heldRange, Replica: r.id})
 		}
 	}
 	return ranges

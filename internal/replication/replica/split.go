@@ -192,27 +192,6 @@ func (r *replica) hasUnconfirmedChild() bool {
 	})
 }
 
-// findAdjacentChild returns the first membership of the local child that the parent's last split has created,
-// if that split may follow an accepted loss, or nil. The split of a child that a loss has given up is not in the parent's history.
-func (h *Host) findAdjacentChild(parent publishedState) *membership {
-	if parent.descriptorTerm < recovery.UnseenTermCount {
-		return nil
-	}
-	for _, other := range h.listReplicas() {
-		child := other.getPublishedState()
-		first := child.firstMembership
-		// The first range of a child that has split would hide its own children in the directory.
-		if child.parent != parent.descriptor.ID || child.phase >= phaseExcluded || first.Range.Start != parent.descriptor.Range.End || child.membership.Range != first.Range {
-			continue
-		}
-		// Contains is exact only from Start on.
-		if history := parent.checkpointHistory; first.Entry.Term >= recovery.UnseenTermCount && first.Entry.Index >= history.Start.Index && history.Contains(first.Entry) {
-			return &first
-		}
-	}
-	return nil
-}
-
 func (r *replica) restrictParent(split command, machineState []byte, done func()) {
 	node := r.node
 	loaded := loadedStore{record: r.newStateRecord(split.membership.Entry, split.membership, machineState)}

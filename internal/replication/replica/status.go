@@ -12,9 +12,7 @@ type Status struct {
 	// Descriptor is the applied descriptor. Only its ID is set until a new
 	// replica has received its first snapshot.
 	Descriptor keyspace.Descriptor
-	// DescriptorTerm is the term of the entry that committed Descriptor, if that is set.
-	DescriptorTerm uint64
-	ReplicaID      keyspace.ReplicaID
+	ReplicaID  keyspace.ReplicaID
 	// Leader is empty if unknown.
 	Leader   keyspace.Address
 	IsLeader bool
@@ -43,8 +41,6 @@ type Status struct {
 	BlockingError error
 	// Followers lists the other members, on a leader only.
 	Followers []FollowerStatus
-	// Child is the result of findAdjacentChild, on a leader only.
-	Child *recovery.Membership
 }
 
 // FollowerStatus is a leader's view of another member.
@@ -69,10 +65,8 @@ type publishedState struct {
 	// membership is the newest known, and descriptor the applied one.
 	membership membership
 	descriptor keyspace.Descriptor
-	// descriptorTerm is the result of getHeldTerm.
-	descriptorTerm uint64
-	leader         keyspace.Replica
-	hasLeader      bool
+	leader     keyspace.Replica
+	hasLeader  bool
 	// divergence is the result of checkDivergences.
 	divergence error
 	// conflict and isGivenUp are the results of checkOwnConflict and isGivenUp.
@@ -89,9 +83,6 @@ type publishedState struct {
 	required, awaited []keyspace.Replica
 	heldRange         keyspace.Range
 	unconfirmedParent keyspace.ShardID
-	// parent and firstMembership are those of the registration.
-	parent          keyspace.ShardID
-	firstMembership membership
 	// checkpointHistory includes every split that has applied.
 	checkpointHistory recovery.History
 
@@ -110,14 +101,6 @@ type publishedFollower struct {
 // hasLeader is false on a voter until its leader has committed an entry.
 func (r *replica) hasLeader() bool {
 	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term)
-}
-
-// getHeldTerm returns the term of the membership that has getHeldRange.
-func (r *replica) getHeldTerm() uint64 {
-	if r.isInitialized() {
-		return r.appliedMembership.Entry.Term
-	}
-	return r.registration.membership.Entry.Term
 }
 
 func (r *replica) publishState() {
@@ -142,8 +125,8 @@ func (r *replica) publishState() {
 		conflict: r.checkOwnConflict(), isGivenUp: r.isGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
-		descriptorTerm: r.getHeldTerm(), parent: r.registration.parent, firstMembership: r.registration.membership, checkpointHistory: r.checkpoint.history,
-		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
+		checkpointHistory: r.checkpoint.history,
+		required:          r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
@@ -199,7 +182,7 @@ func (h *Host) GetReplicas() []Status {
 			continue
 		}
 		status := Status{
-			Descriptor: state.descriptor, DescriptorTerm: state.descriptorTerm, ReplicaID: r.id,
+			Descriptor: state.descriptor, ReplicaID: r.id,
 			Leader: state.leader.Address, IsLeader: state.leader.ID == r.id, Term: state.term,
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
@@ -209,7 +192,6 @@ func (h *Host) GetReplicas() []Status {
 		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
 		if status.IsLeader {
 			status.HasCommittedInTerm = state.hasLeader
-			status.Child = h.findAdjacentChild(state)
 		}
 		for _, f := range followers {
 			peer := h.getPeerStatus(f.Replica)

@@ -50,10 +50,6 @@ func (p *declarationPrinter) writeRound(progress recovery.Progress) {
 
 func (p *declarationPrinter) writeSuccess(progress recovery.Progress, declared []keyspace.Address) {
 	fmt.Fprintf(p.writer, "\nEvery shard commits; %d needed a recovery.\n", len(p.recovered))
-	if len(progress.GivenUp) > 0 {
-		fmt.Fprintf(p.writer, "An accepted loss has given up shards %v, and other shards have their keys. They are not recovered.\n"+
-			"A server that still has one may stay unready. Keep its directory and start it on a new one, one server at a time.\n", progress.GivenUp)
-	}
 	for _, address := range declared {
 		// A server that answers at a declared address has a new disk, or may be a survivor.
 		if progress.Survey.Failures[address] != nil {
