@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"cmp"
-	"runtime"
+	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/network/connlimit"
 	"github.com/jorvik-market/jorvik/internal/network/security"
@@ -11,26 +11,18 @@ import (
 // With tokens, a connection is anonymous until one of its calls has a valid token, and again once all its tokens are revoked.
 // It takes neither a listener's slot nor the pool's memory: an connlimit.Pool pays for it, and for its calls.
 
-const (
-	// anonymousConnectionCost is above that of an idle connection, so that the anonymous ones never outnumber the listeners' slots.
-	anonymousConnectionCost = 56 << 10
-	// TLS and HTTP/2 keep buffers for the largest handshake message, record and header that they have read.
-	bufferedByteCost, maxBufferedSize = 4, 96 << 10
-	// maxAnonymousHTTPInput ends an anonymous HTTP connection gracefully, because its cost only grows.
-	maxAnonymousHTTPInput = 16 << 10
-	// maxAnonymousCallCount limits the open gRPC calls of one anonymous connection.
-	maxAnonymousCallCount = 64
-)
+// anonymousConnectionCost is above that of an idle connection, so that the anonymous ones never outnumber the listeners' slots.
+const anonymousConnectionCost = 56 << 10
 
 // newAnonymousPool returns nil without tokens. The capacity shrinks as other callers use the memory
 // pool, so the two together stay within 9/8 of the latter's.
-func (g *Gateway) newAnonymousPool() *connlimit.Pool {
-	if !g.config.Authenticator.IsEnabled() {
+func (b *resourceBudget) newAnonymousPool() *connlimit.Pool {
+	if !b.authenticator.IsEnabled() {
 		return nil
 	}
-	scale := min(g.memory.capacity, int64(maxScaledMemory/2))
+	scale := min(b.memory.capacity, int64(maxScaledMemory/2))
 	return &connlimit.Pool{GetCapacity: func() int64 {
-		return scale/8 + min(max(g.memory.capacity-g.memory.usedBytes.Load(), 0), scale)*3/4
+		return scale/8 + min(max(b.memory.capacity-b.memory.usedBytes.Load(), 0), scale)*3/4
 	}}
 }
 
@@ -38,6 +30,8 @@ func (g *Gateway) newAnonymousPool() *connlimit.Pool {
 // The mutex of the connection's account guards reservedBytes and successor.
 type anonymousEntry struct {
 	*connlimit.Entry
+	// inputSize counts the bytes that the connection has read in this period.
+	inputSize     atomic.Int64
 	reservedBytes int64
 	// successor pays for those calls once the connection has authenticated.
 	successor *reservation
@@ -84,7 +78,6 @@ func (c *limitedConnection) makeAnonymousLocked() {
 		c.account.evict()
 	})}
 	c.class.Store(int32(classPublic))
-	c.anonymousInputSize.Store(0)
 	c.anonymousEntry.Store(entry)
 	c.input.changePayer(payer{anonymousEntry: entry})
 }
@@ -106,12 +99,12 @@ func (c *limitedConnection) addToken(token security.TokenID, class callerClass) 
 		return
 	}
 	c.tokens[token] = struct{}{}
-	if class >= callerClass(c.class.Load()) {
+	if class >= c.getClass() {
 		return
 	}
 	entry := c.getAnonymousEntry()
 	if entry != nil && !entry.tryMoveToAccount(c.account, class) {
-		c.restrictToHealthChecks() // Only the connection's end frees unread replies.
+		c.restrictToHealthChecksLocked() // Only the connection's end frees unread replies.
 		return
 	}
 	c.setClassLocked(class)
@@ -131,15 +124,8 @@ func (c *limitedConnection) setClassLocked(class callerClass) {
 // getAnonymousEntry returns nil unless the connection is anonymous.
 func (c *limitedConnection) getAnonymousEntry() *anonymousEntry { return c.anonymousEntry.Load() }
 
-// chargeAnonymousInput treats every byte of HTTP as one of a header that is still held: TLS hides which it is.
-func (c *limitedConnection) chargeAnonymousInput(entry *anonymousEntry, readSize int64) {
-	size := c.anonymousInputSize.Add(readSize)
-	if c.listener.isGRPC {
-		entry.Charge(bufferedByteCost * (min(size, maxBufferedSize) - min(size-readSize, maxBufferedSize)))
-		return
-	}
-	if size > maxAnonymousHTTPInput {
-		runtime.Gosched() // The handler of an HTTP/2 request with a token should admit the connection before its body is charged.
-	}
-	entry.Charge(httpHeaderByteCost * readSize)
+// chargeInput records readSize more bytes of input. getCost returns the memory that the period's first size bytes hold.
+func (e *anonymousEntry) chargeInput(readSize int64, getCost func(size int64) int64) {
+	size := e.inputSize.Add(readSize)
+	e.Charge(getCost(size) - getCost(size-readSize))
 }

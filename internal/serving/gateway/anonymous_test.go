@@ -36,20 +36,19 @@ func (f *tokenFixture) authenticateAfterWatches(ctx context.Context, watchCount 
 func TestOpenCallsStayChargedWhenTheirConnectionAuthenticates(t *testing.T) {
 	const watchCount = 60
 	f := startTokenFixture(t)
-	pool := f.gateway.memory
-	publicBytes := &pool.classBytes[classPublic]
+	pool := f.gateway.resources.memory
 	ctx, cancel := context.WithCancel(t.Context())
 	require.Equal(t, codes.InvalidArgument, f.authenticateAfterWatches(ctx, watchCount))
-	require.GreaterOrEqual(t, publicBytes.Load(), int64(watchCount*callCost))
+	require.GreaterOrEqual(t, f.getUsage().publicBytes, int64(watchCount*callCost))
 	cancel()
-	waitUntil(t, func() bool { return publicBytes.Load() == 0 })
+	waitUntil(t, func() bool { return f.getUsage().publicBytes == 0 })
 
 	otherCalls := &reservation{payer: payer{class: classPublic}, account: pool.openAccount(nil)}
 	defer otherCalls.release()
 	otherCalls.forceGrowth(pool.capacity / publicShare)
 	require.Equal(t, codes.Unavailable, f.authenticateAfterWatches(t.Context(), watchCount))
 	require.Equal(t, codes.InvalidArgument, f.authenticateAfterWatches(t.Context(), 1), "a client's own health watch always fits")
-	require.Equal(t, pool.capacity/publicShare, publicBytes.Load())
+	require.Equal(t, pool.capacity/publicShare, f.getUsage().publicBytes)
 }
 
 func TestConnectionsLoseTheSlotsOfARevokedRole(t *testing.T) {
@@ -65,7 +64,7 @@ func TestConnectionsLoseTheSlotsOfARevokedRole(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, http.StatusNotFound, readStatusCode(t, connection))
 			}
-			openCount, otherCount := &f.gateway.httpListener.openCount, f.gateway.limits.connectionCount-connectionCount
+			openCount, otherCount := &f.gateway.resources.httpConnections.openCount, f.gateway.resources.limits.connectionCount-connectionCount
 			openCount.Add(otherCount)
 			defer openCount.Add(-otherCount)
 			var connections [connectionCount]net.Conn

@@ -1,48 +1,21 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"errors"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 )
 
-// authorizationKey is the gRPC metadata key of the token. HTTP calls arrive with
-// their Authorization header under the same key.
-const authorizationKey = "authorization"
-
-func (g *Gateway) authorize(headerValues []string, role security.Role) error {
-	err := g.config.Authenticator.Authorize(cmp.Or(headerValues...), role)
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, security.ErrPermissionDenied):
-		return status.Error(codes.PermissionDenied, err.Error())
-	default:
-		return status.Error(codes.Unauthenticated, err.Error())
-	}
-}
-
-func (g *Gateway) authorizeContext(ctx context.Context, role security.Role) error {
-	if !g.config.Authenticator.IsEnabled() {
-		return nil
-	}
-	return g.authorize(metadata.ValueFromIncomingContext(ctx, authorizationKey), role)
-}
-
 // asyncMethod is a callback-style call of order.Service.
 type asyncMethod[Request, Response any] func(Request, func(*Response, error))
 
 // invokeRead serves a unary call that changes nothing.
 func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	response, err := guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
@@ -54,7 +27,7 @@ func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role sec
 
 // invokeWrite serves a unary call that may change data.
 func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	return runWrite(ctx, g, method, request)
@@ -62,7 +35,7 @@ func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role se
 
 // invokeInAnyPhase serves a unary call that also works during a restore.
 func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.authorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	return runMethod(ctx, g, method, request)
@@ -86,13 +59,13 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 		return nil, err
 	}
 	defer memory.beginClientWait()
-	if limit := memory.class.scaleLimit(g.limits.callCount); !admitCall(&g.callCount, limit) {
-		return nil, memory.recordRefusal(status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", limit))
+	if err := g.resources.admitUnaryCall(memory); err != nil {
+		return nil, err
 	}
 	results := make(chan callResult[*Response], 1)
 	method(request, func(response *Response, err error) {
 		// The call counts until its work ends, even if the caller has gone.
-		g.callCount.Add(-1)
+		g.resources.callCount.Add(-1)
 		results <- callResult[*Response]{response, err}
 	})
 	select {
@@ -104,7 +77,7 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 			defer work.release()
 			select {
 			case <-results:
-			case <-g.draining.Done(): // A closed coordinator calls no callback.
+			case <-g.policy.draining.Done(): // A closed coordinator calls no callback.
 			}
 		}()
 		return nil, status.FromContextError(ctx.Err()).Err()

@@ -23,8 +23,8 @@ type callMemory struct {
 	fixedCost, requestCost int64
 	// retainedCost is what a watch keeps of one read until the next.
 	retainedCost int64
-	// traffic is nil unless the call places an order.
-	traffic *trafficRecorder
+	// refusals is nil unless the call places an order.
+	refusals interface{ CountRefusal() }
 }
 
 type callMemoryKey struct{}
@@ -43,9 +43,6 @@ func getCallMemory(ctx context.Context) *callMemory { return ctx.Value(callMemor
 func (c *callMemory) open(ctx context.Context, connection *limitedConnection, fixedCost, windowSize int64) error {
 	c.Context, c.account, c.fixedCost = ctx, connection.account, fixedCost
 	if connection.isHealthOnly.Load() && !c.isHealthCheck {
-		if connection.listener.isGRPC {
-			connection.expiry.Reset(refusalFlushTimeout)
-		}
 		return c.recordRefusal(errHealthOnly)
 	}
 	if !c.tryResize(fixedCost + windowSize) {
@@ -56,10 +53,10 @@ func (c *callMemory) open(ctx context.Context, connection *limitedConnection, fi
 	return nil
 }
 
-// recordRefusal returns err, and counts it if it refuses an order. Gateway.placeOrder counts all later answers.
+// recordRefusal returns err, and counts it if it refuses an order. Later answers are counted with their latency.
 func (c *callMemory) recordRefusal(err error) error {
-	if c.traffic != nil && (status.Code(err) == codes.ResourceExhausted || errors.Is(err, errHealthOnly)) {
-		c.traffic.results[resultRefused].Add(1)
+	if c.refusals != nil && (status.Code(err) == codes.ResourceExhausted || errors.Is(err, errHealthOnly)) {
+		c.refusals.CountRefusal()
 	}
 	return err
 }
@@ -88,6 +85,15 @@ func (c *callMemory) beginWork(readCost int64) error {
 		return nil
 	}
 	return c.resize(c, c.fixedCost+c.requestCost+readCost, memoryTimeout)
+}
+
+// newReply returns an empty reservation for one reply of the call.
+func (c *callMemory) newReply() reservation { return reservation{payer: c.payer, account: c.account} }
+
+// releaseRead keeps only the memory of the call and its request, while a watch waits for its next read.
+func (c *callMemory) releaseRead() {
+	c.endClientWait()
+	c.tryResize(c.fixedCost + c.requestCost)
 }
 
 // detachWork returns the reservation of work that continues after the call has returned.

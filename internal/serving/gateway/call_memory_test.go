@@ -22,7 +22,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
 func startSmallFixture(t *testing.T) *fixture {
@@ -51,25 +51,16 @@ func (f *fixture) sendRawHTTP(request string) net.Conn {
 
 func (f *fixture) waitUntilReservedAbove(size int64) {
 	f.t.Helper()
-	waitUntil(f.t, func() bool { return f.gateway.memory.usedBytes.Load() > size })
+	waitUntil(f.t, func() bool { return f.getUsage().usedBytes > size })
 }
 
 // waitUntilOnlyConnectionsAreReserved proves that every call has released all its memory.
 func (f *fixture) waitUntilOnlyConnectionsAreReserved() {
 	f.t.Helper()
-	pool := f.gateway.memory
+	resources := f.gateway.resources
 	waitUntil(f.t, func() bool {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		var connectionBytes int64
-		for a := range pool.accounts {
-			a.mutex.Lock()
-			if len(a.waitStarts) == 0 && (a.heldBytes == grpcConnectionCost || a.heldBytes == httpConnectionCost) {
-				connectionBytes += a.heldBytes
-			}
-			a.mutex.Unlock()
-		}
-		return pool.usedBytes.Load() == connectionBytes && pool.overdraft.Load() == nil
+		connectionBytes := resources.grpcConnections.openCount.Load()*grpcConnectionCost + resources.httpConnections.openCount.Load()*httpConnectionCost
+		return f.getUsage() == poolUsage{usedBytes: connectionBytes}
 	})
 }
 
@@ -117,8 +108,8 @@ func TestUnreadReplyIsReservedUntilReadOrCancelledOrDisconnected(t *testing.T) {
 		ctx, cancel := context.WithCancel(f.ctx)
 		stream, err := sendUnreadCall(ctx, connection, jorvikv1.OrderService_ReadSnapshot_FullMethodName, request)
 		require.NoError(t, err)
-		waitUntil(t, func() bool { return f.gateway.memory.usedBytes.Load() < scanCost }) // The handler has returned.
-		require.Greater(t, f.gateway.memory.usedBytes.Load(), minReplySize)
+		waitUntil(t, func() bool { return f.getUsage().usedBytes < scanCost }) // The handler has returned.
+		require.Greater(t, f.getUsage().usedBytes, minReplySize)
 		endCall(stream, cancel)
 		f.waitUntilOnlyConnectionsAreReserved()
 		cancel()
@@ -133,10 +124,10 @@ func TestClientThatReadsNoRepliesIsEvictedWhileOthersCommit(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
 	defer cancel()
-	for index := 0; f.gateway.memory.overdraft.Load() == nil; index++ {
+	for index := 0; !f.getUsage().hasOverdraft; index++ {
 		_, err = sendUnreadList(ctx, connection)
 		require.NoError(t, err)
-		require.LessOrEqual(t, f.gateway.memory.usedBytes.Load(), f.gateway.memory.capacity/2)
+		require.LessOrEqual(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity/2)
 		require.Equal(t, committed, f.placeOrder(newOrder(fmt.Sprint(index))).Status)
 	}
 	// This read needs the overdraft, which an unread reply holds.
@@ -152,8 +143,8 @@ func TestStalledBodiesAreEvictedWhileOthersCommit(t *testing.T) {
 	for range 20 {
 		connections = append(connections, f.sendRawHTTP("POST /v1/items HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\n{"))
 	}
-	waitUntil(t, func() bool { return f.gateway.memory.overdraft.Load() != nil })
-	require.LessOrEqual(t, f.gateway.memory.usedBytes.Load(), f.gateway.memory.capacity)
+	waitUntil(t, func() bool { return f.getUsage().hasOverdraft })
+	require.LessOrEqual(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity)
 	require.Equal(t, http.StatusOK, f.sendHTTP("POST", "/v1/orders", orderJSON).statusCode)
 	require.Equal(t, committed, f.streamOrders(newOrders("stream", 1))[0].Outcome.GetStatus())
 	wasAnswered := make(chan bool, len(connections))
@@ -218,18 +209,13 @@ func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, response.statusCode)
 	require.Contains(t, response.body, "too many elements")
 	f.waitUntilOnlyConnectionsAreReserved()
-
-	for text, expected := range map[string]int{``: 0, `{"a": 1}`: 1, `{"a": "[,\",{", "b": [{"c": 1, "d": 2}, {}, "\\", 4]}`: 5} {
-		require.Equal(t, expected, countJSONFields([]byte(text)), text)
-	}
 }
 
 func TestWorkStaysReservedAfterItsCallerHasGone(t *testing.T) {
-	g := &Gateway{memory: newMemoryPool(1 << 30), limits: computeLimits(0), draining: t.Context()}
-	g.config.Authenticator = new(security.Authenticator)
+	g := &Gateway{resources: newResourceBudget(2*process.GiB, nil), policy: &admissionPolicy{draining: t.Context()}}
 	ctx, cancel := context.WithCancel(t.Context())
 	call := new(callMemory)
-	require.NoError(t, call.open(ctx, &limitedConnection{account: g.memory.openAccount(nil)}, callCost, 0))
+	require.NoError(t, call.open(ctx, &limitedConnection{account: g.resources.memory.openAccount(nil)}, callCost, 0))
 	var finish func(*jorvikv1.Order, error)
 	_, err := runMethod(call, g, func(_ *jorvikv1.GetOrderRequest, done func(*jorvikv1.Order, error)) {
 		finish = done
@@ -237,9 +223,9 @@ func TestWorkStaysReservedAfterItsCallerHasGone(t *testing.T) {
 	}, new(jorvikv1.GetOrderRequest))
 	require.Equal(t, codes.Canceled, status.Code(err))
 	call.release()
-	require.Greater(t, g.memory.usedBytes.Load(), int64(storedOrderCost))
+	require.Greater(t, g.resources.memory.getUsage().usedBytes, int64(storedOrderCost))
 	finish(nil, nil)
-	waitUntil(t, func() bool { return g.memory.usedBytes.Load() == 0 })
+	waitUntil(t, func() bool { return g.resources.memory.getUsage().usedBytes == 0 })
 }
 
 // A reset can arrive at any step of a call, and gRPC then frees a reply only in some of them.
@@ -261,11 +247,11 @@ func TestCancelledCallsReleaseTheirMemory(t *testing.T) {
 func TestCallsAreRefusedAndHealthIsServedWithoutMemory(t *testing.T) {
 	f := startSmallFixture(t)
 	f.waitUntilOnlyConnectionsAreReserved()
-	ballast := &reservation{account: f.gateway.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.memory.capacity)
+	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
+	ballast.forceGrowth(f.gateway.resources.memory.capacity)
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, new(healthpb.HealthCheckRequest))
-	ballast.forceGrowth(f.gateway.memory.capacity) // Beyond the reserve of health checks.
+	ballast.forceGrowth(f.gateway.resources.memory.capacity) // Beyond the reserve of health checks.
 	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/readyz", "").statusCode)
 	ballast.release()
 	require.Equal(t, committed, f.placeOrder(newOrder("o")).Status)
@@ -279,7 +265,7 @@ func TestConnectionsAboveTheLimitServeOnlyHealthChecks(t *testing.T) {
 		f.gateway.config.Listener:     http2.ClientPreface + emptySettingsFrame,
 		f.gateway.config.HTTPListener: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
 	} {
-		for range f.gateway.limits.connectionCount + 2*healthOnlyCount {
+		for range f.gateway.resources.limits.connectionCount + 2*healthOnlyCount {
 			connection, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
 			defer connection.Close()
@@ -298,4 +284,25 @@ func TestConnectionsAboveTheLimitServeOnlyHealthChecks(t *testing.T) {
 	_, err := f.sendRawHTTP("").Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, committed, f.placeOrder(newOrder("o")).Status)
+}
+
+func TestWatchReturnsTheOverdraftAfterEachResponse(t *testing.T) {
+	f := startSmallFixture(t)
+	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
+	ballast.forceGrowth(f.gateway.resources.memory.capacity * 3 / 4) // Each pass needs the overdraft.
+	defer ballast.release()
+	watch, err := f.WatchOrders(f.ctx, new(jorvikv1.WatchOrdersRequest))
+	require.NoError(t, err)
+	_, err = watch.Recv()
+	require.NoError(t, err)
+	callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{OrderIds: slices.Repeat([]string{"o"}, jorvikv1.MaxBatchSize)})
+
+	request := new(jorvikv1.WatchItemsRequest)
+	for index := range jorvikv1.MaxBatchSize {
+		request.ItemIds = append(request.ItemIds, fmt.Sprint(index))
+	}
+	items, err := f.WatchItems(f.ctx, request)
+	require.NoError(t, err)
+	_, err = items.Recv()
+	require.EqualError(t, err, errNoMemory.Error(), "only the overdraft could hold its request")
 }

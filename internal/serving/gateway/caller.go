@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/network/security"
@@ -42,18 +41,4 @@ func (c callerClass) scaleLimit(limit int64) int64 {
 		return limit
 	}
 	return limit - limit/writerShare
-}
-
-// waitForRevocation returns the error of a token that has lost role, or nil once ctx ends.
-func (g *Gateway) waitForRevocation(ctx context.Context, role security.Role) error {
-	for {
-		select {
-		case <-time.After(tokenCheckInterval):
-		case <-ctx.Done():
-			return nil
-		}
-		if err := g.authorizeContext(ctx, role); err != nil {
-			return err
-		}
-	}
 }

@@ -79,7 +79,7 @@ func readStatusCode(t *testing.T, connection net.Conn) int {
 func TestIdleConnectionsWithoutATokenLockNobodyOut(t *testing.T) {
 	f := startTokenFixture(t)
 	var closedCount atomic.Int64
-	connectionCount := f.gateway.limits.connectionCount + 100
+	connectionCount := f.gateway.resources.limits.connectionCount + 100
 	for listener, greeting := range map[net.Listener]string{
 		f.gateway.config.Listener:     http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
 		f.gateway.config.HTTPListener: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
@@ -129,7 +129,7 @@ func TestHealthCallsCannotTakeTheMemoryOfOrders(t *testing.T) {
 				require.EqualValues(t, maxAnonymousCallCount, count)
 			}
 		}
-		require.Less(t, f.gateway.memory.usedBytes.Load(), f.gateway.memory.capacity/8)
+		require.Less(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity/8)
 		f.requireNewClientsAreServed()
 	}
 	requireCode(f.fixture, codes.ResourceExhausted, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{Service: strings.Repeat("a", maxHealthRequestSize)})
@@ -137,9 +137,9 @@ func TestHealthCallsCannotTakeTheMemoryOfOrders(t *testing.T) {
 
 func TestStockRoleLeavesStreamsConnectionsAndCallsToOrders(t *testing.T) {
 	f := startTokenFixture(t)
-	ctx, catalog, limits := f.newContext(security.RoleStock), jorvikv1.NewCatalogServiceClient(f.dialGRPC()), f.gateway.limits
-	f.gateway.streamCount.Add(limits.streamCount*3/4 - 2)
-	defer f.gateway.streamCount.Add(2 - limits.streamCount*3/4)
+	ctx, catalog, limits := f.newContext(security.RoleStock), jorvikv1.NewCatalogServiceClient(f.dialGRPC()), f.gateway.resources.limits
+	f.gateway.resources.streamCount.Add(limits.streamCount*3/4 - 2)
+	defer f.gateway.resources.streamCount.Add(2 - limits.streamCount*3/4)
 	require.EqualValues(t, 2, countAdmittedStreams(t, func() (jorvikv1.CatalogService_WatchItemsClient, error) {
 		return catalog.WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp"}})
 	}))
@@ -148,20 +148,11 @@ func TestStockRoleLeavesStreamsConnectionsAndCallsToOrders(t *testing.T) {
 		statusCode = readStatusCode(t, f.sendRawHTTP(fmt.Sprintf("GET /v1/absent HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\n\r\n", f.authorizations[security.RoleStock])))
 	}
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
-	f.gateway.callCount.Add(limits.callCount * 3 / 4)
-	defer f.gateway.callCount.Add(-limits.callCount * 3 / 4)
+	f.gateway.resources.callCount.Add(limits.callCount * 3 / 4)
+	defer f.gateway.resources.callCount.Add(-limits.callCount * 3 / 4)
 	_, err := catalog.GetItem(ctx, &jorvikv1.GetItemRequest{ItemId: "lamp"})
 	require.ErrorContains(t, err, "calls in progress")
 	f.requireNewClientsAreServed()
-}
-
-func TestReadersLeaveAQuarterOfThePool(t *testing.T) {
-	pool := newMemoryPool(testCapacity)
-	for range testCapacity / 64 {
-		(&reservation{payer: payer{class: classReader}, account: pool.openAccount(nil)}).tryResize(64)
-	}
-	require.InDelta(t, testCapacity*3/4, pool.usedBytes.Load(), testCapacity/100)
-	require.True(t, (&reservation{account: pool.openAccount(nil)}).tryResize(testCapacity/16))
 }
 
 func TestRevocationEndsIdleStreams(t *testing.T) {
@@ -173,12 +164,12 @@ func TestRevocationEndsIdleStreams(t *testing.T) {
 	require.NoError(t, reflection.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: new(reflectionpb.ServerReflectionRequest_ListServices)}))
 	_, err = reflection.Recv()
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return f.gateway.streamCount.Load() == 1 })
+	waitUntil(t, func() bool { return f.gateway.resources.streamCount.Load() == 1 })
 
 	require.NoError(t, os.WriteFile(f.tokenFile, nil, 0o600))
 	_, err = orders.Recv()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
 	_, err = reflection.Recv()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
-	require.Zero(t, f.gateway.streamCount.Load())
+	require.Zero(t, f.gateway.resources.streamCount.Load())
 }

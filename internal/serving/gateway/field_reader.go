@@ -47,3 +47,12 @@ func (r *fieldReader) getString(text string) string { return text[r.valueStart:r
 func (r *fieldReader) enterMessage() fieldReader {
 	return fieldReader{data: r.data, offset: r.valueStart, end: r.offset}
 }
+
+// countProtobufFields counts the top-level fields, where every repeated field of a unary
+// request is. It stops above maxFieldCount, and leaves malformed data to the decoder.
+func countProtobufFields(data []byte) (fieldCount int) {
+	for fields := (fieldReader{data: data, end: len(data)}); fieldCount <= maxFieldCount && fields.next(); {
+		fieldCount++
+	}
+	return fieldCount
+}

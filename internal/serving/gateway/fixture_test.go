@@ -57,7 +57,7 @@ func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *f
 	f.closeGateway = sync.OnceValue(f.gateway.Close)
 	t.Cleanup(func() {
 		require.NoError(t, f.closeGateway())
-		waitUntil(t, func() bool { return f.gateway.memory.usedBytes.Load() == 0 && f.gateway.memory.overdraft.Load() == nil })
+		waitUntil(t, func() bool { return f.getUsage().usedBytes == 0 && !f.getUsage().hasOverdraft })
 	})
 
 	var err error
@@ -80,6 +80,8 @@ func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *f
 	})
 	return f
 }
+
+func (f *fixture) getUsage() poolUsage { return f.gateway.resources.memory.getUsage() }
 
 // withoutRetries lets a call end with the refusal that repeatWhileBusy retries.
 type withoutRetries struct{ grpc.EmptyCallOption }

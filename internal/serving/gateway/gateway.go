@@ -2,26 +2,21 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/health"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
-	"github.com/jorvik-market/jorvik/internal/network/connlimit"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
@@ -78,30 +73,22 @@ type Gateway struct {
 	coordinator *txn.Coordinator
 	orders      *order.Service
 
-	grpcServer   *grpc.Server
-	httpServer   *http.Server
-	httpListener *limitedListener
-	health       *health.Server
-	healthState  healthpb.HealthCheckResponse_ServingStatus
+	policy       *admissionPolicy
+	resources    *resourceBudget
+	grpcServer   *grpcServer
+	orderStreams *orderStreams
+	httpServer   *httpServer
 	traffic      *trafficRecorder
 
 	phase phaseGuard
 	// reachedAt is the time of the last successful probe of the cluster.
 	reachedAt atomic.Pointer[time.Time]
 
-	limits                 limits
-	memory                 *memoryPool
-	anonymous              *connlimit.Pool // Nil without tokens.
-	refusalBytes           atomic.Int64    // Of the refused HTTP requests whose responses are unfinished.
-	callCount, streamCount atomic.Int64
-	pageRows, writtenRows  *semaphore.Weighted
-	decoderSlots           *semaphore.Weighted
-	// isClosing is set by Close, and draining is done Config.DrainDelay later.
-	isClosing   atomic.Bool
-	draining    context.Context
-	gracePeriod time.Duration
-	startDrain  context.CancelFunc
-	goroutines  sync.WaitGroup
+	pageRows, writtenRows *semaphore.Weighted
+	// isClosing is set by Close, and policy.draining is done Config.DrainDelay later.
+	isClosing  atomic.Bool
+	startDrain context.CancelFunc
+	goroutines sync.WaitGroup
 	// failure is done, with the reason as its cause, once the gateway can serve no more calls.
 	failure context.Context
 }
@@ -109,13 +96,16 @@ type Gateway struct {
 // Start starts a gateway. It serves at once, and is ready when it has reached
 // the cluster.
 func Start(config Config) *Gateway {
-	system, limits := loop.NewSystem(), computeLimits(config.MemoryBudget)
+	system, resources := loop.NewSystem(), newResourceBudget(config.MemoryBudget, config.Authenticator)
 	g := &Gateway{
-		config: config, health: health.NewServer(), traffic: newTrafficRecorder(), limits: limits, gracePeriod: defaultGracePeriod,
-		memory: newMemoryPool(limits.poolCapacity), pageRows: semaphore.NewWeighted(limits.pageRowCount), writtenRows: semaphore.NewWeighted(limits.writtenRowCount),
-		decoderSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
+		config: config, resources: resources, traffic: newTrafficRecorder(),
+		pageRows: semaphore.NewWeighted(resources.limits.pageRowCount), writtenRows: semaphore.NewWeighted(resources.limits.writtenRowCount),
 	}
-	g.draining, g.startDrain = context.WithCancel(context.Background())
+	g.policy = &admissionPolicy{
+		authenticator: config.Authenticator, resources: resources, gracePeriod: defaultGracePeriod, maxConnectionAge: config.MaxConnectionAge,
+		clusterID: config.ClusterID.String(),
+	}
+	g.policy.draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
 	var fail context.CancelCauseFunc
@@ -135,25 +125,34 @@ func Start(config Config) *Gateway {
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
 	g.phase.orders = g.orders
 
-	g.grpcServer = g.newGRPCServer()
-	g.updateHealth()
-	listener := newLimitedListener(grpcListener{config.Listener}, g.memory, limits.connectionCount, true)
-	g.anonymous = g.newAnonymousPool()
-	listener.anonymous = g.anonymous
+	g.startServers()
+	g.goroutines.Go(g.runPeriodicTasks)
+	g.goroutines.Go(func() { resources.enforceLimits(g.policy.draining) })
+	g.goroutines.Go(g.probeCluster)
+	return g
+}
+
+func (g *Gateway) startServers() {
+	orders, catalog, admin := orderServer{Gateway: g}, catalogServer{Gateway: g}, adminServer{Gateway: g}
+	g.orderStreams = newOrderStreams(g.policy, g.traffic, g.orders, g.phase.admitWrite)
+	g.grpcServer = newGRPCServer(g.policy, g.traffic, g.config.Credentials.Public)
+	jorvikv1.RegisterOrderServiceServer(g.grpcServer, orders)
+	jorvikv1.RegisterCatalogServiceServer(g.grpcServer, catalog)
+	jorvikv1.RegisterAdminServiceServer(g.grpcServer, admin)
 	g.goroutines.Go(func() {
-		if err := g.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
-			config.Logger.Error("the gRPC listener failed", "error", err)
+		if err := g.grpcServer.Serve(g.config.Listener); err != nil {
+			g.config.Logger.Error("the gRPC listener failed", "error", err)
 			g.startDrain()
 		}
 	})
-	g.httpListener = newLimitedListener(config.HTTPListener, g.memory, limits.connectionCount, false)
-	g.httpListener.anonymous = g.anonymous
-	g.httpServer = process.ServeHTTP(g.httpListener, config.Credentials.Public, g.accountForRequests(g.newHTTPHandler()),
-		process.HTTPHooks{OnState: finishHTTP1Request, WrapHTTP2: g.newHTTP2Input}, config.Logger)
-	g.goroutines.Go(g.runPeriodicTasks)
-	g.goroutines.Go(func() { g.applyRevocations(listener, g.httpListener) })
-	g.goroutines.Go(g.probeCluster)
-	return g
+	g.httpServer = startHTTPServer(httpConfig{
+		Listener: g.config.HTTPListener, TLS: g.config.Credentials.Public, Policy: g.policy, Traffic: g.traffic,
+		Logger: g.config.Logger, CheckReady: g.CheckReady,
+		Orders: orders, Catalog: catalog, Admin: admin, WatchOrders: g.watchOrders, WatchItems: g.watchItems,
+		PlaceAuthorizedOrder: func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
+			return runWrite(ctx, g, g.placeOrder, request)
+		},
+	})
 }
 
 // WaitForFailure returns the reason for which the gateway must be closed, or nil once ctx ends.
@@ -170,16 +169,11 @@ func (g *Gateway) runPeriodicTasks() {
 	for {
 		select {
 		case <-healthTicks:
-			g.updateHealth()
-			if g.anonymous != nil {
-				g.anonymous.Trim()
-			}
+			g.grpcServer.setReady(g.CheckReady() == nil)
 		case now := <-sampleTicks:
 			g.traffic.closeSample(now)
-			g.memory.evictStalled()
-			reservedBytes.Set(float64(g.memory.usedBytes.Load()))
-		case <-g.draining.Done():
-			g.health.Shutdown()
+		case <-g.policy.draining.Done():
+			g.grpcServer.setReady(false)
 			return
 		}
 	}
@@ -193,22 +187,15 @@ func (g *Gateway) Close() error {
 	g.startDrain()
 	flushing, endFlush := context.WithCancel(context.Background())
 	defer endFlush()
-	g.goroutines.Go(g.grpcServer.GracefulStop)
-	g.waitForHTTPClients()
-	g.goroutines.Go(func() {
-		if g.httpServer.Shutdown(flushing) != nil {
-			_ = g.httpServer.Close() // It returns only the error of a listener.
-		}
-	})
+	g.goroutines.Go(func() { g.grpcServer.Shutdown(flushing) })
+	g.httpServer.waitForClients()
+	g.goroutines.Go(func() { g.httpServer.Shutdown(flushing) })
 	deadline := time.Now().Add(drainTimeout)
-	for g.callCount.Load()+g.streamCount.Load() > 0 && time.Now().Before(deadline) {
+	for g.resources.callCount.Load()+g.resources.streamCount.Load() > 0 && time.Now().Before(deadline) {
 		time.Sleep(pollInterval)
 	}
-	// A health watch, or a client that does not read, never lets GracefulStop return.
-	defer time.AfterFunc(flushTimeout, func() {
-		endFlush()
-		g.grpcServer.Stop()
-	}).Stop()
+	// A health watch, or a client that does not read, never lets a graceful shutdown return.
+	defer time.AfterFunc(flushTimeout, endFlush).Stop()
 	g.goroutines.Wait()
 
 	g.orders.Close()
@@ -217,14 +204,4 @@ func (g *Gateway) Close() error {
 	g.metadata.Close()
 	g.monitor.Close()
 	return g.network.Close()
-}
-
-// waitForHTTPClients lets each busy connection end with a response that says
-// "Connection: close". Shutdown closes a connection between two requests, when the
-// next one may be on the wire.
-func (g *Gateway) waitForHTTPClients() {
-	_ = g.httpListener.Close() // It fails only if the listener has failed.
-	for deadline := time.Now().Add(g.gracePeriod); g.httpListener.openCount.Load() > 0 && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
-	}
 }

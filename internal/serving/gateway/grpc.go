@@ -2,19 +2,26 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"net"
 	"runtime"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
 const (
@@ -38,38 +45,67 @@ var serviceNames = []string{
 	jorvikv1.AdminService_ServiceDesc.ServiceName,
 }
 
-func (g *Gateway) newGRPCServer() *grpc.Server {
+// grpcServer serves the registered services, health checks and reflection.
+type grpcServer struct {
+	server  *grpc.Server
+	policy  *admissionPolicy
+	traffic *trafficRecorder
+	health  *health.Server
+	isReady bool // It belongs to setReady.
+}
+
+// newGRPCServer returns a server that is not ready. A nil tlsConfig means plaintext.
+func newGRPCServer(policy *admissionPolicy, recorder *trafficRecorder, tlsConfig *tls.Config) *grpcServer {
+	s := &grpcServer{policy: policy, traffic: recorder, health: health.NewServer(), isReady: true}
+	s.setReady(false)
+	transportCredentials := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
 	options := []grpc.ServerOption{
+		grpc.Creds(connectionCredentials{transportCredentials}),
 		grpc.ForceServerCodecV2(replyCodec{}),
 		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(uint32(g.limits.callCount)),
-		grpc.StaticStreamWindowSize(int32(g.limits.windowSize)),
+		grpc.MaxConcurrentStreams(uint32(s.policy.resources.limits.callCount)),
+		grpc.StaticStreamWindowSize(int32(s.policy.resources.limits.windowSize)),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.ReadBufferSize(readQuantum),
 		grpc.WriteBufferSize(socketBufferSize),
-		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(g.limits.callCount)/8))),
+		grpc.NumStreamWorkers(uint32(min(streamWorkersPerCore*runtime.GOMAXPROCS(0), int(s.policy.resources.limits.callCount)/8))),
 		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout, MaxConnectionAge: g.config.MaxConnectionAge}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout, MaxConnectionAge: s.policy.maxConnectionAge}),
 	}
-	if g.config.Authenticator.IsEnabled() {
-		options = append(options, grpc.InTapHandle(g.authenticateStream))
+	if s.policy.authenticator.IsEnabled() {
+		options = append(options, grpc.InTapHandle(s.authenticateStream))
 	}
-	if tlsConfig := g.config.Credentials.Public; tlsConfig != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
+	s.server = grpc.NewServer(options...)
+	healthpb.RegisterHealthServer(s, s.health)
+	reflection.Register(s)
+	return s
+}
+
+// GetServiceInfo implements reflection.GRPCServer.
+func (s *grpcServer) GetServiceInfo() map[string]grpc.ServiceInfo { return s.server.GetServiceInfo() }
+
+// Serve returns nil once the server has been stopped, or else the error of listener.
+func (s *grpcServer) Serve(listener net.Listener) error {
+	err := s.server.Serve(grpcListener{listener, s.policy.resources.grpcConnections})
+	if errors.Is(err, grpc.ErrServerStopped) {
+		return nil
 	}
-	server := accountingServer{grpc.NewServer(options...), g}
-	jorvikv1.RegisterOrderServiceServer(server, orderServer{Gateway: g})
-	jorvikv1.RegisterCatalogServiceServer(server, catalogServer{Gateway: g})
-	jorvikv1.RegisterAdminServiceServer(server, adminServer{Gateway: g})
-	healthpb.RegisterHealthServer(server, g.health)
-	reflection.Register(server)
-	return server.Server
+	return err
+}
+
+// Shutdown closes the listener and waits for the open calls. When ctx ends, it closes their connections.
+func (s *grpcServer) Shutdown(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.server.Stop)()
+	s.server.GracefulStop()
 }
 
 // authenticateStream refuses a caller without a valid token before its message
 // is read. Health checks need none.
-func (g *Gateway) authenticateStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+func (s *grpcServer) authenticateStream(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if strings.HasPrefix(info.FullMethodName, "/"+healthpb.Health_ServiceDesc.ServiceName+"/") {
 		return ctx, nil
 	}
@@ -77,19 +113,27 @@ func (g *Gateway) authenticateStream(ctx context.Context, info *tap.Info) (conte
 	if strings.HasPrefix(info.FullMethodName, "/"+jorvikv1.CatalogService_ServiceDesc.ServiceName+"/") {
 		role = security.RoleStock
 	}
-	return ctx, g.authorize(info.Header[authorizationKey], role)
+	return ctx, s.policy.authorize(info.Header[authorizationKey], role)
 }
 
-func (g *Gateway) updateHealth() {
-	state := healthpb.HealthCheckResponse_SERVING
-	if g.CheckReady() != nil {
-		state = healthpb.HealthCheckResponse_NOT_SERVING
-	}
-	if state == g.healthState { // Setting it wakes every watcher.
+// setReady sets the answer to health checks. Its calls must not overlap.
+func (s *grpcServer) setReady(isReady bool) {
+	if isReady == s.isReady { // Setting it wakes every watcher.
 		return
 	}
-	g.healthState = state
-	for _, name := range serviceNames {
-		g.health.SetServingStatus(name, state)
+	state := healthpb.HealthCheckResponse_NOT_SERVING
+	if s.isReady = isReady; isReady {
+		state = healthpb.HealthCheckResponse_SERVING
 	}
+	for _, name := range serviceNames {
+		s.health.SetServingStatus(name, state)
+	}
+}
+
+// checkGRPCCluster refuses a call that names another cluster. The response of a health check reports the cluster.
+func (s *grpcServer) checkGRPCCluster(ctx context.Context) error {
+	if method, _ := grpc.Method(ctx); method == healthpb.Health_Check_FullMethodName {
+		return grpc.SetHeader(ctx, metadata.Pairs(clusterpin.Header, s.policy.clusterID))
+	}
+	return s.policy.checkClusterID(metadata.ValueFromIncomingContext(ctx, clusterpin.Header))
 }

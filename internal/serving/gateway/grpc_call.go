@@ -20,27 +20,25 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/security"
 )
 
-// accountingServer registers services so that each of their calls runs on a grpcCall.
-// An interceptor would run only after a unary request has been read and decoded.
-type accountingServer struct {
-	*grpc.Server
-	gateway *Gateway
-}
-
-func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
+// RegisterService makes each call of service run on a grpcCall. An interceptor would run only
+// after a unary request has been read and decoded.
+func (s *grpcServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	converted := *service
 	converted.Methods, converted.Streams = nil, nil
 	addMethod := func(method grpc.StreamDesc) {
 		handler, isHealthCheck := method.Handler, service.ServiceName == healthpb.Health_ServiceDesc.ServiceName
 		isPlacement := "/"+service.ServiceName+"/"+method.StreamName == jorvikv1.OrderService_PlaceOrder_FullMethodName
 		method.Handler = func(server any, stream grpc.ServerStream) error {
-			call := &grpcCall{ServerStream: stream, gateway: s.gateway, windowSize: s.gateway.limits.windowSize, isClientStream: method.ClientStreams, isWatch: method.ServerStreams && !method.ClientStreams}
+			call := &grpcCall{
+				ServerStream: stream, server: s, windowSize: s.policy.resources.limits.windowSize,
+				isClientStream: method.ClientStreams, isWatch: method.ServerStreams && !method.ClientStreams,
+			}
 			call.memory.isHealthCheck = isHealthCheck
 			if err := call.open(isPlacement); err != nil {
 				return err
 			}
 			defer call.close()
-			if err := s.gateway.checkGRPCCluster(stream.Context()); err != nil {
+			if err := s.checkGRPCCluster(stream.Context()); err != nil {
 				return err
 			}
 			return handler(server, call)
@@ -59,7 +57,7 @@ func (s accountingServer) RegisterService(service *grpc.ServiceDesc, implementat
 			return call.SendMsg(response)
 		}})
 	}
-	s.Server.RegisterService(&converted, implementation)
+	s.server.RegisterService(&converted, implementation)
 }
 
 // transportStream is the part of grpc-go's server stream below RecvMsg, which offers no hook
@@ -74,8 +72,8 @@ type transportStream interface {
 // grpcCall is a grpc.ServerStream that accounts for its messages.
 type grpcCall struct {
 	grpc.ServerStream
-	gateway        *Gateway
-	connection     *limitedConnection
+	server         *grpcServer
+	connection     *grpcConnection
 	transport      transportStream
 	windowSize     int64
 	isClientStream bool
@@ -90,18 +88,22 @@ func (c *grpcCall) open(isPlacement bool) error {
 	ctx := c.ServerStream.Context()
 	client, _ := peer.FromContext(ctx)
 	c.transport = grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	c.connection = getConnection(client.LocalAddr)
-	if c.gateway.config.Authenticator.IsEnabled() {
-		c.memory.payer = c.connection.admitCaller(c.gateway.config.Authenticator, metadata.ValueFromIncomingContext(ctx, authorizationKey))
+	c.connection = client.AuthInfo.(connectionInfo).connection
+	if c.server.policy.authenticator.IsEnabled() {
+		c.memory.payer = c.connection.admitCaller(c.server.policy.authenticator, metadata.ValueFromIncomingContext(ctx, authorizationKey))
 	}
 	if isPlacement && c.memory.class == classWriter {
-		c.memory.traffic = c.gateway.traffic
+		c.memory.refusals = c.server.traffic
 	}
 	fixedCost := int64(callCost + headerByteCost*c.transport.HeaderWireLength())
 	if c.memory.isHealthCheck {
 		return c.openHealthCall(ctx, fixedCost)
 	}
-	return c.memory.open(ctx, c.connection, fixedCost, c.windowSize)
+	err := c.memory.open(ctx, c.connection.limitedConnection, fixedCost, c.windowSize)
+	if errors.Is(err, errHealthOnly) {
+		c.connection.closeAfterRefusal()
+	}
+	return err
 }
 
 // close leaves the call's memory to its last reply. gRPC keeps a stream, and the unread
@@ -160,21 +162,23 @@ func allocateBuffer(size int) mem.Buffer {
 
 // readRequestSize is readMessageSize, except that a revoked token ends a client stream. The only one that uses RecvMsg is reflection.
 func (c *grpcCall) readRequestSize() (int, error) {
-	if !c.isClientStream || !c.gateway.config.Authenticator.IsEnabled() {
+	if !c.isClientStream || !c.server.policy.authenticator.IsEnabled() {
 		return c.readMessageSize()
 	}
 	ctx, cancel := context.WithCancel(c.ServerStream.Context())
-	results := make(chan callResult[int], 1)
+	var size int
+	readErrors := make(chan error, 1)
 	go func() {
 		defer cancel()
-		size, err := c.readMessageSize()
-		results <- callResult[int]{size, err}
+		var err error
+		size, err = c.readMessageSize()
+		readErrors <- err
 	}()
-	if err := cmp.Or(c.gateway.waitForRevocation(ctx, security.RoleRead), c.gateway.authorizeContext(ctx, security.RoleRead)); err != nil {
+	if err := cmp.Or(c.server.policy.waitForRevocation(ctx, security.RoleRead), c.server.policy.authorizeContext(ctx, security.RoleRead)); err != nil {
 		return 0, err
 	}
-	result := <-results
-	return result.value, result.err
+	err := <-readErrors
+	return size, err
 }
 
 func (c *grpcCall) RecvMsg(request any) error {
@@ -228,7 +232,7 @@ func (c *grpcCall) SendMsg(response any) error {
 		return status.Errorf(codes.Internal, "encoding the reply: %v", err)
 	}
 	defer encoded.Free()
-	reply := &queuedReply{Buffer: encoded.MaterializeToBuffer(jorvikv1.GetBufferPool()), memory: reservation{payer: c.memory.payer, account: c.memory.account}}
+	reply := &queuedReply{Buffer: encoded.MaterializeToBuffer(jorvikv1.GetBufferPool()), memory: c.memory.newReply()}
 	reply.referenceCount.Store(1)
 	reply.memory.queueReply(int64(queueEntryCost + cap(reply.ReadOnlyData())))
 	c.lastReply = reply

@@ -10,6 +10,9 @@ import (
 // maxHealthRequestSize is small enough for callCost to cover the request.
 const maxHealthRequestSize = 1 << 10
 
+// maxAnonymousCallCount limits the open calls of one anonymous connection.
+const maxAnonymousCallCount = 64
+
 var errTooManyAnonymousCalls = status.Errorf(codes.ResourceExhausted, "a connection without a token may have at most %d open calls", maxAnonymousCallCount)
 
 // openHealthCall reserves no window: the call reads its input without waiting for memory, and ends at any excess.
@@ -23,7 +26,7 @@ func (c *grpcCall) openHealthCall(ctx context.Context, fixedCost int64) error {
 	}
 	err := errTooManyAnonymousCalls
 	if c.memory.anonymousEntry == nil || callCount <= maxAnonymousCallCount {
-		err = c.memory.open(ctx, c.connection, fixedCost, 0)
+		err = c.memory.open(ctx, c.connection.limitedConnection, fixedCost, 0)
 	}
 	if err != nil {
 		c.connection.healthCallCount.Add(-1)

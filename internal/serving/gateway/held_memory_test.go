@@ -121,7 +121,7 @@ func TestHTTP1RequestIsReservedWhileItsBodyIsDiscarded(t *testing.T) {
 		waitUntil(t, func() bool { return listener.readSize.Load() == expectedReadSize })
 	}
 	waitUntil(t, func() bool {
-		size := f.gateway.memory.usedBytes.Load() - httpConnectionCost
+		size := f.getUsage().usedBytes - httpConnectionCost
 		return padding < size && size < 2*padding
 	})
 	_, err := io.WriteString(connection, "}")
@@ -153,15 +153,15 @@ func TestHTTP2RequestIsReservedUntilItsResponseIsWritten(t *testing.T) {
 	}
 	framer := sendRequest()
 	waitForFrame(t, framer, http2.FrameHeaders)
-	require.Greater(t, g.memory.usedBytes.Load(), int64(httpConnectionCost+callCost))
+	require.Greater(t, g.resources.memory.getUsage().usedBytes, int64(httpConnectionCost+callCost))
 	require.NoError(t, framer.WriteWindowUpdate(1, 1000))
-	waitUntil(t, func() bool { return g.memory.usedBytes.Load() == httpConnectionCost })
+	waitUntil(t, func() bool { return g.resources.memory.getUsage().usedBytes == httpConnectionCost })
 
-	(&reservation{payer: payer{class: classPublic}, account: g.memory.openAccount(nil)}).forceGrowth(g.memory.capacity / publicShare)
+	(&reservation{payer: payer{class: classPublic}, account: g.resources.memory.openAccount(nil)}).forceGrowth(g.resources.memory.capacity / publicShare)
 	waitForFrame(t, sendRequest(), http2.FrameRSTStream) // The refusal's body has timed out.
-	waitUntil(t, func() bool { return g.refusalBytes.Load() == 0 })
+	waitUntil(t, func() bool { return g.httpServer.refusalBytes.Load() == 0 })
 
-	g.refusalBytes.Store(g.memory.capacity / refusalShare)
+	g.httpServer.refusalBytes.Store(g.resources.memory.capacity / refusalShare)
 	framer = sendRequest()
 	for frame, err := framer.ReadFrame(); err != nil || frame.Header().Type != http2.FrameRSTStream; frame, err = framer.ReadFrame() {
 		require.NoError(t, err)
@@ -181,7 +181,7 @@ func TestHTTPWatchOfTheMostItemsWorksAndIsReserved(t *testing.T) {
 	line, err := bufio.NewReader(response.Body).ReadString('\n')
 	require.NoError(t, err)
 	require.Contains(t, line, `"lamp"`)
-	require.Greater(t, f.gateway.memory.usedBytes.Load(), int64(rowCost*jorvikv1.MaxBatchSize))
+	require.Greater(t, f.getUsage().usedBytes, int64(rowCost*jorvikv1.MaxBatchSize))
 	require.NoError(t, connection.Close())
 	_ = response.Body.Close() // It fails, because the stream has no end.
 	f.waitUntilOnlyConnectionsAreReserved()

@@ -1,11 +1,17 @@
 package gateway
 
 import (
+	"context"
+	"crypto/tls"
 	"embed"
 	"encoding/json"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,6 +19,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -21,26 +28,83 @@ var pageFiles embed.FS
 
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
 
-func (g *Gateway) newHTTPHandler() http.Handler {
-	mux := process.NewMux(metrics.GatewayRegistry, g.config.Authenticator, process.Check{Name: "gateway", Run: g.CheckReady})
+// closePollInterval is how often waitForClients counts the open connections.
+const closePollInterval = 50 * time.Millisecond
+
+// httpConfig configures an httpServer, which takes ownership of Listener.
+type httpConfig struct {
+	Listener net.Listener
+	TLS      *tls.Config // Nil means plaintext.
+	Policy   *admissionPolicy
+	Traffic  *trafficRecorder
+	Logger   *slog.Logger
+	// CheckReady gives the answer of /readyz.
+	CheckReady func() error
+
+	Orders  jorvikv1.OrderServiceServer
+	Catalog jorvikv1.CatalogServiceServer
+	Admin   jorvikv1.AdminServiceServer
+	// The generated routes cannot stream in process, so the watches are called directly.
+	WatchOrders watchMethod[jorvikv1.WatchOrdersRequest, jorvikv1.WatchOrdersResponse]
+	WatchItems  watchMethod[jorvikv1.WatchItemsRequest, jorvikv1.WatchItemsResponse]
+	// PlaceAuthorizedOrder is Orders.PlaceOrder without the check of the token.
+	PlaceAuthorizedOrder func(context.Context, *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error)
+}
+
+// httpServer serves the JSON API, the status page, health checks and metrics.
+type httpServer struct {
+	httpConfig
+	server *process.HTTPServer
+	// refusalBytes is the memory of the refused requests whose responses are unfinished.
+	refusalBytes atomic.Int64
+}
+
+// startHTTPServer serves in the background until Shutdown.
+func startHTTPServer(config httpConfig) *httpServer {
+	s := &httpServer{httpConfig: config}
+	hooks := process.HTTPHooks{GetContext: addHTTPConnection, OnHTTP1State: finishHTTP1Request, WrapHTTP2: s.newHTTP2Input}
+	listener := httpListener{config.Listener, config.Policy.resources.httpConnections}
+	s.server = process.ServeHTTP(listener, config.TLS, s.accountForRequests(s.newHTTPHandler()), hooks, config.Logger)
+	return s
+}
+
+// waitForClients closes the listener. During the grace period it lets each busy connection end with a response that says
+// "Connection: close". Shutdown closes a connection between two requests, when the next one may be on the wire.
+func (s *httpServer) waitForClients() {
+	_ = s.Listener.Close() // It fails only if the listener has failed.
+	openCount := &s.Policy.resources.httpConnections.openCount
+	for deadline := time.Now().Add(s.Policy.gracePeriod); openCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(closePollInterval)
+	}
+}
+
+// Shutdown follows waitForClients, and waits for the open requests. When ctx ends, it closes their connections.
+func (s *httpServer) Shutdown(ctx context.Context) {
+	if s.server.Shutdown(ctx) != nil {
+		_ = s.server.Close() // It returns only the error of a listener.
+	}
+}
+
+func (s *httpServer) newHTTPHandler() http.Handler {
+	mux := process.NewMux(metrics.GatewayRegistry, s.Policy.authenticator, process.Check{Name: "gateway", Run: s.CheckReady})
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, jorvikv1.OpenAPI)
 	})
 	for route, file := range map[string]string{"/{$}": "index.html", "/status.css": "status.css", "/status.js": "status.js"} {
-		mux.Handle("GET "+route, g.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mux.Handle("GET "+route, s.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 			http.ServeFileFS(w, r, pageFiles, "page/"+file)
 		})))
 	}
-	mux.Handle("GET /traffic.json", g.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /traffic.json", s.requireRole(security.RoleRead, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(g.traffic.getReport())
+		_ = json.NewEncoder(w).Encode(s.Traffic.getReport())
 	})))
 
-	api := g.requireRole(security.RoleStock, g.checkHTTPCluster(g.newTranscoder()))
-	return g.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.draining.Err() != nil || g.isOldConnection(r) {
+	api := s.requireRole(security.RoleStock, s.checkHTTPCluster(s.newTranscoder()))
+	return s.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.Policy.draining.Err() != nil || s.isOldConnection(r) {
 			w.Header().Set("Connection", "close")
 		}
 		// ServeMux would redirect the paths of identifiers such as "..".
@@ -54,12 +118,12 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 
 // requireRole refuses a caller without a token for role before its body is read.
 // Each API call then checks its own role.
-func (g *Gateway) requireRole(role security.Role, next http.Handler) http.Handler {
-	if !g.config.Authenticator.IsEnabled() {
+func (s *httpServer) requireRole(role security.Role, next http.Handler) http.Handler {
+	if !s.Policy.authenticator.IsEnabled() {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := g.authorize(r.Header["Authorization"], role); err != nil {
+		if err := s.Policy.authorize(r.Header["Authorization"], role); err != nil {
 			writeAuthorizationError(w, r, status.Convert(err))
 			return
 		}
@@ -82,9 +146,9 @@ func writeAuthorizationError(w http.ResponseWriter, r *http.Request, failure *st
 // refuseOtherOrigins keeps web pages from using a visitor's access to the
 // gateway. A page whose own name resolves to loopback (DNS rebinding) is of the
 // same origin, so a loopback gateway without tokens also checks the Host header.
-func (g *Gateway) refuseOtherOrigins(next http.Handler) http.Handler {
+func (s *httpServer) refuseOtherOrigins(next http.Handler) http.Handler {
 	crossOrigin := http.NewCrossOriginProtection()
-	checksHost := security.IsLoopback(g.config.HTTPListener.Addr().String()) && !g.config.Authenticator.IsEnabled()
+	checksHost := security.IsLoopback(s.Listener.Addr().String()) && !s.Policy.authenticator.IsEnabled()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A browser always sends a Host. HAProxy's health check has none.
 		if isHostlessCheck := r.Host == "" && isHealthPath(r.URL.Path); checksHost && !isHostlessCheck && !security.IsLoopback(r.Host) {
@@ -98,4 +162,22 @@ func (g *Gateway) refuseOtherOrigins(next http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		next.ServeHTTP(w, r)
 	})
+}
+
+// checkHTTPCluster refuses the calls of next that name another cluster. Each response reports the cluster.
+func (s *httpServer) checkHTTPCluster(next http.Handler) http.Handler {
+	name := http.CanonicalHeaderKey(clusterpin.Header)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(name, s.Policy.clusterID)
+		if err := s.Policy.checkClusterID(r.Header[name]); err != nil {
+			writeCallError(w, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *httpServer) isOldConnection(r *http.Request) bool {
+	return s.Policy.maxConnectionAge > 0 &&
+		time.Since(getHTTPConnection(r).acceptedAt) > s.Policy.maxConnectionAge
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
 func TestEvictedHTTP2ConnectionDeliversNoMoreOfItsTLSRecord(t *testing.T) {
@@ -18,14 +19,40 @@ func TestEvictedHTTP2ConnectionDeliversNoMoreOfItsTLSRecord(t *testing.T) {
 	require.NoError(t, err)
 	client, server := net.Pipe()
 	defer client.Close()
-	connection, err := newLimitedListener(pipeListener{connection: server}, newMemoryPool(1<<30), 1, false).Accept()
-	require.NoError(t, err)
+	connection := &httpConnection{limitedConnection: newResourceBudget(0, nil).httpConnections.admitConnection(server)}
 	go func() { _, _ = tls.Client(client, credentials.Member).Write([]byte{1, 2}) }()
 
-	input := new(Gateway).newHTTP2Input(tls.Server(connection, credentials.Member))
+	input := new(httpServer).newHTTP2Input(tls.Server(connection, credentials.Member))
 	_, err = input.Read(make([]byte, 1))
 	require.NoError(t, err)
-	getConnection(connection.LocalAddr()).account.evict()
+	connection.account.evict()
 	_, err = input.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestHTTPHeaderLeavesTheMarginAndIsChargedUntilItsServerClosesTheConnection(t *testing.T) {
+	client, server := net.Pipe()
+	resources := newResourceBudget(2*process.GiB, nil)
+	pool, connection := resources.memory, &httpConnection{limitedConnection: resources.httpConnections.admitConnection(server)}
+	go func() { _, _ = client.Write(make([]byte, 2*firstHTTPReadSize)) }()
+	buffer := make([]byte, firstHTTPReadSize/2)
+	_, err := connection.Read(buffer)
+	require.NoError(t, err)
+	chargedBytes := pool.getUsage().usedBytes
+	require.EqualValues(t, httpConnectionCost+httpHeaderByteCost*len(buffer), chargedBytes)
+
+	ballast := &reservation{account: pool.openAccount(nil)}
+	ballast.forceGrowth(pool.capacity - pool.capacity/marginShare)
+	_, err = connection.Read(buffer)
+	require.NoError(t, err)
+	require.True(t, connection.isHealthOnly.Load())
+	_, err = connection.Read(buffer)
+	require.ErrorIs(t, err, errNoMemory)
+	ballast.release()
+
+	connection.account.evict()
+	require.Equal(t, chargedBytes, pool.getUsage().usedBytes)
+	require.NoError(t, connection.Close())
+	require.Zero(t, pool.getUsage().usedBytes)
+	require.Zero(t, resources.httpConnections.openCount.Load())
 }

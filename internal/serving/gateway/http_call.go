@@ -25,17 +25,17 @@ const (
 // httpRequest is the memory of a request, from the start of its handler until net/http has dropped it.
 type httpRequest struct {
 	callMemory
-	gateway     *Gateway
-	connection  *limitedConnection
+	server      *httpServer
+	connection  *httpConnection
 	refusalCost int64
 }
 
 // accountForRequests gives each request a callMemory. net/http holds a request beyond its handler, while it
 // writes the buffered end of the response and discards the unread body, and the client decides how long that takes.
-func (g *Gateway) accountForRequests(next http.Handler) http.Handler {
+func (s *httpServer) accountForRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		connection := getConnection(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
-		request := &httpRequest{gateway: g, connection: connection}
+		connection := getHTTPConnection(r)
+		request := &httpRequest{server: s, connection: connection}
 		request.account = connection.account
 		if !connection.isHTTP2.Load() { // r.Proto is whatever the client has written.
 			connection.unfinishedRequest = request
@@ -49,7 +49,7 @@ func (g *Gateway) accountForRequests(next http.Handler) http.Handler {
 }
 
 func finishHTTP1Request(socket net.Conn, state http.ConnState) {
-	if c := getConnection(socket.LocalAddr()); c.unfinishedRequest != nil && (state == http.StateIdle || state == http.StateClosed) {
+	if c := unwrapHTTPConnection(socket); c.unfinishedRequest != nil && (state == http.StateIdle || state == http.StateClosed) {
 		c.unfinishedRequest.releaseAll()
 		c.unfinishedRequest = nil
 	}
@@ -57,32 +57,32 @@ func finishHTTP1Request(socket net.Conn, state http.ConnState) {
 
 func (h *httpRequest) releaseAll() {
 	h.release()
-	h.connection.httpRequestCount.Add(-1)
+	h.connection.requestCount.Add(-1)
 	if h.refusalCost > 0 {
-		h.gateway.refusalBytes.Add(-h.refusalCost)
+		h.server.refusalBytes.Add(-h.refusalCost)
 	}
 }
 
 func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	connection, fixedCost := h.connection, estimateHTTPCallCost(r)
-	isOnlyRequest := connection.beginHTTPRequest() == 1
-	h.payer = connection.admitCaller(h.gateway.config.Authenticator, r.Header["Authorization"])
-	if connection.isHealthOnly.Load() || h.anonymousEntry != nil && connection.anonymousInputSize.Load() > maxAnonymousHTTPInput {
+	isOnlyRequest := connection.beginRequest() == 1
+	h.payer = connection.admitCaller(h.server.Policy.authenticator, r.Header["Authorization"])
+	if connection.isHealthOnly.Load() || h.anonymousEntry != nil && h.anonymousEntry.inputSize.Load() > maxAnonymousHTTPInput {
 		w.Header().Set("Connection", "close")
 	}
 	// httpConnectionCost covers one such request, so no shortage can refuse a health check.
-	isPrepaid := isOnlyRequest && fixedCost <= callCost+usualHTTPHeaderCost
-	if isHealthPath(r.URL.Path) && isPrepaid && r.ContentLength == 0 {
+	isCoveredByConnection := isOnlyRequest && fixedCost <= callCost+usualHTTPHeaderCost
+	if isHealthPath(r.URL.Path) && isCoveredByConnection && r.ContentLength == 0 {
 		next.ServeHTTP(w, r)
 		return
 	}
 	if h.isHealthCheck = isHealthPath(r.URL.Path) || r.URL.Path == "/metrics"; h.isHealthCheck {
 		h.class = classPublic
 	} else if h.class == classWriter && r.Method == http.MethodPost && r.URL.Path == "/v1/orders" {
-		h.traffic = h.gateway.traffic
+		h.refusals = h.server.Traffic
 	}
-	if err := h.open(r.Context(), connection, fixedCost, getHTTPWindowSize(r)); err != nil {
-		if !isPrepaid {
+	if err := h.open(r.Context(), connection.limitedConnection, fixedCost, getHTTPWindowSize(r)); err != nil {
+		if !isCoveredByConnection {
 			h.limitRefusal(w, r)
 		}
 		writeCallError(w, err)
@@ -97,13 +97,13 @@ func (h *httpRequest) serveWith(next http.Handler, w http.ResponseWriter, r *htt
 }
 
 func (h *httpRequest) limitRefusal(w http.ResponseWriter, r *http.Request) {
-	// As in chargeHTTPHeader, which sees only the compressed size. Orders in progress keep their connection.
-	if measureHTTPHeader(r) > firstHTTPReadSize && callerClass(h.connection.class.Load()) != classWriter {
+	// As in chargeHeader, which sees only the compressed size. Orders in progress keep their connection.
+	if measureHTTPHeader(r) > firstHTTPReadSize && h.connection.getClass() != classWriter {
 		h.account.evict()
 		panic(http.ErrAbortHandler)
 	}
 	h.refusalCost = estimateHTTPHeaderCost(r)
-	if h.gateway.refusalBytes.Add(h.refusalCost) > h.gateway.memory.capacity/refusalShare {
+	if h.server.refusalBytes.Add(h.refusalCost) > h.server.Policy.resources.memory.capacity/refusalShare {
 		panic(http.ErrAbortHandler)
 	}
 	controller, deadline := http.NewResponseController(w), time.Now().Add(refusalTimeout)

@@ -24,8 +24,8 @@ func isSmallPlacement(r *http.Request) bool {
 }
 
 // servePlacement answers as the transcoder's PlaceOrder route does.
-func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request, requestBody []byte) {
-	body, err := g.runPlacement(r, requestBody)
+func (s *httpServer) servePlacement(w http.ResponseWriter, r *http.Request, requestBody []byte) {
+	body, err := s.runPlacement(r, requestBody)
 	if err != nil {
 		writeCallError(w, err)
 		return
@@ -34,8 +34,8 @@ func (g *Gateway) servePlacement(w http.ResponseWriter, r *http.Request, request
 	_, _ = w.Write(body) // A failed write means that the client has gone.
 }
 
-func (g *Gateway) runPlacement(r *http.Request, body []byte) (responseBody []byte, err error) {
-	if err := g.authorize(r.Header["Authorization"], security.RoleOrder); err != nil {
+func (s *httpServer) runPlacement(r *http.Request, body []byte) (responseBody []byte, err error) {
+	if err := s.Policy.authorize(r.Header["Authorization"], security.RoleOrder); err != nil {
 		return nil, err
 	}
 	request := new(jorvikv1.PlaceOrderRequest)
@@ -44,7 +44,7 @@ func (g *Gateway) runPlacement(r *http.Request, body []byte) (responseBody []byt
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 	}
-	response, err := runWrite(r.Context(), g, g.placeOrder, request)
+	response, err := s.PlaceAuthorizedOrder(r.Context(), request)
 	if err != nil {
 		return nil, err
 	}

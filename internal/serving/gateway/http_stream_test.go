@@ -33,14 +33,14 @@ func TestLineOfAWatchHoldsItsMemoryAndItsDeadlineOnlyWhileItIsWritten(t *testing
 		recorder.onFlush = func() {
 			flushCount++
 			require.NotZero(t, recorder.deadline)
-			require.Nil(t, pool.overdraft.Load())
-			require.Less(t, pool.usedBytes.Load(), int64(2*callCost))
+			require.False(t, pool.getUsage().hasOverdraft)
+			require.Less(t, pool.getUsage().usedBytes, int64(2*callCost))
 		}
 		stream := httpStream{ResponseWriter: recorder, memory: call}
 		require.NoError(t, stream.writeLine("result", responseFormat, new(jorvikv1.WatchOrdersResponse)))
 		require.Equal(t, 1, flushCount)
 		require.Zero(t, recorder.deadline)
-		require.EqualValues(t, callCost, pool.usedBytes.Load())
+		require.EqualValues(t, callCost, pool.getUsage().usedBytes)
 		require.Equal(t, "no", recorder.Header().Get("X-Accel-Buffering"))
 	}
 }

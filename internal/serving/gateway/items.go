@@ -18,9 +18,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/security"
 )
 
-// cacheControlKey is the only response metadata that becomes an HTTP header.
-const cacheControlKey = "cache-control"
-
 // itemHeartbeatInterval is far below the 25 s of silence after which the Go client replaces a stream.
 const itemHeartbeatInterval = 5 * time.Second
 
@@ -47,10 +44,10 @@ func (s catalogServer) WatchItems(request *jorvikv1.WatchItemsRequest, stream jo
 }
 
 func (g *Gateway) watchItems(ctx context.Context, request *jorvikv1.WatchItemsRequest, send func(*jorvikv1.WatchItemsResponse) error) error {
-	if err := g.admitStream(ctx, security.RoleStock); err != nil {
+	if err := g.policy.admitStream(ctx, security.RoleStock); err != nil {
 		return err
 	}
-	defer g.streamCount.Add(-1)
+	defer g.resources.streamCount.Add(-1)
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
 	needsHeartbeats := slices.Contains(metadata.ValueFromIncomingContext(ctx, jorvikv1.HeartbeatHeader), "1")
 	var sendTime time.Time

@@ -1,11 +1,6 @@
 package gateway
 
 import (
-	"sync/atomic"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
@@ -49,16 +44,4 @@ func computeLimits(memoryBudget process.ByteSize) limits {
 		poolCapacity:    int64(memoryBudget / 2),
 		windowSize:      min(max(minWindowSize*int64(memoryBudget/maxScaledMemory), minWindowSize), maxWindowSize),
 	}
-}
-
-var errDraining = status.Error(codes.Unavailable, "the gateway is shutting down; use another")
-
-// admitCall increments count, which the caller decrements later, unless it is at limit.
-func admitCall(count *atomic.Int64, limit int64) bool {
-	if count.Add(1) <= limit {
-		return true
-	}
-	count.Add(-1)
-	refusedCalls.Inc()
-	return false
 }

@@ -56,6 +56,32 @@ func newMemoryPool(capacity int64) *memoryPool {
 	return &memoryPool{capacity: capacity, accounts: map[*account]struct{}{}}
 }
 
+// poolUsage is the state of a pool at one moment.
+type poolUsage struct {
+	// publicBytes is the part of usedBytes that belongs to classPublic.
+	usedBytes, publicBytes int64
+	hasOverdraft           bool
+	// clientWaitCount counts the reservations that wait for a client to send or to read.
+	clientWaitCount int
+}
+
+// getUsage locks every connection's budget in turn.
+func (p *memoryPool) getUsage() poolUsage {
+	usage := poolUsage{usedBytes: p.usedBytes.Load(), publicBytes: p.classBytes[classPublic].Load(), hasOverdraft: p.overdraft.Load() != nil}
+	for _, a := range p.listAccounts() {
+		a.mutex.Lock()
+		usage.clientWaitCount += len(a.waitStarts)
+		a.mutex.Unlock()
+	}
+	return usage
+}
+
+func (p *memoryPool) listAccounts() []*account {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Keys(p.accounts))
+}
+
 // account is one connection's part of the pool.
 type account struct {
 	pool  *memoryPool
@@ -105,11 +131,8 @@ func (p *memoryPool) evictStalled() {
 	if !p.isExhausted.Swap(false) {
 		return
 	}
-	p.mutex.Lock()
-	accounts := slices.Collect(maps.Keys(p.accounts))
-	p.mutex.Unlock()
 	stalledBytes, total, hasDemand := map[*account]int64{}, int64(0), p.hasClosedDenial.Swap(false)
-	for _, a := range accounts {
+	for _, a := range p.listAccounts() {
 		a.mutex.Lock()
 		if size := a.countWaitingBytes(tickCount - stallTickCount); size > 0 {
 			stalledBytes[a], total = size, total+size

@@ -128,3 +128,12 @@ func TestStalledHolderOfTheOverdraftIsEvicted(t *testing.T) {
 	}
 	require.True(t, isEvicted)
 }
+
+func TestReadersLeaveAQuarterOfThePool(t *testing.T) {
+	pool := newMemoryPool(testCapacity)
+	for range testCapacity / 64 {
+		(&reservation{payer: payer{class: classReader}, account: pool.openAccount(nil)}).tryResize(64)
+	}
+	require.InDelta(t, testCapacity*3/4, pool.usedBytes.Load(), testCapacity/100)
+	require.True(t, (&reservation{account: pool.openAccount(nil)}).tryResize(testCapacity/16))
+}

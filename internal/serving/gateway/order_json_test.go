@@ -6,34 +6,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
+
+const shortOrderJSON = `{"order_id": "o", "shopper_id": "alice", "amount": 10, "lines": [{"item_id": "lamp", "quantity": 1}]}`
 
 const fullOrderJSON = `{"order_id":"o","shopper_id":"alice","coupon_code":"c","amount":"10","sale_id":"s",
 	"lines":[{"item_id":"lamp","quantity":1,"per_shopper_limit":0},{"item_id":"rug","quantity":"2"}]}`
 
 func TestPlainOrdersTakeTheShortcut(t *testing.T) {
-	for _, text := range []string{orderJSON, fullOrderJSON} {
+	for _, text := range []string{shortOrderJSON, fullOrderJSON} {
 		require.True(t, decodePlainOrder(text, new(jorvikv1.PlaceOrderRequest)), text)
 	}
 }
 
 func FuzzPlainOrderDecoderMatchesGeneralDecoder(f *testing.F) {
-	f.Add(strings.Replace(orderJSON, `"amount": 10,`, "", 1))
-	f.Add(orderJSON)
+	f.Add(strings.Replace(shortOrderJSON, `"amount": 10,`, "", 1))
+	f.Add(shortOrderJSON)
 	f.Add(fullOrderJSON)
 	for _, amount := range []string{`0`, `"0"`, `010`, `1e1`, `10.5`, `-10`, `"+10"`, `""`, `" 10"`, `null`, `9223372036854775808`, `1,"amount":2`, `1,`, `1,"amont":2`} {
-		f.Add(strings.Replace(orderJSON, "10", amount, 1))
+		f.Add(strings.Replace(shortOrderJSON, "10", amount, 1))
 	}
 	for _, orderID := range []string{`"\u006f"`, `"a\"b"`, "\"\xff\"", "\"\t\"", `"o`} {
-		f.Add(strings.Replace(orderJSON, `"o"`, orderID, 1))
+		f.Add(strings.Replace(shortOrderJSON, `"o"`, orderID, 1))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		expected, actual := new(jorvikv1.PlaceOrderRequest), new(jorvikv1.PlaceOrderRequest)
 		if decodePlainOrder(text, actual) {
 			require.NoError(t, decodeRequestJSON([]byte(text), expected))
-			requireEqualMessages(t, expected, actual)
+			require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 		}
 	})
 }
@@ -69,5 +72,11 @@ func BenchmarkOrderJSON(b *testing.B) {
 				convert()
 			}
 		})
+	}
+}
+
+func TestJSONFieldsIncludeTheElementsOfArrays(t *testing.T) {
+	for text, expected := range map[string]int{``: 0, `{"a": 1}`: 1, `{"a": "[,\",{", "b": [{"c": 1, "d": 2}, {}, "\\", 4]}`: 5} {
+		require.Equal(t, expected, countJSONFields([]byte(text)), text)
 	}
 }

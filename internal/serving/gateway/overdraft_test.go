@@ -1,37 +1,12 @@
 package gateway
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
-
-func TestWatchReturnsTheOverdraftAfterEachResponse(t *testing.T) {
-	f := startSmallFixture(t)
-	ballast := &reservation{account: f.gateway.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.memory.capacity * 3 / 4) // Each pass needs the overdraft.
-	defer ballast.release()
-	watch, err := f.WatchOrders(f.ctx, new(jorvikv1.WatchOrdersRequest))
-	require.NoError(t, err)
-	_, err = watch.Recv()
-	require.NoError(t, err)
-	callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{OrderIds: slices.Repeat([]string{"o"}, jorvikv1.MaxBatchSize)})
-
-	request := new(jorvikv1.WatchItemsRequest)
-	for index := range jorvikv1.MaxBatchSize {
-		request.ItemIds = append(request.ItemIds, fmt.Sprint(index))
-	}
-	items, err := f.WatchItems(f.ctx, request)
-	require.NoError(t, err)
-	_, err = items.Recv()
-	require.EqualError(t, err, errNoMemory.Error(), "only the overdraft could hold its request")
-}
 
 func TestOverdraftGoesToWritersAndReadersInTurnAndInOrderOfArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -3,44 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"html"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
-
-func TestTrafficReportRanksItemsAndEstimatesLatency(t *testing.T) {
-	recorder := newTrafficRecorder()
-	batch := &orderBatch{orders: newOrders("o", 100), receivedAt: time.Now().Add(-11 * time.Second)}
-	var results []placementResult
-	for index, request := range batch.orders {
-		results = append(results, placementResult{batch: batch, index: index, outcome: order.Outcome{Status: committed}})
-		if index >= 60 {
-			request.Lines[0].ItemId = fmt.Sprint("item-", index)
-			results[index] = placementResult{batch: batch, index: index, err: order.ErrOverloaded}
-		}
-	}
-	recorder.recordResults(results)
-	recorder.closeSample(recorder.sampleStart.Add(2 * time.Second))
-	report := recorder.getReport()
-	require.Equal(t, map[string]float64{"committed": 30, "refused": 20, "rejected": 0, "aborted": 0, "unknown": 0, "invalid": 0}, report.Samples[0].Rates)
-	require.InDelta(t, 15_000, report.Samples[0].MedianLatency, 5000)
-	require.Len(t, report.HotItems, hotItemCount)
-	require.Equal(t, "lamp", report.HotItems[0].ItemID)
-
-	for range 2 * sampleCount {
-		recorder.closeSample(recorder.sampleStart.Add(time.Second))
-	}
-	require.Len(t, recorder.getReport().Samples, sampleCount)
-	require.Empty(t, recorder.getReport().HotItems)
-}
 
 func TestStatusPageInBrowser(t *testing.T) {
 	f := startFixture(t)
@@ -87,24 +58,4 @@ func TestStatusPageShowsNoFiguresWithoutAQuorum(t *testing.T) {
 	require.Equal(t, "––––", page.evaluateText(`[...document.querySelectorAll("#live-nodes, #available-shards, #lock-count, #oldest-lock, #nodes, #shards")].map((e) => e.textContent).join("")`))
 	require.NoError(t, errors.Join(cluster.Restart("server-1"), cluster.Restart("server-2")))
 	page.waitForContent(">3 / 3<")
-}
-
-func TestLatencyEstimateIsCloseToEqualLatencies(t *testing.T) {
-	for latency := 0.02; latency < 20; latency *= 1.1 {
-		var counts trafficCounts
-		bucket, _ := slices.BinarySearch(latencyBounds[:], latency)
-		counts.latencies[bucket] = 20
-		require.InEpsilon(t, 1000*latency, counts.estimateQuantile(0.5), 0.25)
-		require.InEpsilon(t, 1000*latency, counts.estimateQuantile(0.99), 0.5)
-	}
-}
-
-func TestInvalidItemOfARefusedOrderIsNoHotItem(t *testing.T) {
-	recorder := newTrafficRecorder()
-	batch := &orderBatch{orders: newOrders("o", 2)}
-	batch.orders[1].Lines[0].ItemId = ""
-	recorder.recordResults([]placementResult{{batch: batch, err: order.ErrOverloaded}, {batch: batch, index: 1, err: order.ErrOverloaded}})
-	recorder.closeSample(time.Now())
-	require.Len(t, recorder.report.HotItems, 1)
-	require.Equal(t, "lamp", recorder.report.HotItems[0].ItemID)
 }

@@ -20,7 +20,7 @@ const (
 // CheckReady returns nil if the gateway can reach the cluster and is not draining.
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
-	if g.isClosing.Load() || g.draining.Err() != nil {
+	if g.isClosing.Load() || g.policy.draining.Err() != nil {
 		return errDraining
 	}
 	if err := cmp.Or(context.Cause(g.failure), g.config.Credentials.CheckExpiry(), g.metadata.CheckReady()); err != nil {
@@ -34,7 +34,7 @@ func (g *Gateway) CheckReady() error {
 
 // probeCluster takes a timestamp, which every order needs, once per probeInterval.
 func (g *Gateway) probeCluster() {
-	for g.draining.Err() == nil {
+	for g.policy.draining.Err() == nil {
 		delay := pollInterval
 		if g.metadata.CheckReady() == nil && g.sendProbe() == nil {
 			g.reachedAt.Store(new(time.Now()))
@@ -42,13 +42,13 @@ func (g *Gateway) probeCluster() {
 		}
 		select {
 		case <-time.After(delay):
-		case <-g.draining.Done():
+		case <-g.policy.draining.Done():
 		}
 	}
 }
 
 func (g *Gateway) sendProbe() error {
-	ctx, cancel := context.WithTimeout(g.draining, unreachableTimeout)
+	ctx, cancel := context.WithTimeout(g.policy.draining, unreachableTimeout)
 	defer cancel()
 	phase, err := g.phase.getPhase(ctx)
 	if err != nil {
@@ -59,7 +59,7 @@ func (g *Gateway) sendProbe() error {
 	})
 	if err == nil && phase == order.PhaseOpen && g.phase.openTS.CompareAndSwap(0, uint64(fresh.SnapshotTS)) {
 		// After a failure, the first call with an earlier timestamp tries again.
-		go func() { _ = g.phase.completeState(g.draining, 1) }()
+		go func() { _ = g.phase.completeState(g.policy.draining, 1) }()
 	}
 	if err == nil {
 		g.phase.repairBand(fresh.SnapshotTS)

@@ -29,13 +29,13 @@ func TestUnaryOrdersThatTheGatewayRefusesAreCounted(t *testing.T) {
 		requireCode(f, codes.ResourceExhausted, f.CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: "o"})
 		require.Contains(t, []int{http.StatusTooManyRequests, http.StatusServiceUnavailable}, f.sendHTTP("POST", "/v1/orders", orderJSON).statusCode)
 	}
-	ballast := &reservation{account: f.gateway.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.memory.capacity)
+	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
+	ballast.forceGrowth(f.gateway.resources.memory.capacity)
 	refuseOrders()
 	ballast.release()
-	f.gateway.callCount.Add(f.gateway.limits.callCount)
+	f.gateway.resources.callCount.Add(f.gateway.resources.limits.callCount)
 	refuseOrders()
-	f.gateway.callCount.Add(-f.gateway.limits.callCount)
+	f.gateway.resources.callCount.Add(-f.gateway.resources.limits.callCount)
 	f.gateway.phase.retryAt.Store(new(time.Now().Add(time.Hour)))
 	f.gateway.phase.openState.Store(nil)
 	refuseOrders()

@@ -100,3 +100,26 @@ func (n requiredNumbers) findMissingField(request proto.Message) string {
 	}
 	return ""
 }
+
+// countJSONFields counts the top-level fields, and each element of a top-level array. It stops above maxFieldCount.
+func countJSONFields(data []byte) (fieldCount int) {
+	depth, isInString := 0, false
+	for index := 0; index < len(data) && fieldCount <= maxFieldCount; index++ {
+		switch character := data[index]; {
+		case character == '"':
+			isInString = !isInString
+		case isInString && character == '\\':
+			index++
+		case isInString:
+		case character == '{' || character == '[':
+			if depth++; depth == 1 {
+				fieldCount++
+			}
+		case character == '}' || character == ']':
+			depth--
+		case character == ',' && depth <= 2:
+			fieldCount++
+		}
+	}
+	return fieldCount
+}

@@ -1,22 +1,23 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/network/security"
 )
 
-// applyRevocations takes from connections the slots to which their tokens no longer entitle them, until the gateway drains.
-func (g *Gateway) applyRevocations(listeners ...*limitedListener) {
-	for g.config.Authenticator.IsEnabled() {
+// applyRevocations takes from connections the slots to which their tokens no longer entitle them, until ctx ends.
+func (b *resourceBudget) applyRevocations(ctx context.Context) {
+	for b.authenticator.IsEnabled() {
 		select {
 		case <-time.After(tokenCheckInterval):
-		case <-g.draining.Done():
+		case <-ctx.Done():
 			return
 		}
-		for _, listener := range listeners {
-			for connection := range listener.authenticated.Range {
-				connection.(*limitedConnection).applyRoles(g.config.Authenticator.SnapshotRoles())
+		for _, limiter := range []*connectionLimiter{b.grpcConnections, b.httpConnections} {
+			for connection := range limiter.authenticated.Range {
+				connection.(*limitedConnection).applyRoles(b.authenticator.SnapshotRoles())
 			}
 		}
 	}
@@ -34,7 +35,7 @@ func (c *limitedConnection) applyRoles(getRole func(security.TokenID) security.R
 		}
 		class = min(class, classifyRole(role))
 	}
-	if c.isClosed || c.isHealthOnly.Load() || class <= callerClass(c.class.Load()) {
+	if c.isClosed || c.isHealthOnly.Load() || class <= c.getClass() {
 		return
 	}
 	if class == classPublic {
@@ -46,6 +47,6 @@ func (c *limitedConnection) applyRoles(getRole func(security.TokenID) security.R
 	}
 	c.setClassLocked(class)
 	if c.listener.openCount.Load() > class.scaleLimit(c.listener.limit) {
-		c.restrictToHealthChecks()
+		c.restrictToHealthChecksLocked()
 	}
 }

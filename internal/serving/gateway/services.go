@@ -31,9 +31,11 @@ type (
 
 // placeOrder is order.Service.PlaceOrder with the result recorded as traffic.
 func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
-	batch := &orderBatch{orders: []*jorvikv1.PlaceOrderRequest{request}, receivedAt: time.Now()}
-	g.orders.PlaceOrders(batch.orders, order.PlacementFunc(func(_ int, outcome order.Outcome, err error) {
-		g.traffic.recordResults([]placementResult{{batch: batch, outcome: outcome, err: err}})
+	receivedAt := time.Now()
+	g.orders.PlaceOrders([]*jorvikv1.PlaceOrderRequest{request}, order.PlacementFunc(func(_ int, outcome order.Outcome, err error) {
+		tally := g.traffic.beginTally()
+		tally.addAnswer(request, receivedAt, outcome.Status, err)
+		tally.commit()
 		if err != nil {
 			done(nil, err)
 			return
@@ -44,6 +46,10 @@ func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jor
 
 func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.placeOrder, request)
+}
+
+func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
+	return s.orderStreams.serveStream(stream)
 }
 
 func (s orderServer) ResolveOrder(ctx context.Context, request *jorvikv1.ResolveOrderRequest) (*jorvikv1.ResolveOrderResponse, error) {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -73,7 +75,7 @@ type messageStream interface {
 // orderStream serves one PlaceOrders call. One goroutine receives orders; the
 // call's own goroutine sends, in each message, the results queued since the last.
 type orderStream struct {
-	gateway *Gateway
+	*orderStreams
 	stream  messageStream
 	account *account
 	// isReading is set while the receiver waits for the client, and isLate after a drain's grace period.
@@ -94,21 +96,40 @@ type orderStream struct {
 	isDraining, needsDrainNotice bool
 }
 
-func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
-	if err := s.admitStream(stream.Context(), security.RoleOrder); err != nil {
+// orderStreams serves the PlaceOrders calls of one gateway.
+type orderStreams struct {
+	policy  *admissionPolicy
+	traffic *trafficRecorder
+	orders  *order.Service
+	// admitWrite returns the error of every order while the cluster accepts none.
+	admitWrite   func(context.Context) error
+	decoderSlots *semaphore.Weighted
+}
+
+// newOrderStreams returns the handler of PlaceOrders. admitWrite precedes each batch of orders.
+func newOrderStreams(policy *admissionPolicy, recorder *trafficRecorder, orders *order.Service, admitWrite func(context.Context) error) *orderStreams {
+	return &orderStreams{
+		policy: policy, traffic: recorder, orders: orders, admitWrite: admitWrite,
+		decoderSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
+	}
+}
+
+// serveStream serves one call of a grpcServer.
+func (s *orderStreams) serveStream(stream jorvikv1.OrderService_PlaceOrdersServer) error {
+	if err := s.policy.admitStream(stream.Context(), security.RoleOrder); err != nil {
 		return err
 	}
-	defer s.streamCount.Add(-1)
+	defer s.policy.resources.streamCount.Add(-1)
 	call := stream.(*grpc.GenericServerStream[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]).ServerStream.(*grpcCall)
 	call.memory.endClientWait() // A stream may be idle.
-	orders := newOrderStream(s.Gateway, call, call.memory.account)
-	defer context.AfterFunc(s.draining, orders.startDrain)()
-	if s.config.MaxConnectionAge > 0 {
-		defer time.AfterFunc(s.getStreamLifetime(stream.Context()), orders.startDrain).Stop()
+	orders := newOrderStream(s, call, call.memory.account)
+	defer context.AfterFunc(s.policy.draining, orders.startDrain)()
+	if age := s.policy.maxConnectionAge; age > 0 {
+		defer time.AfterFunc(getStreamLifetime(call.connection, age), orders.startDrain).Stop()
 	}
-	if s.config.Authenticator.IsEnabled() {
+	if s.policy.authenticator.IsEnabled() {
 		go func() {
-			if err := s.waitForRevocation(stream.Context(), security.RoleOrder); err != nil {
+			if err := s.policy.waitForRevocation(stream.Context(), security.RoleOrder); err != nil {
 				orders.stopAccepting(err)
 			}
 		}()
@@ -116,8 +137,8 @@ func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer)
 	return orders.serve()
 }
 
-func newOrderStream(gateway *Gateway, stream messageStream, account *account) *orderStream {
-	s := &orderStream{gateway: gateway, stream: stream, account: account}
+func newOrderStream(streams *orderStreams, stream messageStream, account *account) *orderStream {
+	s := &orderStream{orderStreams: streams, stream: stream, account: account}
 	s.canSend.L, s.canReceive.L = &s.mutex, &s.mutex
 	return s
 }
@@ -173,7 +194,7 @@ func (s *orderStream) receiveMessage(size int, memory *reservation) error {
 		return errTooManyOrders
 	}
 	// The token may have been revoked since the stream was opened.
-	if err := s.gateway.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
+	if err := s.policy.authorizeContext(s.stream.Context(), security.RoleOrder); err != nil {
 		return err
 	}
 	var prepaid *orderBatch
@@ -204,10 +225,10 @@ func (s *orderStream) receiveMessage(size int, memory *reservation) error {
 // hundreds of runnable decoders would starve the coordinator's loops and the health checks.
 func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExtent) error {
 	if extent.cost > largeBatchCost {
-		if err := s.gateway.decoderSlots.Acquire(s.stream.Context(), 1); err != nil {
+		if err := s.decoderSlots.Acquire(s.stream.Context(), 1); err != nil {
 			return status.FromContextError(err).Err()
 		}
-		defer s.gateway.decoderSlots.Release(1)
+		defer s.decoderSlots.Release(1)
 	}
 	if err := batch.decode(data, extent); err != nil {
 		return convertDecodingError(err)
@@ -226,7 +247,7 @@ func (s *orderStream) placeBatch(batch *orderBatch) {
 		}
 		return
 	}
-	s.gateway.orders.PlaceOrders(batch.orders, batch)
+	s.orders.PlaceOrders(batch.orders, batch)
 }
 
 // reserveBatch waits while the client is behind in reading, or while memory is short and
@@ -299,7 +320,7 @@ func (s *orderStream) sendResults() error {
 			return s.endError
 		}
 		if queue != nil {
-			s.gateway.traffic.recordResults(queue.results)
+			s.recordResults(queue.results)
 			for chunk := range slices.Chunk(queue.results, maxResultCount) {
 				sendResponse(queue.encoder.buildResponse(chunk))
 				s.releaseResults(chunk)
@@ -310,6 +331,15 @@ func (s *orderStream) sendResults() error {
 			time.Sleep(s.getGatherTime())
 		}
 	}
+}
+
+func (s *orderStream) recordResults(results []placementResult) {
+	tally := s.traffic.beginTally()
+	for index := range results {
+		result := &results[index]
+		tally.addAnswer(result.getRequest(), result.batch.receivedAt, result.outcome.Status, result.err)
+	}
+	tally.commit()
 }
 
 func (s *orderStream) getGatherTime() time.Duration {

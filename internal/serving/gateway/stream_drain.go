@@ -13,6 +13,8 @@ import (
 // period: the message in progress, a window, and a message that waits for the window in the client.
 const maxLateInputSize = 2*jorvikv1.MaxMessageSize + 2*maxWindowSize
 
+const gracePollInterval = 50 * time.Millisecond
+
 var (
 	errLateOrder     = status.Error(codes.ResourceExhausted, "the gateway is shutting down, and had not started this order; nothing was changed")
 	errConnectionAge = status.Error(codes.Unavailable, "the connection has reached --max-connection-age; open another stream")
@@ -33,11 +35,11 @@ func (s *orderStream) startDrain() {
 // enforceGracePeriod ends the stream of a client that does not close its side. The close is visible only
 // after all earlier input has been read, so the period is extended while the gateway is behind.
 func (s *orderStream) enforceGracePeriod() {
-	gracePeriod := s.gateway.gracePeriod
+	gracePeriod := s.policy.gracePeriod
 	graceEnd := time.Now().Add(gracePeriod)
 	for deadline := graceEnd; time.Now().Before(deadline) && s.lateInputSize.Load() <= maxLateInputSize; {
 		select {
-		case <-time.After(pollInterval):
+		case <-time.After(gracePollInterval):
 		case <-s.stream.Context().Done():
 			return
 		}
@@ -46,7 +48,7 @@ func (s *orderStream) enforceGracePeriod() {
 			deadline = extended
 		}
 	}
-	if s.gateway.draining.Err() != nil {
+	if s.policy.draining.Err() != nil {
 		s.stopAccepting(errDraining)
 	} else {
 		s.stopAccepting(errConnectionAge)
@@ -55,8 +57,17 @@ func (s *orderStream) enforceGracePeriod() {
 
 // admitBatch refuses the orders that a closing gateway might not have the time to finish.
 func (s *orderStream) admitBatch() error {
-	if s.isLate.Load() && s.gateway.draining.Err() != nil {
+	if s.isLate.Load() && s.policy.draining.Err() != nil {
 		return errLateOrder
 	}
-	return s.gateway.phase.admitWrite(s.stream.Context())
+	return s.admitWrite(s.stream.Context())
+}
+
+// goAwayMargin covers the handshake before which gRPC does not count a connection's age, and a round trip.
+const goAwayMargin = 250 * time.Millisecond
+
+// getStreamLifetime returns the delay until a stream is asked to end. gRPC has retired its connection
+// by then, at MaxConnectionAge give or take a tenth, so the client's next stream gets a new one.
+func getStreamLifetime(connection *grpcConnection, age time.Duration) time.Duration {
+	return time.Until(connection.acceptedAt.Add(age).Add(age/10 + goAwayMargin))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/mem"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -61,14 +60,12 @@ func TestDrainWaitsForTheGatewayButNotForTheClient(t *testing.T) {
 			if test.isClosed {
 				close(client.messages)
 			}
-			g := &Gateway{
-				orders: &order.Service{Writer: write.NewWriter(write.Config{Coordinator: idleCoordinator{}})}, traffic: newTrafficRecorder(),
-				decoderSlots: semaphore.NewWeighted(1), gracePeriod: defaultGracePeriod,
+			g := newIdleOrderStreams()
+			var startDrain context.CancelFunc
+			if g.policy.draining, startDrain = context.WithCancel(t.Context()); test.isShutdown {
+				startDrain()
 			}
-			if g.draining, g.startDrain = context.WithCancel(t.Context()); test.isShutdown {
-				g.startDrain()
-			}
-			g.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
+			defer startDrain()
 			pool := newMemoryPool(1)
 			other := &reservation{account: pool.openAccount(nil)}
 			require.NoError(t, other.resize(t.Context(), 2, 0))
@@ -80,7 +77,13 @@ func TestDrainWaitsForTheGatewayButNotForTheClient(t *testing.T) {
 			require.Equal(t, test.expected, stream.serve())
 			require.Equal(t, 2*orderCount, client.resultCount)
 			require.Equal(t, 1, client.noticeCount)
-			require.Less(t, time.Since(startedAt), delay+defaultGracePeriod)
+			require.Less(t, time.Since(startedAt), delay+g.policy.gracePeriod)
 		})
 	}
+}
+
+// newIdleOrderStreams returns the streams of an open cluster whose coordinator starts no transaction.
+func newIdleOrderStreams() *orderStreams {
+	orders := &order.Service{Writer: write.NewWriter(write.Config{Coordinator: idleCoordinator{}})}
+	return newOrderStreams(&admissionPolicy{gracePeriod: 2 * time.Second}, newTrafficRecorder(), orders, func(context.Context) error { return nil })
 }

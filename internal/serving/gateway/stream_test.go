@@ -12,22 +12,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
-	"github.com/jorvik-market/jorvik/internal/network/security"
-	"github.com/jorvik-market/jorvik/internal/orders/order"
-	"github.com/jorvik-market/jorvik/internal/orders/write"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -126,7 +119,7 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 	f := startFixture(t)
 	other := startGateway(t, f.getCluster(), func(*Config) {})
 	f.createCatalog(stock, 10*stock)
-	f.gateway.gracePeriod = waitTimeout
+	f.gateway.policy.gracePeriod = waitTimeout
 	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}
 	store, err := client.New(client.Config{Addresses: addresses, DisableRetries: true, FailoverTimeout: waitTimeout})
 	require.NoError(t, err)
@@ -144,75 +137,19 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 			}
 		})
 	}
-	waitUntil(t, func() bool { return f.gateway.streamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
+	waitUntil(t, func() bool { return f.gateway.resources.streamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
 	require.NoError(t, f.closeGateway())
 	isStopped.Store(true)
 	callers.Wait()
 	require.Zero(t, unknownCount.Load())
 }
 
-// blockedStream is a client that sends without end, and reads only once unblocked.
-type blockedStream struct {
-	message       []byte
-	receivedCount atomic.Int64
-	unblocked     chan error
-}
-
-func (s *blockedStream) readMessageSize() (int, error) { return len(s.message), nil }
-
-func (s *blockedStream) readMessage(int) (mem.Buffer, error) {
-	s.receivedCount.Add(1)
-	return mem.SliceBuffer(s.message), nil
-}
-
-func (s *blockedStream) Context() context.Context { return context.Background() }
-
-func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
-
-type idleCoordinator struct{ order.Coordinator }
-
-func (idleCoordinator) IsOverloaded() bool { return false }
-
-func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
-	for _, capacity := range []int64{1 << 30, 32 << 20, 1 << 20} {
-		synctest.Test(t, func(t *testing.T) {
-			// Orders without lines are answered at once, with no cluster.
-			client := &blockedStream{message: encodeOrders(t, 1000, 0), unblocked: make(chan error)}
-			gateway := &Gateway{orders: &order.Service{Writer: write.NewWriter(write.Config{Coordinator: idleCoordinator{}})}, traffic: newTrafficRecorder(), decoderSlots: semaphore.NewWeighted(1)}
-			gateway.config.Authenticator = new(security.Authenticator)
-			gateway.phase.openState.Store(&order.ClusterState{Phase: order.PhaseOpen})
-			pool := newMemoryPool(capacity)
-			stream := newOrderStream(gateway, client, pool.openAccount(nil))
-			ended := make(chan error)
-			go func() { ended <- stream.serve() }()
-			synctest.Wait()
-			blockedCount := client.receivedCount.Load()
-			if batchCost := measureBatch(client.message, maxBatchCost).cost; capacity/2 > maxStreamBacklogBytes {
-				require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
-			} else {
-				require.LessOrEqual(t, pool.usedBytes.Load(), max(capacity/2, batchCost))
-			}
-
-			for client.receivedCount.Load() == blockedCount {
-				client.unblocked <- nil
-				synctest.Wait()
-			}
-			client.unblocked <- io.ErrClosedPipe
-			require.ErrorIs(t, <-ended, io.ErrClosedPipe)
-			time.Sleep(2 * maxRetryDelay) // The receiver may be waiting for memory.
-			require.Equal(t, stream.acceptedCount, stream.sentCount)
-			require.Zero(t, pool.usedBytes.Load())
-			require.Nil(t, pool.overdraft.Load())
-		})
-	}
-}
-
 func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
 	f := startFixture(t)
-	f.gateway.callCount.Add(f.gateway.limits.callCount)
-	defer f.gateway.callCount.Add(-f.gateway.limits.callCount)
-	f.gateway.streamCount.Add(f.gateway.limits.streamCount)
-	defer f.gateway.streamCount.Add(-f.gateway.limits.streamCount)
+	f.gateway.resources.callCount.Add(f.gateway.resources.limits.callCount)
+	defer f.gateway.resources.callCount.Add(-f.gateway.resources.limits.callCount)
+	f.gateway.resources.streamCount.Add(f.gateway.resources.limits.streamCount)
+	defer f.gateway.resources.streamCount.Add(-f.gateway.resources.limits.streamCount)
 
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	response := f.sendHTTP("POST", "/v1/orders", orderJSON)
@@ -231,9 +168,9 @@ func TestLimitsFollowTheMemoryBudget(t *testing.T) {
 	smallest := computeLimits(0)
 	require.EqualValues(t, 4_096, smallest.callCount)
 	require.GreaterOrEqual(t, min(smallest.pageRowCount, smallest.writtenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
-	for _, budget := range []process.ByteSize{0, process.GiB, 4 * process.GiB, 7 * process.GiB, 64 * process.GiB} {
-		l := computeLimits(budget)
+	for _, memoryBudget := range []process.ByteSize{0, process.GiB, 4 * process.GiB, 7 * process.GiB, 64 * process.GiB} {
+		l := computeLimits(memoryBudget)
 		idleCost := l.connectionCount*(grpcConnectionCost+httpConnectionCost) + l.streamCount*(callCost+l.windowSize)
-		require.LessOrEqual(t, idleCost, l.poolCapacity*4/5, "idle clients would starve the others at a budget of %v", budget)
+		require.LessOrEqual(t, idleCost, l.poolCapacity*4/5, "idle clients would starve the others at a memoryBudget of %v", memoryBudget)
 	}
 }

@@ -38,7 +38,7 @@ const bearerChallenge = `Bearer realm="jorvik"`
 var responseFormat = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
 
 // newTranscoder returns the HTTP/JSON API, which calls the services in process.
-func (g *Gateway) newTranscoder() http.Handler {
+func (s *httpServer) newTranscoder() http.Handler {
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{MarshalOptions: responseFormat}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
@@ -49,11 +49,11 @@ func (g *Gateway) newTranscoder() http.Handler {
 		runtime.WithRoutingErrorHandler(handleRoutingError),
 	)
 	// Registration returns no error but nil.
-	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, orderServer{Gateway: g})
-	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, catalogServer{Gateway: g})
-	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, adminServer{Gateway: g})
-	registerHTTPWatch(mux, "/v1/orders:watch", g.watchOrders)
-	registerHTTPWatch(mux, watchItemsPath, g.watchItems)
+	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, s.Orders)
+	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, s.Catalog)
+	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, s.Admin)
+	registerHTTPWatch(mux, "/v1/orders:watch", s.WatchOrders)
+	registerHTTPWatch(mux, watchItemsPath, s.WatchItems)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:
@@ -64,19 +64,19 @@ func (g *Gateway) newTranscoder() http.Handler {
 		case strings.HasPrefix(r.URL.Path, outcomesPath) && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; GetOutcome takes none", r.URL.RawQuery))
 		default:
-			g.serveCall(w, r, mux)
+			s.serveCall(w, r, mux)
 		}
 	})
 }
 
-func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, transcoder http.Handler) {
+func (s *httpServer) serveCall(w http.ResponseWriter, r *http.Request, transcoder http.Handler) {
 	switch body, err := readBody(w, r); {
 	case err != nil:
 		writeCallError(w, err)
 	case r.Method == http.MethodGet && len(bytes.Trim(body, "{} \t\r\n")) > 0:
 		writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a GET takes its fields in the query string, not in the body"))
 	case isSmallPlacement(r):
-		g.servePlacement(w, r, body)
+		s.servePlacement(w, r, body)
 	default:
 		r.Body = bufferedBody{http.NoBody, body}
 		transcoder.ServeHTTP(w, r)
@@ -160,3 +160,6 @@ func writeError(w http.ResponseWriter, httpStatus int, failure *status.Status) {
 		Message string `json:"message"`
 	}{int32(failure.Code()), failure.Message()})
 }
+
+// cacheControlKey is the only response metadata that becomes an HTTP header.
+const cacheControlKey = "cache-control"

@@ -78,6 +78,7 @@ func TestMetricsOverTLSIncludeRarePaths(t *testing.T) {
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	defer listener.Close()
 	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry, nil), HTTPHooks{}, slog.Default()).Close()
 
 	pathTest.Record()

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+const (
+	metadataTimeout = 5 * time.Second
+	// statisticsTimeout keeps a shard without a leader from delaying the status.
+	statisticsTimeout = time.Second
+)
+
+func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvikv1.GetStatusResponse, error)) {
+	if request.ItemId != "" {
+		if err := schema.ValidateIdentifier("item_id", request.ItemId); err != nil {
+			done(nil, err)
+			return
+		}
+	}
+	go func() { done(g.fetchStatus(request.ItemId)) }()
+}
+
+func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), metadataTimeout)
+	defer cancel()
+	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
+	if err != nil {
+		return nil, errNoMetadataLeader
+	}
+	if itemID != "" {
+		position := schema.GetStockPosition(itemID)
+		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
+	}
+	restoreNotices := make(chan string, 1)
+	go func() { restoreNotices <- g.fetchRestoreNotice() }()
+	response := buildStatus(cluster)
+	g.collectLockStatistics(cluster.Shards, response)
+	for index, shard := range cluster.Shards {
+		if message := response.Shards[index]; message.Error != "" && shard.Obstacle != "" {
+			message.Error = shard.Obstacle
+		}
+	}
+	response.Warnings = listAllWarnings(cluster, response, g.monitor.ListSuspects())
+	if notice := <-restoreNotices; notice != "" {
+		response.Warnings, response.IsExpirySuspended = append(response.Warnings, notice), notice == suspensionNotice
+	}
+	return response, nil
+}
+
+// collectLockStatistics asks the shards' leaders in parallel. The shards are
+// those of response.Shards, in the same order.
+func (g *Gateway) collectLockStatistics(shards []meta.ShardStatus, response *jorvikv1.GetStatusResponse) {
+	type reply struct {
+		shard      *jorvikv1.ShardStatus
+		statistics kv.ShardStatistics
+		err        error
+	}
+	replies := make(chan reply, len(shards))
+	for index, shard := range response.Shards {
+		shard.Error = fmt.Sprintf("no leader answered within %s", statisticsTimeout)
+		g.coordinator.GetShardStatistics(shards[index].Range.Start, func(statistics kv.ShardStatistics, err error) {
+			replies <- reply{shard, statistics, err}
+		})
+	}
+	timeout := time.After(statisticsTimeout)
+	for range shards {
+		select {
+		case <-timeout:
+			return
+		case r := <-replies:
+			if r.err != nil {
+				r.shard.Error = r.err.Error()
+				continue
+			}
+			r.shard.Error, r.shard.LockCount, r.shard.OldestLockAgeMs = "", int64(r.statistics.LockCount), r.statistics.OldestLockAge.Milliseconds()
+			response.LockCount += r.shard.LockCount
+			response.OldestLockAgeMs = max(response.OldestLockAgeMs, r.shard.OldestLockAgeMs)
+		}
+	}
+}
