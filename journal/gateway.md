@@ -182,3 +182,21 @@ Fast commit added steps, and the injector first missed the most important one. I
 never left an answered order without its primary's commit. Half of the attempts that stop there now answer first. Half of those that stop at
 their prewrites take a batch ID of their own, for which a recovery is usually the first to ask. On a server the flag stops that share of recoveries
 after a random part of their checks.
+
+## The package's split
+
+`gateway` had 4,900 lines in one package, and one connection type with the fields of both protocols. Now `budget` knows no
+protocol, `grpcapi` and `httpapi` each wrap its connection with their own charges, `admission` has the checks that both
+make, and `gateway` keeps the services. A call finds its connection through `ConnContext` or the `AuthInfo` of its peer,
+and no longer inside `LocalAddr`. The overdraft is now the *oversized grant*, an account a `ConnectionBudget`, and a payer an `Owner`.
+
+A review advised fixed limits (connections × streams × window) in place of the accounting. That was not done. At 4 GiB the
+documented 65,536 calls with a window of 128 KiB are 8 GiB (a calculation), and one request may have 16 MiB. Fixed limits within
+the budget would be far below the documented ones, and would not evict a stalled client. So `grpcapi` still reads below `RecvMsg`.
+
+HTTP/2 came from a deprecated hook of x/net, which by its source panics with Go 1.27 (not run). One `http.Server` cannot replace it,
+because HTTP/1 needs headers of 4 MiB for `WatchItems`, and HTTP/2 must refuse more than 64 KiB. `process.ServeHTTP` now makes the
+TLS handshake, and passes the connection to one of two servers.
+
+Tests moved with their code. Those that read the pool's fields now use `Pool.GetUsage`, and names with "Overdraft" have
+"OversizedGrant". `waitUntilOnlyConnectionsAreReserved` compares the pool with the listeners' counts instead of each connection.

@@ -17,6 +17,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
 // authenticateAfterWatches opens a connection with watchCount health watches without a token,
@@ -36,19 +37,19 @@ func (f *tokenFixture) authenticateAfterWatches(ctx context.Context, watchCount 
 func TestOpenCallsStayChargedWhenTheirConnectionAuthenticates(t *testing.T) {
 	const watchCount = 60
 	f := startTokenFixture(t)
-	pool := f.gateway.resources.memory
+	pool := f.gateway.budget.Memory
 	ctx, cancel := context.WithCancel(t.Context())
 	require.Equal(t, codes.InvalidArgument, f.authenticateAfterWatches(ctx, watchCount))
-	require.GreaterOrEqual(t, f.getUsage().publicBytes, int64(watchCount*callCost))
+	require.GreaterOrEqual(t, f.getUsage().PublicBytes, int64(watchCount*budget.CallCost))
 	cancel()
-	waitUntil(t, func() bool { return f.getUsage().publicBytes == 0 })
+	waitUntil(t, func() bool { return f.getUsage().PublicBytes == 0 })
 
-	otherCalls := &reservation{payer: payer{class: classPublic}, account: pool.openAccount(nil)}
-	defer otherCalls.release()
-	otherCalls.forceGrowth(pool.capacity / publicShare)
+	otherCalls := &budget.Reservation{Owner: budget.Owner{Class: budget.ClassPublic}, Budget: pool.OpenConnectionBudget(nil)}
+	defer otherCalls.Release()
+	otherCalls.ForceGrowth(pool.Capacity / budget.PublicShare)
 	require.Equal(t, codes.Unavailable, f.authenticateAfterWatches(t.Context(), watchCount))
 	require.Equal(t, codes.InvalidArgument, f.authenticateAfterWatches(t.Context(), 1), "a client's own health watch always fits")
-	require.Equal(t, pool.capacity/publicShare, f.getUsage().publicBytes)
+	require.Equal(t, pool.Capacity/budget.PublicShare, f.getUsage().PublicBytes)
 }
 
 func TestConnectionsLoseTheSlotsOfARevokedRole(t *testing.T) {
@@ -64,7 +65,7 @@ func TestConnectionsLoseTheSlotsOfARevokedRole(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, http.StatusNotFound, readStatusCode(t, connection))
 			}
-			openCount, otherCount := &f.gateway.resources.httpConnections.openCount, f.gateway.resources.limits.connectionCount-connectionCount
+			openCount, otherCount := &f.gateway.budget.HTTPConnections.OpenCount, f.gateway.budget.Limits.ConnectionCount-connectionCount
 			openCount.Add(otherCount)
 			defer openCount.Add(-otherCount)
 			var connections [connectionCount]net.Conn

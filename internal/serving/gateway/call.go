@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
 // asyncMethod is a callback-style call of order.Service.
@@ -15,7 +16,7 @@ type asyncMethod[Request, Response any] func(Request, func(*Response, error))
 
 // invokeRead serves a unary call that changes nothing.
 func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.policy.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.AuthorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	response, err := guardRead(ctx, &g.phase, func() (*Response, error) { return runMethod(ctx, g, method, request) })
@@ -27,7 +28,7 @@ func invokeRead[Request, Response any](ctx context.Context, g *Gateway, role sec
 
 // invokeWrite serves a unary call that may change data.
 func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.policy.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.AuthorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	return runWrite(ctx, g, method, request)
@@ -35,7 +36,7 @@ func invokeWrite[Request, Response any](ctx context.Context, g *Gateway, role se
 
 // invokeInAnyPhase serves a unary call that also works during a restore.
 func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
-	if err := g.policy.authorizeContext(ctx, role); err != nil {
+	if err := g.policy.AuthorizeContext(ctx, role); err != nil {
 		return nil, err
 	}
 	return runMethod(ctx, g, method, request)
@@ -43,7 +44,7 @@ func invokeInAnyPhase[Request, Response any](ctx context.Context, g *Gateway, ro
 
 func runWrite[Request, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	if err := g.phase.admitWrite(ctx); err != nil {
-		return nil, getCallMemory(ctx).recordRefusal(err)
+		return nil, budget.GetCall(ctx).RecordRefusal(err)
 	}
 	response, err := runMethod(ctx, g, method, request)
 	return response, convertFreshReadError(err)
@@ -54,30 +55,30 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	memory := getCallMemory(ctx)
-	if err := memory.beginWork(estimateReadCost(request)); err != nil {
+	memory := budget.GetCall(ctx)
+	if err := memory.BeginWork(estimateReadCost(request)); err != nil {
 		return nil, err
 	}
-	defer memory.beginClientWait()
-	if err := g.resources.admitUnaryCall(memory); err != nil {
+	defer memory.BeginClientWait()
+	if err := g.budget.AdmitUnaryCall(memory); err != nil {
 		return nil, err
 	}
 	results := make(chan callResult[*Response], 1)
 	method(request, func(response *Response, err error) {
 		// The call counts until its work ends, even if the caller has gone.
-		g.resources.callCount.Add(-1)
+		g.budget.CallCount.Add(-1)
 		results <- callResult[*Response]{response, err}
 	})
 	select {
 	case result := <-results:
 		return result.value, result.err
 	case <-ctx.Done():
-		work := memory.detachWork()
+		work := memory.DetachWork()
 		go func() {
-			defer work.release()
+			defer work.Release()
 			select {
 			case <-results:
-			case <-g.policy.draining.Done(): // A closed coordinator calls no callback.
+			case <-g.policy.Draining.Done(): // A closed coordinator calls no callback.
 			}
 		}()
 		return nil, status.FromContextError(ctx.Err()).Err()

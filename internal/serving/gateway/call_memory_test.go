@@ -22,12 +22,15 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
 func startSmallFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := startGateway(t, startCluster(t, 1), func(config *Config) { config.MemoryBudget = minScaledMemory })
+	f := startGateway(t, startCluster(t, 1), func(config *Config) { config.MemoryBudget = budget.MinScaledMemory })
 	f.createCatalog(1_000_000, 10_000_000)
 	return f
 }
@@ -51,16 +54,16 @@ func (f *fixture) sendRawHTTP(request string) net.Conn {
 
 func (f *fixture) waitUntilReservedAbove(size int64) {
 	f.t.Helper()
-	waitUntil(f.t, func() bool { return f.getUsage().usedBytes > size })
+	waitUntil(f.t, func() bool { return f.getUsage().UsedBytes > size })
 }
 
 // waitUntilOnlyConnectionsAreReserved proves that every call has released all its memory.
 func (f *fixture) waitUntilOnlyConnectionsAreReserved() {
 	f.t.Helper()
-	resources := f.gateway.resources
+	resources := f.gateway.budget
 	waitUntil(f.t, func() bool {
-		connectionBytes := resources.grpcConnections.openCount.Load()*grpcConnectionCost + resources.httpConnections.openCount.Load()*httpConnectionCost
-		return f.getUsage() == poolUsage{usedBytes: connectionBytes}
+		connectionBytes := resources.GRPCConnections.OpenCount.Load()*budget.GRPCConnectionCost + resources.HTTPConnections.OpenCount.Load()*budget.HTTPConnectionCost
+		return f.getUsage() == budget.Usage{UsedBytes: connectionBytes}
 	})
 }
 
@@ -108,8 +111,8 @@ func TestUnreadReplyIsReservedUntilReadOrCancelledOrDisconnected(t *testing.T) {
 		ctx, cancel := context.WithCancel(f.ctx)
 		stream, err := sendUnreadCall(ctx, connection, jorvikv1.OrderService_ReadSnapshot_FullMethodName, request)
 		require.NoError(t, err)
-		waitUntil(t, func() bool { return f.getUsage().usedBytes < scanCost }) // The handler has returned.
-		require.Greater(t, f.getUsage().usedBytes, minReplySize)
+		waitUntil(t, func() bool { return f.getUsage().UsedBytes < budget.ScanCost }) // The handler has returned.
+		require.Greater(t, f.getUsage().UsedBytes, minReplySize)
 		endCall(stream, cancel)
 		f.waitUntilOnlyConnectionsAreReserved()
 		cancel()
@@ -124,13 +127,13 @@ func TestClientThatReadsNoRepliesIsEvictedWhileOthersCommit(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
 	defer cancel()
-	for index := 0; !f.getUsage().hasOverdraft; index++ {
+	for index := 0; !f.getUsage().HasOversizedGrant; index++ {
 		_, err = sendUnreadList(ctx, connection)
 		require.NoError(t, err)
-		require.LessOrEqual(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity/2)
+		require.LessOrEqual(t, f.getUsage().UsedBytes, f.gateway.budget.Memory.Capacity/2)
 		require.Equal(t, committed, f.placeOrder(newOrder(fmt.Sprint(index))).Status)
 	}
-	// This read needs the overdraft, which an unread reply holds.
+	// This read needs the oversized grant, which an unread reply holds.
 	callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{OrderIds: slices.Repeat([]string{"0"}, jorvikv1.MaxBatchSize)})
 	require.Equal(t, codes.Unavailable, status.Code(first.RecvMsg(new(jorvikv1.ListCouponsResponse))))
 	require.NoError(t, connection.Close())
@@ -143,8 +146,8 @@ func TestStalledBodiesAreEvictedWhileOthersCommit(t *testing.T) {
 	for range 20 {
 		connections = append(connections, f.sendRawHTTP("POST /v1/items HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\n{"))
 	}
-	waitUntil(t, func() bool { return f.getUsage().hasOverdraft })
-	require.LessOrEqual(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity)
+	waitUntil(t, func() bool { return f.getUsage().HasOversizedGrant })
+	require.LessOrEqual(t, f.getUsage().UsedBytes, f.gateway.budget.Memory.Capacity)
 	require.Equal(t, http.StatusOK, f.sendHTTP("POST", "/v1/orders", orderJSON).statusCode)
 	require.Equal(t, committed, f.streamOrders(newOrders("stream", 1))[0].Outcome.GetStatus())
 	wasAnswered := make(chan bool, len(connections))
@@ -166,7 +169,7 @@ func TestIncompleteHTTPHeaderIsReserved(t *testing.T) {
 	f := startSmallFixture(t)
 	header := strings.Repeat("a:b\r\n", 4000)
 	connection := f.sendRawHTTP("GET /healthz HTTP/1.1\r\nHost: localhost\r\n" + header)
-	f.waitUntilReservedAbove(int64(httpHeaderByteCost * len(header)))
+	f.waitUntilReservedAbove(int64(httpapi.HTTPHeaderByteCost * len(header)))
 	_, err := io.WriteString(connection, "\r\n")
 	require.NoError(t, err)
 	f.waitUntilOnlyConnectionsAreReserved()
@@ -188,7 +191,7 @@ func TestLargestRequestsWorkOnTheSmallestBudget(t *testing.T) {
 func TestChunkedBodiesOfAnySizeAreRead(t *testing.T) {
 	f := startSmallFixture(t)
 	for size, expected := range map[int]int{
-		len(orderJSON): http.StatusOK, maxSmallBodySize: http.StatusOK, 2 * maxSmallBodySize: http.StatusOK, jorvikv1.MaxMessageSize + 1: http.StatusBadRequest,
+		len(orderJSON): http.StatusOK, httpapi.MaxSmallBodySize: http.StatusOK, 2 * httpapi.MaxSmallBodySize: http.StatusOK, jorvikv1.MaxMessageSize + 1: http.StatusBadRequest,
 	} {
 		connection := f.sendRawHTTP(fmt.Sprintf("POST /v1/orders HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s%s\r\n0\r\n\r\n",
 			size, strings.Repeat(" ", size-len(orderJSON)), orderJSON))
@@ -202,30 +205,30 @@ func TestChunkedBodiesOfAnySizeAreRead(t *testing.T) {
 
 func TestTooManyElementsAreRefusedBeforeDecoding(t *testing.T) {
 	f := startSmallFixture(t)
-	_, err := f.PlaceOrder(f.ctx, &jorvikv1.PlaceOrderRequest{Lines: slices.Repeat([]*jorvikv1.OrderLine{{}}, 2*maxFieldCount)})
-	require.EqualError(t, err, errTooManyFields.Error())
+	_, err := f.PlaceOrder(f.ctx, &jorvikv1.PlaceOrderRequest{Lines: slices.Repeat([]*jorvikv1.OrderLine{{}}, 2*budget.MaxFieldCount)})
+	require.EqualError(t, err, budget.ErrTooManyFields.Error())
 	// The decoder would report the missing end.
-	response := f.sendHTTP("POST", "/v1/orders", `{"lines": [`+strings.Repeat("{},", 2*maxFieldCount))
+	response := f.sendHTTP("POST", "/v1/orders", `{"lines": [`+strings.Repeat("{},", 2*budget.MaxFieldCount))
 	require.Equal(t, http.StatusBadRequest, response.statusCode)
 	require.Contains(t, response.body, "too many elements")
 	f.waitUntilOnlyConnectionsAreReserved()
 }
 
 func TestWorkStaysReservedAfterItsCallerHasGone(t *testing.T) {
-	g := &Gateway{resources: newResourceBudget(2*process.GiB, nil), policy: &admissionPolicy{draining: t.Context()}}
+	g := &Gateway{budget: budget.New(2*process.GiB, nil), policy: &admission.Policy{Draining: t.Context()}}
 	ctx, cancel := context.WithCancel(t.Context())
-	call := new(callMemory)
-	require.NoError(t, call.open(ctx, &limitedConnection{account: g.resources.memory.openAccount(nil)}, callCost, 0))
+	call := new(budget.Call)
+	require.NoError(t, call.Open(ctx, &budget.Connection{Budget: g.budget.Memory.OpenConnectionBudget(nil)}, budget.CallCost, 0))
 	var finish func(*jorvikv1.Order, error)
 	_, err := runMethod(call, g, func(_ *jorvikv1.GetOrderRequest, done func(*jorvikv1.Order, error)) {
 		finish = done
 		cancel()
 	}, new(jorvikv1.GetOrderRequest))
 	require.Equal(t, codes.Canceled, status.Code(err))
-	call.release()
-	require.Greater(t, g.resources.memory.getUsage().usedBytes, int64(storedOrderCost))
+	call.Release()
+	require.Greater(t, g.budget.Memory.GetUsage().UsedBytes, int64(budget.StoredOrderCost))
 	finish(nil, nil)
-	waitUntil(t, func() bool { return g.resources.memory.getUsage().usedBytes == 0 })
+	waitUntil(t, func() bool { return g.budget.Memory.GetUsage().UsedBytes == 0 })
 }
 
 // A reset can arrive at any step of a call, and gRPC then frees a reply only in some of them.
@@ -247,13 +250,13 @@ func TestCancelledCallsReleaseTheirMemory(t *testing.T) {
 func TestCallsAreRefusedAndHealthIsServedWithoutMemory(t *testing.T) {
 	f := startSmallFixture(t)
 	f.waitUntilOnlyConnectionsAreReserved()
-	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.resources.memory.capacity)
+	filler := &budget.Reservation{Budget: f.gateway.budget.Memory.OpenConnectionBudget(nil)}
+	filler.ForceGrowth(f.gateway.budget.Memory.Capacity)
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	callOK(f, healthpb.NewHealthClient(f.connection).Check, new(healthpb.HealthCheckRequest))
-	ballast.forceGrowth(f.gateway.resources.memory.capacity) // Beyond the reserve of health checks.
+	filler.ForceGrowth(f.gateway.budget.Memory.Capacity) // Beyond the reserve of health checks.
 	require.Equal(t, http.StatusOK, f.sendHTTP("GET", "/readyz", "").statusCode)
-	ballast.release()
+	filler.Release()
 	require.Equal(t, committed, f.placeOrder(newOrder("o")).Status)
 }
 
@@ -261,15 +264,15 @@ func TestConnectionsAboveTheLimitServeOnlyHealthChecks(t *testing.T) {
 	f := startSmallFixture(t)
 	const emptySettingsFrame = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 	// A connection that sends nothing is closed after 10 s, which a slow machine needs for this loop.
-	for listener, greeting := range map[net.Listener]string{
+	for listener, firstBytes := range map[net.Listener]string{
 		f.gateway.config.Listener:     http2.ClientPreface + emptySettingsFrame,
 		f.gateway.config.HTTPListener: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
 	} {
-		for range f.gateway.resources.limits.connectionCount + 2*healthOnlyCount {
+		for range f.gateway.budget.Limits.ConnectionCount + 2*budget.HealthOnlyCount {
 			connection, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
 			defer connection.Close()
-			_, _ = io.WriteString(connection, greeting) // One above the limit may be closed already.
+			_, _ = io.WriteString(connection, firstBytes) // One above the limit may be closed already.
 		}
 	}
 	requireCode(f, codes.Unavailable, jorvikv1.NewOrderServiceClient(f.dialGRPC()).PlaceOrder, newOrder("o"))
@@ -286,11 +289,11 @@ func TestConnectionsAboveTheLimitServeOnlyHealthChecks(t *testing.T) {
 	require.Equal(t, committed, f.placeOrder(newOrder("o")).Status)
 }
 
-func TestWatchReturnsTheOverdraftAfterEachResponse(t *testing.T) {
+func TestWatchReturnsTheOversizedGrantAfterEachResponse(t *testing.T) {
 	f := startSmallFixture(t)
-	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.resources.memory.capacity * 3 / 4) // Each pass needs the overdraft.
-	defer ballast.release()
+	filler := &budget.Reservation{Budget: f.gateway.budget.Memory.OpenConnectionBudget(nil)}
+	filler.ForceGrowth(f.gateway.budget.Memory.Capacity * 3 / 4) // Each pass needs the oversized grant.
+	defer filler.Release()
 	watch, err := f.WatchOrders(f.ctx, new(jorvikv1.WatchOrdersRequest))
 	require.NoError(t, err)
 	_, err = watch.Recv()
@@ -304,5 +307,5 @@ func TestWatchReturnsTheOverdraftAfterEachResponse(t *testing.T) {
 	items, err := f.WatchItems(f.ctx, request)
 	require.NoError(t, err)
 	_, err = items.Recv()
-	require.EqualError(t, err, errNoMemory.Error(), "only the overdraft could hold its request")
+	require.EqualError(t, err, budget.ErrNoMemory.Error(), "only the oversized grant could hold its request")
 }

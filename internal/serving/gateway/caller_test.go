@@ -24,6 +24,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/grpcapi"
 )
 
 // tokenFixture is the smallest gateway, with a token for each role. Its own calls use the admin's.
@@ -43,7 +46,9 @@ func startTokenFixture(t *testing.T) *tokenFixture {
 	}
 	authenticator, err := security.Options{}.LoadAuthenticator(f.tokenFile)
 	require.NoError(t, err)
-	f.fixture = startGateway(t, startCluster(t, 1), func(config *Config) { config.Authenticator, config.MemoryBudget = authenticator, minScaledMemory })
+	f.fixture = startGateway(t, startCluster(t, 1), func(config *Config) {
+		config.Authenticator, config.MemoryBudget = authenticator, budget.MinScaledMemory
+	})
 	f.ctx = f.newContext(security.RoleAdmin)
 	f.createCatalog(1000, 10_000)
 	return f
@@ -52,7 +57,7 @@ func startTokenFixture(t *testing.T) *tokenFixture {
 func (f *tokenFixture) newContext(role security.Role) context.Context {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 3*waitTimeout)
 	f.t.Cleanup(cancel)
-	return metadata.AppendToOutgoingContext(ctx, authorizationKey, f.authorizations[role])
+	return metadata.AppendToOutgoingContext(ctx, admission.AuthorizationKey, f.authorizations[role])
 }
 
 // requireNewClientsAreServed opens connections for orders and health checks.
@@ -79,8 +84,8 @@ func readStatusCode(t *testing.T, connection net.Conn) int {
 func TestIdleConnectionsWithoutATokenLockNobodyOut(t *testing.T) {
 	f := startTokenFixture(t)
 	var closedCount atomic.Int64
-	connectionCount := f.gateway.resources.limits.connectionCount + 100
-	for listener, greeting := range map[net.Listener]string{
+	connectionCount := f.gateway.budget.Limits.ConnectionCount + 100
+	for listener, firstBytes := range map[net.Listener]string{
 		f.gateway.config.Listener:     http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
 		f.gateway.config.HTTPListener: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
 	} {
@@ -88,7 +93,7 @@ func TestIdleConnectionsWithoutATokenLockNobodyOut(t *testing.T) {
 			connection, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
 			defer connection.Close()
-			_, err = io.WriteString(connection, greeting)
+			_, err = io.WriteString(connection, firstBytes)
 			require.NoError(t, err)
 			_, err = connection.Read(make([]byte, 1))
 			require.NoError(t, err)
@@ -126,30 +131,30 @@ func TestHealthCallsCannotTakeTheMemoryOfOrders(t *testing.T) {
 			})
 			require.Positive(t, count, "every connection gets one health check")
 			if role == noRole {
-				require.EqualValues(t, maxAnonymousCallCount, count)
+				require.EqualValues(t, grpcapi.MaxAnonymousCallCount, count)
 			}
 		}
-		require.Less(t, f.getUsage().usedBytes, f.gateway.resources.memory.capacity/8)
+		require.Less(t, f.getUsage().UsedBytes, f.gateway.budget.Memory.Capacity/8)
 		f.requireNewClientsAreServed()
 	}
-	requireCode(f.fixture, codes.ResourceExhausted, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{Service: strings.Repeat("a", maxHealthRequestSize)})
+	requireCode(f.fixture, codes.ResourceExhausted, healthpb.NewHealthClient(f.connection).Check, &healthpb.HealthCheckRequest{Service: strings.Repeat("a", grpcapi.MaxHealthRequestSize)})
 }
 
 func TestStockRoleLeavesStreamsConnectionsAndCallsToOrders(t *testing.T) {
 	f := startTokenFixture(t)
-	ctx, catalog, limits := f.newContext(security.RoleStock), jorvikv1.NewCatalogServiceClient(f.dialGRPC()), f.gateway.resources.limits
-	f.gateway.resources.streamCount.Add(limits.streamCount*3/4 - 2)
-	defer f.gateway.resources.streamCount.Add(2 - limits.streamCount*3/4)
+	ctx, catalog, limits := f.newContext(security.RoleStock), jorvikv1.NewCatalogServiceClient(f.dialGRPC()), f.gateway.budget.Limits
+	f.gateway.budget.StreamCount.Add(limits.StreamCount*3/4 - 2)
+	defer f.gateway.budget.StreamCount.Add(2 - limits.StreamCount*3/4)
 	require.EqualValues(t, 2, countAdmittedStreams(t, func() (jorvikv1.CatalogService_WatchItemsClient, error) {
 		return catalog.WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: []string{"lamp"}})
 	}))
 	var statusCode int
-	for range limits.connectionCount {
+	for range limits.ConnectionCount {
 		statusCode = readStatusCode(t, f.sendRawHTTP(fmt.Sprintf("GET /v1/absent HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\n\r\n", f.authorizations[security.RoleStock])))
 	}
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
-	f.gateway.resources.callCount.Add(limits.callCount * 3 / 4)
-	defer f.gateway.resources.callCount.Add(-limits.callCount * 3 / 4)
+	f.gateway.budget.CallCount.Add(limits.CallCount * 3 / 4)
+	defer f.gateway.budget.CallCount.Add(-limits.CallCount * 3 / 4)
 	_, err := catalog.GetItem(ctx, &jorvikv1.GetItemRequest{ItemId: "lamp"})
 	require.ErrorContains(t, err, "calls in progress")
 	f.requireNewClientsAreServed()
@@ -164,12 +169,12 @@ func TestRevocationEndsIdleStreams(t *testing.T) {
 	require.NoError(t, reflection.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: new(reflectionpb.ServerReflectionRequest_ListServices)}))
 	_, err = reflection.Recv()
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return f.gateway.resources.streamCount.Load() == 1 })
+	waitUntil(t, func() bool { return f.gateway.budget.StreamCount.Load() == 1 })
 
 	require.NoError(t, os.WriteFile(f.tokenFile, nil, 0o600))
 	_, err = orders.Recv()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
 	_, err = reflection.Recv()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
-	require.Zero(t, f.gateway.resources.streamCount.Load())
+	require.Zero(t, f.gateway.budget.StreamCount.Load())
 }

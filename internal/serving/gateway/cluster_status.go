@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/status"
 )
 
 const (
@@ -33,7 +34,7 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 	defer cancel()
 	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
 	if err != nil {
-		return nil, errNoMetadataLeader
+		return nil, status.ErrNoMetadataLeader
 	}
 	if itemID != "" {
 		position := schema.GetStockPosition(itemID)
@@ -41,14 +42,14 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 	}
 	restoreNotices := make(chan string, 1)
 	go func() { restoreNotices <- g.fetchRestoreNotice() }()
-	response := buildStatus(cluster)
+	response := status.BuildResponse(cluster)
 	g.collectLockStatistics(cluster.Shards, response)
 	for index, shard := range cluster.Shards {
 		if message := response.Shards[index]; message.Error != "" && shard.Obstacle != "" {
 			message.Error = shard.Obstacle
 		}
 	}
-	response.Warnings = listAllWarnings(cluster, response, g.monitor.ListSuspects())
+	response.Warnings = status.ListWarnings(cluster, response, g.monitor.ListSuspects())
 	if notice := <-restoreNotices; notice != "" {
 		response.Warnings, response.IsExpirySuspended = append(response.Warnings, notice), notice == suspensionNotice
 	}

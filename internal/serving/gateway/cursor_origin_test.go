@@ -23,9 +23,9 @@ func TestUntaggedCursorNeedsItsClusterID(t *testing.T) {
 	waitUntil(t, func() bool { return f.getFreshTS() > cursor })
 	f.requireCursorCode(codes.OutOfRange, cursor)
 
-	ownID := f.gateway.policy.clusterID
+	ownID := f.gateway.policy.ClusterID
 	for clusterID, expected := range map[string]int{
-		"": http.StatusBadRequest, other.gateway.policy.clusterID: http.StatusBadRequest, ownID: http.StatusOK,
+		"": http.StatusBadRequest, other.gateway.policy.ClusterID: http.StatusBadRequest, ownID: http.StatusOK,
 	} {
 		path := fmt.Sprintf("/v1/orders?changed_after_ts=%d&cluster_id=%s", cursor, clusterID)
 		require.Equal(t, expected, f.sendHTTP("GET", path, "").statusCode, clusterID)
@@ -41,5 +41,5 @@ func TestUntaggedCursorNeedsItsClusterID(t *testing.T) {
 
 // sendClusterID adds the cluster's header to the fixture's later gRPC calls.
 func (f *fixture) sendClusterID() {
-	f.ctx = metadata.AppendToOutgoingContext(f.ctx, clusterpin.Header, f.gateway.policy.clusterID)
+	f.ctx = metadata.AppendToOutgoingContext(f.ctx, clusterpin.Header, f.gateway.policy.ClusterID)
 }

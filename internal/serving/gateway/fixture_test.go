@@ -19,6 +19,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
@@ -51,13 +52,13 @@ func startFixture(t *testing.T) *fixture {
 
 func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *fixture {
 	config := Config{Listener: freeporttest.Listen(t), HTTPListener: freeporttest.Listen(t), ClusterID: cluster.id, Seeds: cluster.seeds, Authenticator: new(security.Authenticator), Logger: testLogger}
-	config.MemoryBudget = maxScaledMemory
+	config.MemoryBudget = budget.MaxScaledMemory
 	configure(&config)
 	f := &fixture{t: t, ctx: t.Context(), gateway: Start(config), baseURL: "http://" + config.HTTPListener.Addr().String()}
 	f.closeGateway = sync.OnceValue(f.gateway.Close)
 	t.Cleanup(func() {
 		require.NoError(t, f.closeGateway())
-		waitUntil(t, func() bool { return f.getUsage().usedBytes == 0 && !f.getUsage().hasOverdraft })
+		waitUntil(t, func() bool { return f.getUsage().UsedBytes == 0 && !f.getUsage().HasOversizedGrant })
 	})
 
 	var err error
@@ -81,7 +82,7 @@ func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *f
 	return f
 }
 
-func (f *fixture) getUsage() poolUsage { return f.gateway.resources.memory.getUsage() }
+func (f *fixture) getUsage() budget.Usage { return f.gateway.budget.Memory.GetUsage() }
 
 // withoutRetries lets a call end with the refusal that repeatWhileBusy retries.
 type withoutRetries struct{ grpc.EmptyCallOption }

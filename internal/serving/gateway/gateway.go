@@ -21,6 +21,11 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/grpcapi"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -73,19 +78,19 @@ type Gateway struct {
 	coordinator *txn.Coordinator
 	orders      *order.Service
 
-	policy       *admissionPolicy
-	resources    *resourceBudget
-	grpcServer   *grpcServer
-	orderStreams *orderStreams
-	httpServer   *httpServer
-	traffic      *trafficRecorder
+	policy       *admission.Policy
+	budget       *budget.Budget
+	grpcServer   *grpcapi.Server
+	orderStreams *grpcapi.OrderStreams
+	httpServer   *httpapi.Server
+	traffic      *traffic.Recorder
 
 	phase phaseGuard
 	// reachedAt is the time of the last successful probe of the cluster.
 	reachedAt atomic.Pointer[time.Time]
 
 	pageRows, writtenRows *semaphore.Weighted
-	// isClosing is set by Close, and policy.draining is done Config.DrainDelay later.
+	// isClosing is set by Close, and policy.Draining is done Config.DrainDelay later.
 	isClosing  atomic.Bool
 	startDrain context.CancelFunc
 	goroutines sync.WaitGroup
@@ -96,16 +101,16 @@ type Gateway struct {
 // Start starts a gateway. It serves at once, and is ready when it has reached
 // the cluster.
 func Start(config Config) *Gateway {
-	system, resources := loop.NewSystem(), newResourceBudget(config.MemoryBudget, config.Authenticator)
+	system, resources := loop.NewSystem(), budget.New(config.MemoryBudget, config.Authenticator)
 	g := &Gateway{
-		config: config, resources: resources, traffic: newTrafficRecorder(),
-		pageRows: semaphore.NewWeighted(resources.limits.pageRowCount), writtenRows: semaphore.NewWeighted(resources.limits.writtenRowCount),
+		config: config, budget: resources, traffic: traffic.NewRecorder(),
+		pageRows: semaphore.NewWeighted(resources.Limits.PageRowCount), writtenRows: semaphore.NewWeighted(resources.Limits.WrittenRowCount),
 	}
-	g.policy = &admissionPolicy{
-		authenticator: config.Authenticator, resources: resources, gracePeriod: defaultGracePeriod, maxConnectionAge: config.MaxConnectionAge,
-		clusterID: config.ClusterID.String(),
+	g.policy = &admission.Policy{
+		Authenticator: config.Authenticator, Budget: resources, GracePeriod: defaultGracePeriod, MaxConnectionAge: config.MaxConnectionAge,
+		ClusterID: config.ClusterID.String(),
 	}
-	g.policy.draining, g.startDrain = context.WithCancel(context.Background())
+	g.policy.Draining, g.startDrain = context.WithCancel(context.Background())
 	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
 	var fail context.CancelCauseFunc
@@ -127,15 +132,15 @@ func Start(config Config) *Gateway {
 
 	g.startServers()
 	g.goroutines.Go(g.runPeriodicTasks)
-	g.goroutines.Go(func() { resources.enforceLimits(g.policy.draining) })
+	g.goroutines.Go(func() { resources.EnforceLimits(g.policy.Draining) })
 	g.goroutines.Go(g.probeCluster)
 	return g
 }
 
 func (g *Gateway) startServers() {
 	orders, catalog, admin := orderServer{Gateway: g}, catalogServer{Gateway: g}, adminServer{Gateway: g}
-	g.orderStreams = newOrderStreams(g.policy, g.traffic, g.orders, g.phase.admitWrite)
-	g.grpcServer = newGRPCServer(g.policy, g.traffic, g.config.Credentials.Public)
+	g.orderStreams = grpcapi.NewOrderStreams(g.policy, g.traffic, g.orders, g.phase.admitWrite)
+	g.grpcServer = grpcapi.NewServer(g.policy, g.traffic, g.config.Credentials.Public)
 	jorvikv1.RegisterOrderServiceServer(g.grpcServer, orders)
 	jorvikv1.RegisterCatalogServiceServer(g.grpcServer, catalog)
 	jorvikv1.RegisterAdminServiceServer(g.grpcServer, admin)
@@ -145,7 +150,7 @@ func (g *Gateway) startServers() {
 			g.startDrain()
 		}
 	})
-	g.httpServer = startHTTPServer(httpConfig{
+	g.httpServer = httpapi.Start(httpapi.Config{
 		Listener: g.config.HTTPListener, TLS: g.config.Credentials.Public, Policy: g.policy, Traffic: g.traffic,
 		Logger: g.config.Logger, CheckReady: g.CheckReady,
 		Orders: orders, Catalog: catalog, Admin: admin, WatchOrders: g.watchOrders, WatchItems: g.watchItems,
@@ -165,15 +170,15 @@ func (g *Gateway) WaitForFailure(ctx context.Context) error {
 }
 
 func (g *Gateway) runPeriodicTasks() {
-	healthTicks, sampleTicks := time.Tick(pollInterval), time.Tick(sampleInterval)
+	healthTicks, sampleTicks := time.Tick(pollInterval), time.Tick(traffic.SampleInterval)
 	for {
 		select {
 		case <-healthTicks:
-			g.grpcServer.setReady(g.CheckReady() == nil)
+			g.grpcServer.SetReady(g.CheckReady() == nil)
 		case now := <-sampleTicks:
-			g.traffic.closeSample(now)
-		case <-g.policy.draining.Done():
-			g.grpcServer.setReady(false)
+			g.traffic.CloseSample(now)
+		case <-g.policy.Draining.Done():
+			g.grpcServer.SetReady(false)
 			return
 		}
 	}
@@ -188,10 +193,10 @@ func (g *Gateway) Close() error {
 	flushing, endFlush := context.WithCancel(context.Background())
 	defer endFlush()
 	g.goroutines.Go(func() { g.grpcServer.Shutdown(flushing) })
-	g.httpServer.waitForClients()
+	g.httpServer.WaitForClients()
 	g.goroutines.Go(func() { g.httpServer.Shutdown(flushing) })
 	deadline := time.Now().Add(drainTimeout)
-	for g.resources.callCount.Load()+g.resources.streamCount.Load() > 0 && time.Now().Before(deadline) {
+	for g.budget.CallCount.Load()+g.budget.StreamCount.Load() > 0 && time.Now().Before(deadline) {
 		time.Sleep(pollInterval)
 	}
 	// A health watch, or a client that does not read, never lets a graceful shutdown return.

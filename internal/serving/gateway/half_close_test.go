@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 )
 
 func TestHalfClosedWriteGetsItsOutcomeOrUnknown(t *testing.T) {
@@ -16,7 +18,7 @@ func TestHalfClosedWriteGetsItsOutcomeOrUnknown(t *testing.T) {
 	f.createCatalog(100, 1000)
 	for index := range 20 {
 		// The padding selects the transcoder.
-		body := strings.Replace(orderJSON, `"o"`, fmt.Sprintf(`"o%d"`, index), 1) + strings.Repeat(" ", index%2*maxSmallBodySize)
+		body := strings.Replace(orderJSON, `"o"`, fmt.Sprintf(`"o%d"`, index), 1) + strings.Repeat(" ", index%2*httpapi.MaxSmallBodySize)
 		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.baseURL+"/v1/orders", strings.NewReader(body))
 		require.NoError(t, err)
 		connection, err := net.Dial("tcp", request.Host)

@@ -23,6 +23,8 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 )
 
@@ -76,7 +78,7 @@ func TestMessageInFramesOfOneByteIsNotKeptAsFrames(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, http2.FrameRSTStream, frame.Header().Type)
 	}
-	require.Less(t, measureHeap()-before, int64(requestByteCost*size))
+	require.Less(t, measureHeap()-before, int64(budget.RequestByteCost*size))
 }
 
 // readCountingListener counts the bytes that the server has read from all its connections.
@@ -106,7 +108,7 @@ func TestHTTP1RequestIsReservedWhileItsBodyIsDiscarded(t *testing.T) {
 	var listener readCountingListener
 	f := startGateway(t, startCluster(t, 1), func(config *Config) {
 		listener.Listener = config.HTTPListener
-		config.HTTPListener, config.MemoryBudget = &listener, minScaledMemory
+		config.HTTPListener, config.MemoryBudget = &listener, budget.MinScaledMemory
 	})
 	const padding = 50_000
 	// The handler refuses the query string without reading the body.
@@ -121,7 +123,7 @@ func TestHTTP1RequestIsReservedWhileItsBodyIsDiscarded(t *testing.T) {
 		waitUntil(t, func() bool { return listener.readSize.Load() == expectedReadSize })
 	}
 	waitUntil(t, func() bool {
-		size := f.getUsage().usedBytes - httpConnectionCost
+		size := f.getUsage().UsedBytes - budget.HTTPConnectionCost
 		return padding < size && size < 2*padding
 	})
 	_, err := io.WriteString(connection, "}")
@@ -153,15 +155,15 @@ func TestHTTP2RequestIsReservedUntilItsResponseIsWritten(t *testing.T) {
 	}
 	framer := sendRequest()
 	waitForFrame(t, framer, http2.FrameHeaders)
-	require.Greater(t, g.resources.memory.getUsage().usedBytes, int64(httpConnectionCost+callCost))
+	require.Greater(t, g.budget.Memory.GetUsage().UsedBytes, int64(budget.HTTPConnectionCost+budget.CallCost))
 	require.NoError(t, framer.WriteWindowUpdate(1, 1000))
-	waitUntil(t, func() bool { return g.resources.memory.getUsage().usedBytes == httpConnectionCost })
+	waitUntil(t, func() bool { return g.budget.Memory.GetUsage().UsedBytes == budget.HTTPConnectionCost })
 
-	(&reservation{payer: payer{class: classPublic}, account: g.resources.memory.openAccount(nil)}).forceGrowth(g.resources.memory.capacity / publicShare)
+	(&budget.Reservation{Owner: budget.Owner{Class: budget.ClassPublic}, Budget: g.budget.Memory.OpenConnectionBudget(nil)}).ForceGrowth(g.budget.Memory.Capacity / budget.PublicShare)
 	waitForFrame(t, sendRequest(), http2.FrameRSTStream) // The refusal's body has timed out.
-	waitUntil(t, func() bool { return g.httpServer.refusalBytes.Load() == 0 })
+	waitUntil(t, func() bool { return g.httpServer.RefusalBytes.Load() == 0 })
 
-	g.httpServer.refusalBytes.Store(g.resources.memory.capacity / refusalShare)
+	g.httpServer.RefusalBytes.Store(g.budget.Memory.Capacity / httpapi.RefusalShare)
 	framer = sendRequest()
 	for frame, err := framer.ReadFrame(); err != nil || frame.Header().Type != http2.FrameRSTStream; frame, err = framer.ReadFrame() {
 		require.NoError(t, err)
@@ -181,7 +183,7 @@ func TestHTTPWatchOfTheMostItemsWorksAndIsReserved(t *testing.T) {
 	line, err := bufio.NewReader(response.Body).ReadString('\n')
 	require.NoError(t, err)
 	require.Contains(t, line, `"lamp"`)
-	require.Greater(t, f.getUsage().usedBytes, int64(rowCost*jorvikv1.MaxBatchSize))
+	require.Greater(t, f.getUsage().UsedBytes, int64(budget.RowCost*jorvikv1.MaxBatchSize))
 	require.NoError(t, connection.Close())
 	_ = response.Body.Close() // It fails, because the stream has no end.
 	f.waitUntilOnlyConnectionsAreReserved()

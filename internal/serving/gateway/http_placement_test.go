@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 )
 
-// Each request is sent once as it is, and once padded beyond maxSmallBodySize, which selects the transcoder.
+// Each request is sent once as it is, and once padded beyond httpapi.MaxSmallBodySize, which selects the transcoder.
 func TestPlacementShortcutAnswersAsTheTranscoder(t *testing.T) {
 	f := startFixture(t)
 	f.sendHTTP("POST", "/v1/items", `{"items": [{"item_id": "lamp", "stock": 1000}]}`)
@@ -42,7 +44,7 @@ func TestPlacementShortcutAnswersAsTheTranscoder(t *testing.T) {
 		{orderJSON, []string{"X-Http-Method-Override", "GET", "Content-Type", "application/x-www-form-urlencoded"}, http.StatusOK},
 		{orderJSON, []string{"Te", "trailers", "Grpc-Metadata-Key-Bin", "?"}, http.StatusOK},
 	} {
-		expected := sendOrder(test.body+strings.Repeat(" ", maxSmallBodySize), test.headers)
+		expected := sendOrder(test.body+strings.Repeat(" ", httpapi.MaxSmallBodySize), test.headers)
 		require.Equal(t, test.expected, expected.statusCode, "%s %v: %s", test.body, test.headers, expected.body)
 		require.Equal(t, expected, sendOrder(test.body, test.headers), "%s %v", test.body, test.headers)
 	}

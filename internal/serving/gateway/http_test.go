@@ -85,7 +85,7 @@ func TestMetricsOmitThoseOfServers(t *testing.T) {
 
 func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	f := startFixture(t)
-	f.gateway.policy.gracePeriod = waitTimeout
+	f.gateway.policy.GracePeriod = waitTimeout
 	// http.Transport may discard an idle connection, and dial the closed listener.
 	connection, err := net.Dial("tcp", f.gateway.config.HTTPListener.Addr().String())
 	require.NoError(t, err)
@@ -106,7 +106,7 @@ func TestDrainAnswersTheNextRequestOfAnOpenConnection(t *testing.T) {
 	}
 	require.False(t, placeOrder().Close) //nolint:bodyclose // placeOrder closes it.
 	go func() { _ = f.closeGateway() }() // The fixture's clean-up checks the error.
-	<-f.gateway.policy.draining.Done()
+	<-f.gateway.policy.Draining.Done()
 	require.True(t, placeOrder().Close) //nolint:bodyclose // placeOrder closes it.
 }
 

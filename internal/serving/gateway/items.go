@@ -16,6 +16,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 )
 
 // itemHeartbeatInterval is far below the 25 s of silence after which the Go client replaces a stream.
@@ -34,7 +35,7 @@ func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemReq
 		})
 	}, request)
 	if _, isHTTP := runtime.HTTPPathPattern(ctx); isHTTP && err == nil {
-		err = grpc.SetHeader(ctx, metadata.Pairs(cacheControlKey, fmt.Sprintf("max-age=%d", lifetime/time.Second)))
+		err = grpc.SetHeader(ctx, metadata.Pairs(httpapi.CacheControlKey, fmt.Sprintf("max-age=%d", lifetime/time.Second)))
 	}
 	return item, err
 }
@@ -44,10 +45,10 @@ func (s catalogServer) WatchItems(request *jorvikv1.WatchItemsRequest, stream jo
 }
 
 func (g *Gateway) watchItems(ctx context.Context, request *jorvikv1.WatchItemsRequest, send func(*jorvikv1.WatchItemsResponse) error) error {
-	if err := g.policy.admitStream(ctx, security.RoleStock); err != nil {
+	if err := g.policy.AdmitStream(ctx, security.RoleStock); err != nil {
 		return err
 	}
-	defer g.resources.streamCount.Add(-1)
+	defer g.budget.StreamCount.Add(-1)
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
 	needsHeartbeats := slices.Contains(metadata.ValueFromIncomingContext(ctx, jorvikv1.HeartbeatHeader), "1")
 	var sendTime time.Time

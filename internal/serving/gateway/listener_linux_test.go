@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/grpcapi"
 )
 
 // recordingListener reports the first socket that it accepts.
@@ -35,5 +37,5 @@ func TestGRPCConnectionsHaveUserTimeout(t *testing.T) {
 		actual, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 	}))
 	require.NoError(t, err)
-	require.EqualValues(t, keepaliveTimeout.Milliseconds(), actual)
+	require.EqualValues(t, grpcapi.KeepaliveTimeout.Milliseconds(), actual)
 }

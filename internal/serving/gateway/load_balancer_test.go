@@ -52,7 +52,7 @@ func TestMaxConnectionAgeReplacesConnectionsAndFailsNoOrder(t *testing.T) {
 		grpcListener.Listener, httpListener.Listener = config.Listener, config.HTTPListener
 		config.Listener, config.HTTPListener, config.MaxConnectionAge = &grpcListener, &httpListener, 300*time.Millisecond
 	})
-	f.gateway.policy.gracePeriod = waitTimeout
+	f.gateway.policy.GracePeriod = waitTimeout
 	f.createCatalog(stock, 10*stock)
 	store, err := client.New(client.Config{Addresses: []string{grpcListener.Addr().String()}, DisableRetries: true, FailoverTimeout: waitTimeout})
 	require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 )
 
 type outcomeResponse interface {
@@ -25,8 +26,8 @@ func (f *fixture) requireState(request *jorvikv1.PlaceOrderRequest, expectedStat
 		callOK(f, f.ResolveOrder, &jorvikv1.ResolveOrderRequest{OrderId: request.OrderId}),
 		callOK(f, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: request.OrderId}),
 	}
-	body := responseFormat.Format(request)
-	for _, body := range []string{body, body + strings.Repeat(" ", maxSmallBodySize)} {
+	body := httpapi.ResponseFormat.Format(request)
+	for _, body := range []string{body, body + strings.Repeat(" ", httpapi.MaxSmallBodySize)} {
 		response, decoded := f.sendHTTP("POST", "/v1/orders", body), new(jorvikv1.PlaceOrderResponse)
 		require.Equal(f.t, http.StatusOK, response.statusCode, response.body)
 		require.NoError(f.t, protojson.Unmarshal([]byte(response.body), decoded))

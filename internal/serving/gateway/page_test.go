@@ -31,7 +31,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 			time.Sleep(pollInterval)
 		}
 	}()
-	waitUntil(t, func() bool { return len(f.gateway.traffic.getReport().HotItems) > 0 })
+	waitUntil(t, func() bool { return len(f.gateway.traffic.GetReport().HotItems) > 0 })
 
 	page := startBrowser(t)
 	page.runAction(chromedp.EmulateViewport(390, 800))

@@ -3,9 +3,10 @@ package gateway
 import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
-// estimateReadCost is the memory of the stored data that request reads, beyond rowCost for each key.
+// estimateReadCost is the memory of the stored data that request reads, beyond budget.RowCost for each key.
 func estimateReadCost[Request any](request Request) int64 {
 	getPageSize := func(request interface{ GetPageSize() int32 }) int64 {
 		const defaultPageSize = 100
@@ -15,25 +16,25 @@ func estimateReadCost[Request any](request Request) int64 {
 	case *jorvikv1.PlaceOrderRequest:
 		return 0
 	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.RefundOrderRequest:
-		return storedOrderCost
+		return budget.StoredOrderCost
 	case order.BatchRequest:
 		if request.GetIncludeOrders() {
-			return storedOrderCost * int64(len(request.GetOrderIds()))
+			return budget.StoredOrderCost * int64(len(request.GetOrderIds()))
 		}
-		return storedOrderCost * int64(min(len(request.GetOrderIds()), order.MaxBatchConcurrency))
+		return budget.StoredOrderCost * int64(min(len(request.GetOrderIds()), order.MaxBatchConcurrency))
 	case *jorvikv1.ReadSnapshotRequest:
-		return storedOrderCost * int64(len(request.OrderIds))
+		return budget.StoredOrderCost * int64(len(request.OrderIds))
 	case *jorvikv1.ListOrdersRequest:
 		if request.ShopperId != "" { // All orders of a page of holds are read before the page is cut.
-			return storedOrderCost * getPageSize(request)
+			return budget.StoredOrderCost * getPageSize(request)
 		}
-		return scanCost + min(storedOrderCost*getPageSize(request), maxPageCost)
+		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
 	case *jorvikv1.WatchOrdersRequest:
-		return scanCost + watchResponseCost
+		return budget.ScanCost + budget.WatchResponseCost
 	case interface{ GetPageSize() int32 }:
-		return scanCost + rowCost/2*getPageSize(request)
+		return budget.ScanCost + budget.RowCost/2*getPageSize(request)
 	case *jorvikv1.GetStatusRequest:
-		return reportCost
+		return budget.ReportCost
 	}
 	return 0
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 // CheckReady returns nil if the gateway can reach the cluster and is not draining.
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
-	if g.isClosing.Load() || g.policy.draining.Err() != nil {
-		return errDraining
+	if g.isClosing.Load() || g.policy.Draining.Err() != nil {
+		return admission.ErrDraining
 	}
 	if err := cmp.Or(context.Cause(g.failure), g.config.Credentials.CheckExpiry(), g.metadata.CheckReady()); err != nil {
 		return err
@@ -34,7 +35,7 @@ func (g *Gateway) CheckReady() error {
 
 // probeCluster takes a timestamp, which every order needs, once per probeInterval.
 func (g *Gateway) probeCluster() {
-	for g.policy.draining.Err() == nil {
+	for g.policy.Draining.Err() == nil {
 		delay := pollInterval
 		if g.metadata.CheckReady() == nil && g.sendProbe() == nil {
 			g.reachedAt.Store(new(time.Now()))
@@ -42,13 +43,13 @@ func (g *Gateway) probeCluster() {
 		}
 		select {
 		case <-time.After(delay):
-		case <-g.policy.draining.Done():
+		case <-g.policy.Draining.Done():
 		}
 	}
 }
 
 func (g *Gateway) sendProbe() error {
-	ctx, cancel := context.WithTimeout(g.policy.draining, unreachableTimeout)
+	ctx, cancel := context.WithTimeout(g.policy.Draining, unreachableTimeout)
 	defer cancel()
 	phase, err := g.phase.getPhase(ctx)
 	if err != nil {
@@ -59,7 +60,7 @@ func (g *Gateway) sendProbe() error {
 	})
 	if err == nil && phase == order.PhaseOpen && g.phase.openTS.CompareAndSwap(0, uint64(fresh.SnapshotTS)) {
 		// After a failure, the first call with an earlier timestamp tries again.
-		go func() { _ = g.phase.completeState(g.policy.draining, 1) }()
+		go func() { _ = g.phase.completeState(g.policy.Draining, 1) }()
 	}
 	if err == nil {
 		g.phase.repairBand(fresh.SnapshotTS)

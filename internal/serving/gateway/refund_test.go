@@ -47,7 +47,7 @@ func TestRefundsAddUpToTheOrder(t *testing.T) {
 
 	expected.RefundedAmount, expected.ReturnedLines, expected.RefundCommitTs = 100, newRefund("", 0, 5).ReturnedLines, last.CommitTs
 	requireEqualMessages(t, &jorvikv1.RefundOrderResponse{Order: expected, CommitTs: first.CommitTs}, callOK(f, f.RefundOrder, newRefund("1", 30, 2)))
-	requireEqualMessages(t, expected, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: first.CommitTs, ClusterId: f.gateway.policy.clusterID}).Orders[0])
+	requireEqualMessages(t, expected, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: first.CommitTs, ClusterId: f.gateway.policy.ClusterID}).Orders[0])
 	require.Equal(t, expected.CommitTs, f.placeOrder(newLimitedOrder("o")).CommitTs)
 	require.NotZero(t, f.placeOrder(newLimitedOrder("within-returned-allowance")).CommitTs)
 	callOK(f, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "1", ItemId: "lamp", Delta: 1})

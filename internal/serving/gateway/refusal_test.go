@@ -12,6 +12,9 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
 func TestHealthCheckNeedsNoHost(t *testing.T) {
@@ -23,19 +26,19 @@ func TestHealthCheckNeedsNoHost(t *testing.T) {
 
 func TestUnaryOrdersThatTheGatewayRefusesAreCounted(t *testing.T) {
 	f := startSmallFixture(t)
-	waitUntil(t, func() bool { return len(f.gateway.traffic.getReport().Samples) > 0 })
+	waitUntil(t, func() bool { return len(f.gateway.traffic.GetReport().Samples) > 0 })
 	refuseOrders := func() {
 		requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 		requireCode(f, codes.ResourceExhausted, f.CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: "o"})
 		require.Contains(t, []int{http.StatusTooManyRequests, http.StatusServiceUnavailable}, f.sendHTTP("POST", "/v1/orders", orderJSON).statusCode)
 	}
-	ballast := &reservation{account: f.gateway.resources.memory.openAccount(nil)}
-	ballast.forceGrowth(f.gateway.resources.memory.capacity)
+	filler := &budget.Reservation{Budget: f.gateway.budget.Memory.OpenConnectionBudget(nil)}
+	filler.ForceGrowth(f.gateway.budget.Memory.Capacity)
 	refuseOrders()
-	ballast.release()
-	f.gateway.resources.callCount.Add(f.gateway.resources.limits.callCount)
+	filler.Release()
+	f.gateway.budget.CallCount.Add(f.gateway.budget.Limits.CallCount)
 	refuseOrders()
-	f.gateway.resources.callCount.Add(-f.gateway.resources.limits.callCount)
+	f.gateway.budget.CallCount.Add(-f.gateway.budget.Limits.CallCount)
 	f.gateway.phase.retryAt.Store(new(time.Now().Add(time.Hour)))
 	f.gateway.phase.openState.Store(nil)
 	refuseOrders()
@@ -44,10 +47,10 @@ func TestUnaryOrdersThatTheGatewayRefusesAreCounted(t *testing.T) {
 
 // countRefusedOrders sums the closed samples, except the first.
 func (f *fixture) countRefusedOrders() int {
-	samples, count := f.gateway.traffic.getReport().Samples, 0.0
+	samples, count := f.gateway.traffic.GetReport().Samples, 0.0
 	for index := 1; index < len(samples); index++ {
 		duration := time.Duration(samples[index].UnixMilliseconds-samples[index-1].UnixMilliseconds) * time.Millisecond
-		count += samples[index].Rates["refused"] * max(duration, sampleInterval/2).Seconds()
+		count += samples[index].Rates["refused"] * max(duration, traffic.SampleInterval/2).Seconds()
 	}
 	return int(count + 0.5)
 }
@@ -63,7 +66,7 @@ func TestOnlyAPageLoadGetsABasicChallenge(t *testing.T) {
 	f := startTokenFixture(t)
 	response := f.sendHTTP("GET", "/v1/status", "", "X-Requested-With", "fetch")
 	require.Equal(t, http.StatusUnauthorized, response.statusCode)
-	require.Equal(t, []string{bearerChallenge}, response.header.Values("Www-Authenticate"))
+	require.Equal(t, []string{httpapi.BearerChallenge}, response.header.Values("Www-Authenticate"))
 
 	bearer := f.authorizations[security.RoleStock]
 	basic := "Basic " + base64.StdEncoding.EncodeToString([]byte("user:"+strings.TrimPrefix(bearer, "Bearer ")))

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/httpapi"
 )
 
 func TestJSONRequiresNumbersWhoseDefaultIsHarmful(t *testing.T) {
@@ -17,7 +19,7 @@ func TestJSONRequiresNumbersWhoseDefaultIsHarmful(t *testing.T) {
 	forms := []func(body string) string{
 		func(body string) string { return body },
 		func(body string) string { return strings.Replace(body, `"shopper_id"`, `"shopperId"`, 1) },
-		func(body string) string { return body + strings.Repeat(" ", maxSmallBodySize) },
+		func(body string) string { return body + strings.Repeat(" ", httpapi.MaxSmallBodySize) },
 	}
 	// Each format takes a unique ID and the field under test.
 	for _, test := range []struct{ path, format, field, fieldPath, expected string }{

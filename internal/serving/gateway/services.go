@@ -33,9 +33,9 @@ type (
 func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
 	receivedAt := time.Now()
 	g.orders.PlaceOrders([]*jorvikv1.PlaceOrderRequest{request}, order.PlacementFunc(func(_ int, outcome order.Outcome, err error) {
-		tally := g.traffic.beginTally()
-		tally.addAnswer(request, receivedAt, outcome.Status, err)
-		tally.commit()
+		tally := g.traffic.BeginTally()
+		tally.AddAnswer(request, receivedAt, outcome.Status, err)
+		tally.Commit()
 		if err != nil {
 			done(nil, err)
 			return
@@ -49,7 +49,7 @@ func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrde
 }
 
 func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
-	return s.orderStreams.serveStream(stream)
+	return s.orderStreams.ServeStream(stream)
 }
 
 func (s orderServer) ResolveOrder(ctx context.Context, request *jorvikv1.ResolveOrderRequest) (*jorvikv1.ResolveOrderResponse, error) {

@@ -21,6 +21,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -119,7 +120,7 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 	f := startFixture(t)
 	other := startGateway(t, f.getCluster(), func(*Config) {})
 	f.createCatalog(stock, 10*stock)
-	f.gateway.policy.gracePeriod = waitTimeout
+	f.gateway.policy.GracePeriod = waitTimeout
 	addresses := []string{f.gateway.config.Listener.Addr().String(), other.gateway.config.Listener.Addr().String()}
 	store, err := client.New(client.Config{Addresses: addresses, DisableRetries: true, FailoverTimeout: waitTimeout})
 	require.NoError(t, err)
@@ -137,7 +138,7 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 			}
 		})
 	}
-	waitUntil(t, func() bool { return f.gateway.resources.streamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
+	waitUntil(t, func() bool { return f.gateway.budget.StreamCount.Load() > 0 && orderCount.Load() > 10*callerCount })
 	require.NoError(t, f.closeGateway())
 	isStopped.Store(true)
 	callers.Wait()
@@ -146,10 +147,10 @@ func TestDrainFailsNoOrderOfTheGoClient(t *testing.T) {
 
 func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
 	f := startFixture(t)
-	f.gateway.resources.callCount.Add(f.gateway.resources.limits.callCount)
-	defer f.gateway.resources.callCount.Add(-f.gateway.resources.limits.callCount)
-	f.gateway.resources.streamCount.Add(f.gateway.resources.limits.streamCount)
-	defer f.gateway.resources.streamCount.Add(-f.gateway.resources.limits.streamCount)
+	f.gateway.budget.CallCount.Add(f.gateway.budget.Limits.CallCount)
+	defer f.gateway.budget.CallCount.Add(-f.gateway.budget.Limits.CallCount)
+	f.gateway.budget.StreamCount.Add(f.gateway.budget.Limits.StreamCount)
+	defer f.gateway.budget.StreamCount.Add(-f.gateway.budget.Limits.StreamCount)
 
 	requireCode(f, codes.ResourceExhausted, f.PlaceOrder, newOrder("o"))
 	response := f.sendHTTP("POST", "/v1/orders", orderJSON)
@@ -163,14 +164,14 @@ func TestCallsAndStreamsAboveTheLimitsAreRefused(t *testing.T) {
 }
 
 func TestLimitsFollowTheMemoryBudget(t *testing.T) {
-	require.EqualValues(t, 65_536, computeLimits(64*process.GiB).callCount)
-	require.EqualValues(t, 16_384, computeLimits(process.GiB).callCount)
-	smallest := computeLimits(0)
-	require.EqualValues(t, 4_096, smallest.callCount)
-	require.GreaterOrEqual(t, min(smallest.pageRowCount, smallest.writtenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
+	require.EqualValues(t, 65_536, budget.ComputeLimits(64*process.GiB).CallCount)
+	require.EqualValues(t, 16_384, budget.ComputeLimits(process.GiB).CallCount)
+	smallest := budget.ComputeLimits(0)
+	require.EqualValues(t, 4_096, smallest.CallCount)
+	require.GreaterOrEqual(t, min(smallest.PageRowCount, smallest.WrittenRowCount), int64(jorvikv1.MaxBatchSize), "the largest call would wait forever")
 	for _, memoryBudget := range []process.ByteSize{0, process.GiB, 4 * process.GiB, 7 * process.GiB, 64 * process.GiB} {
-		l := computeLimits(memoryBudget)
-		idleCost := l.connectionCount*(grpcConnectionCost+httpConnectionCost) + l.streamCount*(callCost+l.windowSize)
-		require.LessOrEqual(t, idleCost, l.poolCapacity*4/5, "idle clients would starve the others at a memoryBudget of %v", memoryBudget)
+		l := budget.ComputeLimits(memoryBudget)
+		idleCost := l.ConnectionCount*(budget.GRPCConnectionCost+budget.HTTPConnectionCost) + l.StreamCount*(budget.CallCost+l.WindowSize)
+		require.LessOrEqual(t, idleCost, l.PoolCapacity*4/5, "idle clients would starve the others at a memoryBudget of %v", memoryBudget)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
 const overloadedWatchDelay = 200 * time.Millisecond
@@ -20,10 +22,10 @@ func (s orderServer) WatchOrders(request *jorvikv1.WatchOrdersRequest, stream jo
 }
 
 func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest, send func(*jorvikv1.WatchOrdersResponse) error) error {
-	if err := g.policy.admitStream(ctx, security.RoleRead); err != nil {
+	if err := g.policy.AdmitStream(ctx, security.RoleRead); err != nil {
 		return err
 	}
-	defer g.resources.streamCount.Add(-1)
+	defer g.budget.StreamCount.Add(-1)
 	if err := g.phase.checkCursor(ctx, request.AfterTs, getCursorClusterID(ctx, request.ClusterId)); err != nil {
 		return err
 	}
@@ -40,13 +42,13 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 			return err
 		}
 		// On a cluster that was empty, a restore may have overlapped the read.
-		ownID := g.policy.clusterID
+		ownID := g.policy.ClusterID
 		if err := cmp.Or(g.phase.checkCursor(ctx, cursor, ownID), g.phase.checkCursor(ctx, response.ResolvedTs, ownID)); err != nil {
 			return err
 		}
-		memory := getCallMemory(ctx)
-		if memory.retainedCost = 0; watch.HasUnsentRows() {
-			memory.retainedCost = scanCost
+		memory := budget.GetCall(ctx)
+		if memory.RetainedCost = 0; watch.HasUnsentRows() {
+			memory.RetainedCost = budget.ScanCost
 		}
 		response.ResolvedTs = g.phase.roundEmptyCursor(response.ResolvedTs, cursor)
 		watch.LowerCursor(response.ResolvedTs)
@@ -55,7 +57,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 			return err
 		}
 		// A revoked token ends its stream.
-		if err := cmp.Or(g.pauseWatch(ctx, watch.GetDelay()), g.policy.authorizeContext(ctx, security.RoleRead)); err != nil {
+		if err := cmp.Or(g.pauseWatch(ctx, watch.GetDelay()), g.policy.AuthorizeContext(ctx, security.RoleRead)); err != nil {
 			return err
 		}
 	}
@@ -64,15 +66,15 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 // pauseWatch waits for delay without the memory of a read, and returns the error that ends the stream, if any.
 func (g *Gateway) pauseWatch(ctx context.Context, delay time.Duration) error {
 	if delay > 0 {
-		getCallMemory(ctx).releaseRead()
+		budget.GetCall(ctx).ReleaseRead()
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
-		case <-g.policy.draining.Done():
+		case <-g.policy.Draining.Done():
 		}
 	}
-	if g.policy.draining.Err() != nil {
-		return errDraining
+	if g.policy.Draining.Err() != nil {
+		return admission.ErrDraining
 	}
 	return status.FromContextError(ctx.Err()).Err()
 }

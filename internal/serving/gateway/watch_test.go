@@ -110,7 +110,7 @@ func TestHTTPWatchStreamsLinesUntilTheDrain(t *testing.T) {
 		require.NoError(t, json.Unmarshal(lines.Bytes(), &line))
 		result := &jorvikv1.WatchOrdersResponse{}
 		require.NoError(t, protojson.Unmarshal(line.Result, result))
-		if orders = append(orders, result.Orders...); result.ResolvedTs >= commitTS && f.gateway.policy.draining.Err() == nil {
+		if orders = append(orders, result.Orders...); result.ResolvedTs >= commitTS && f.gateway.policy.Draining.Err() == nil {
 			f.gateway.startDrain()
 		}
 	}

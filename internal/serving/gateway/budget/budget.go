@@ -1,0 +1,100 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/network/connlimit"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
+)
+
+const (
+	trimInterval = 50 * time.Millisecond
+	// evictionInterval is the unit of stallTickCount.
+	evictionInterval = time.Second
+)
+
+// Budget is the state of one gateway's limits.
+type Budget struct {
+	Limits                           Limits
+	Memory                           *Pool
+	GRPCConnections, HTTPConnections *ConnectionLimiter
+	// CallCount and StreamCount are incremented by AdmitUnaryCall and AdmitStreamCall, and decremented by their callers.
+	CallCount, StreamCount atomic.Int64
+
+	authenticator *security.Authenticator
+	anonymous     *connlimit.Pool // Nil without tokens.
+}
+
+// New returns the budget of a gateway that stays within memoryBudget.
+func New(memoryBudget process.ByteSize, authenticator *security.Authenticator) *Budget {
+	b := &Budget{Limits: ComputeLimits(memoryBudget), authenticator: authenticator}
+	b.Memory = NewPool(b.Limits.PoolCapacity)
+	b.anonymous = b.newAnonymousPool()
+	b.GRPCConnections, b.HTTPConnections = b.newConnectionLimiter(GRPCConnectionCost), b.newConnectionLimiter(HTTPConnectionCost)
+	return b
+}
+
+func (b *Budget) newConnectionLimiter(idleCost int64) *ConnectionLimiter {
+	return &ConnectionLimiter{
+		memory: b.Memory, limit: b.Limits.ConnectionCount, idleCost: idleCost, anonymous: b.anonymous,
+		healthOnly: connlimit.Pool{GetCapacity: func() int64 { return HealthOnlyCount }},
+	}
+}
+
+// EnforceLimits closes stalled and surplus anonymous connections, and applies revoked tokens, until ctx ends.
+func (b *Budget) EnforceLimits(ctx context.Context) {
+	var revocations sync.WaitGroup
+	defer revocations.Wait()
+	revocations.Go(func() { b.applyRevocations(ctx) }) // It can wait for the token file.
+	for trimTicks, evictionTicks := time.Tick(trimInterval), time.Tick(evictionInterval); ; {
+		select {
+		case <-trimTicks:
+			if b.anonymous != nil {
+				b.anonymous.Trim()
+			}
+		case <-evictionTicks:
+			b.Memory.evictStalled()
+			reservedBytes.Set(float64(b.Memory.GetUsage().UsedBytes))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// AdmitUnaryCall increments CallCount, unless it is at the limit of the call's class.
+func (b *Budget) AdmitUnaryCall(call *Call) error {
+	if limit := call.Class.scaleLimit(b.Limits.CallCount); !incrementBelowLimit(&b.CallCount, limit) {
+		return call.RecordRefusal(status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", limit))
+	}
+	return nil
+}
+
+// AdmitStreamCall increments StreamCount, unless it is at the limit of the call's class or the pool cannot hold the request.
+func (b *Budget) AdmitStreamCall(call *Call) error {
+	// A stream keeps its request's memory without end, so the oversized grant cannot cover it.
+	call.returnOversizedGrant()
+	if call.requestCost > 0 && !call.TryResize(call.FixedCost+call.requestCost) {
+		refusedCalls.Inc()
+		return ErrNoMemory
+	}
+	if limit := call.Class.scaleLimit(b.Limits.StreamCount); !incrementBelowLimit(&b.StreamCount, limit) {
+		return status.Errorf(codes.ResourceExhausted, "the gateway has %d open streams", limit)
+	}
+	return nil
+}
+
+func incrementBelowLimit(count *atomic.Int64, limit int64) bool {
+	if count.Add(1) <= limit {
+		return true
+	}
+	count.Add(-1)
+	refusedCalls.Inc()
+	return false
+}

@@ -1,0 +1,32 @@
+package budget
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jorvik-market/jorvik/internal/base/metrics"
+)
+
+var refusedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_refused_connections_total",
+	Help: "Connections that served only health checks because the gateway was at its limit of connections or memory.",
+})
+
+var refusedCalls = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_refused_calls_total",
+	Help: "Calls and streams refused because the gateway was at its limit of either, or of memory.",
+})
+
+var evictedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_evicted_connections_total",
+	Help: "Connections closed because their clients had stalled while other requests needed their memory.",
+})
+
+var evictedAnonymousConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_evicted_anonymous_connections_total",
+	Help: "Connections that had presented no valid token, and were closed because such connections exceeded their memory.",
+})
+
+var reservedBytes = metrics.Gateway.NewGauge(prometheus.GaugeOpts{
+	Name: "jorvik_gateway_reserved_bytes",
+	Help: "Memory reserved for connections, requests and replies. The limit is half of the memory budget.",
+})

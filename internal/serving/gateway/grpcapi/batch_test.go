@@ -1,0 +1,98 @@
+package grpcapi
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+)
+
+func encodeOrders(tb testing.TB, orderCount, lineCount int) []byte {
+	request := new(jorvikv1.PlaceOrdersRequest)
+	for index := range orderCount {
+		placed := &jorvikv1.PlaceOrderRequest{OrderId: fmt.Sprintf("%036d", index), ShopperId: "shopper-123456", CouponCode: fmt.Sprint("coupon-", index), Amount: 1999, SaleId: "sale"}
+		for line := range lineCount {
+			placed.Lines = append(placed.Lines, &jorvikv1.OrderLine{ItemId: fmt.Sprint("item-", line), Quantity: 1, PerShopperLimit: int64(line)})
+		}
+		request.Orders = append(request.Orders, placed)
+	}
+	data, err := proto.Marshal(request)
+	require.NoError(tb, err)
+	return data
+}
+
+// decodeMessage decodes message as a stream does, and returns the orders of all its batches.
+func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrderRequest, err error) {
+	orderCount, err := countOrders(message)
+	for err == nil && len(orders) < orderCount {
+		batch, extent := new(orderBatch), measureBatch(message, maxCost)
+		err = batch.decode(message[:extent.size], extent)
+		orders, message = append(orders, batch.orders...), message[extent.size:]
+	}
+	return orders, err
+}
+
+// FuzzOrderBatch compares the decoder with the standard one.
+func FuzzOrderBatch(f *testing.F) {
+	f.Add(encodeOrders(f, 3, 2))
+	f.Add(encodeOrders(f, 2, jorvikv1.MaxLineCount+5))
+	f.Add(encodeOrders(f, 1, 1)[:20])
+	f.Add([]byte{0x0a, 0x07, 0x08, 0x01, 0x7d, 1, 2, 3, 4, 0x13, 0x14}) // A wrong wire type, unknown fields and a group.
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected jorvikv1.PlaceOrdersRequest
+		input := slices.Clone(data)
+		orders, err := decodeMessage(input, 4*budget.OrderCost)
+		clear(input) // gRPC reuses the buffer.
+		// The standard decoder is stricter: it also validates UTF-8.
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, &expected) != nil || len(expected.Orders) > jorvikv1.MaxBatchSize {
+			return
+		}
+		require.NoError(t, err)
+		require.Len(t, orders, len(expected.Orders))
+		for index, actual := range orders {
+			expectedOrder := expected.Orders[index]
+			expectedOrder.Lines = expectedOrder.Lines[:min(len(expectedOrder.Lines), jorvikv1.MaxLineCount+1)]
+			require.True(t, proto.Equal(expectedOrder, actual), "expected %v, actual %v", expectedOrder, actual)
+		}
+	})
+}
+
+func TestTruncatedBatchIsAnError(t *testing.T) {
+	data := encodeOrders(t, 1, 2)
+	for size := 1; size < len(data); size++ {
+		_, err := decodeMessage(data[:size], maxBatchCost)
+		require.Error(t, err, "size %d", size)
+	}
+}
+
+func TestBatchStaysWithinItsCost(t *testing.T) {
+	usual := encodeOrders(t, 2048, 1)
+	require.Equal(t, 2048, measureBatch(usual, int64(batchByteCost*len(usual))).orderCount)
+	carts := encodeOrders(t, 1000, jorvikv1.MaxLineCount)
+	extent := measureBatch(carts, maxBatchCost)
+	require.LessOrEqual(t, extent.cost, int64(maxBatchCost))
+	require.Greater(t, extent.cost, int64(extent.orderCount*jorvikv1.MaxLineCount*budget.LineCost))
+	require.Equal(t, 1, measureBatch(carts, 0).orderCount)
+}
+
+// BenchmarkOrderBatch measures one message of 1,000 orders.
+func BenchmarkOrderBatch(b *testing.B) {
+	data := encodeOrders(b, 1000, 1)
+	for name, run := range map[string]func() error{
+		"decode with the standard decoder":  func() error { return proto.Unmarshal(data, new(jorvikv1.PlaceOrdersRequest)) },
+		"decode with the generated decoder": func() error { return new(jorvikv1.PlaceOrdersRequest).UnmarshalVT(data) },
+		"decode into slabs":                 func() error { _, err := decodeMessage(data, maxBatchCost); return err },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				require.NoError(b, run())
+			}
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package grpcapi
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+)
+
+// fieldReader iterates over the fields of the message in data[offset:end].
+type fieldReader struct {
+	data        []byte
+	offset, end int
+	err         error
+
+	// The current field. A length-delimited value is data[valueStart:offset].
+	tag, varint uint64
+	valueStart  int
+}
+
+func (r *fieldReader) next() bool {
+	if r.offset == r.end {
+		return false
+	}
+	number, wireType, size := protowire.ConsumeTag(r.data[r.offset:r.end])
+	if size >= 0 {
+		r.tag = protowire.EncodeTag(number, wireType)
+		r.offset += size
+		switch rest := r.data[r.offset:r.end]; wireType {
+		case protowire.VarintType:
+			r.varint, size = protowire.ConsumeVarint(rest)
+		case protowire.BytesType:
+			var value []byte
+			value, size = protowire.ConsumeBytes(rest)
+			r.valueStart = r.offset + size - len(value)
+		default:
+			size = protowire.ConsumeFieldValue(number, wireType, rest)
+		}
+	}
+	if size < 0 {
+		r.offset, r.err = r.end, protowire.ParseError(size)
+		return false
+	}
+	r.offset += size
+	return true
+}
+
+func (r *fieldReader) getString(text string) string { return text[r.valueStart:r.offset] }
+
+func (r *fieldReader) enterMessage() fieldReader {
+	return fieldReader{data: r.data, offset: r.valueStart, end: r.offset}
+}
+
+// countProtobufFields counts the top-level fields, where every repeated field of a unary
+// request is. It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
+func countProtobufFields(data []byte) (fieldCount int) {
+	for fields := (fieldReader{data: data, end: len(data)}); fieldCount <= budget.MaxFieldCount && fields.next(); {
+		fieldCount++
+	}
+	return fieldCount
+}

@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+)
+
+// requiredNumbers has the fields for which 0 is valid and cannot be undone under the same
+// ID: a free order, an empty row, or a spent request ID. A nil field is absent or null.
+// protojson decodes both as 0, and JavaScript writes NaN as null.
+type requiredNumbers struct {
+	Amount   *json.RawMessage  `json:"amount"`
+	Delta    *json.RawMessage  `json:"delta"`
+	Stock    *json.RawMessage  `json:"stock"`
+	Balance  *json.RawMessage  `json:"balance"`
+	Items    []requiredNumbers `json:"items"`
+	Accounts []requiredNumbers `json:"accounts"`
+}
+
+// decodeRequestJSON is protojson.Unmarshal, except that it refuses all invalid JSON, and a request without
+// one of its requiredNumbers. Only a request that has a 0 there is decoded twice.
+func decodeRequestJSON(data []byte, request proto.Message) error {
+	if err := protojson.Unmarshal(data, request); err != nil {
+		return err
+	}
+	if !json.Valid(data) { // protojson reads a number with an empty exponent, such as 1e, as 1.
+		return json.Unmarshal(data, new(json.RawMessage))
+	}
+	if !hasZeroInRequiredNumber(request) {
+		return nil
+	}
+	if proto.Size(request) == 0 {
+		return nil // Like an empty body, it fails the validation of its ID.
+	}
+	if _, isRefund := request.(*jorvikv1.RefundOrderRequest); isRefund {
+		return checkRefundAmount(data)
+	}
+	var given requiredNumbers
+	if err := json.Unmarshal(data, &given); err != nil {
+		return err
+	}
+	if field := given.findMissingField(request); field != "" {
+		return fmt.Errorf("%s is absent or null; it is required, and may be 0", field)
+	}
+	if placement, isPlacement := request.(*jorvikv1.PlaceOrderRequest); isPlacement {
+		placement.IsFree = true // Its amount is an explicit 0.
+	}
+	return nil
+}
+
+// checkRefundAmount refuses a null amount. A refund of units alone may omit the field.
+func checkRefundAmount(data []byte) error {
+	var given struct {
+		Amount json.RawMessage `json:"amount"`
+	}
+	if err := json.Unmarshal(data, &given); err != nil || string(given.Amount) != "null" {
+		return err
+	}
+	return errors.New("amount is null; give a number, which may be 0")
+}
+
+type adjustmentRequest interface{ GetDelta() int64 }
+
+func hasZeroInRequiredNumber(request proto.Message) bool {
+	switch request := request.(type) {
+	case *jorvikv1.PlaceOrderRequest:
+		return request.Amount == 0
+	case *jorvikv1.RefundOrderRequest:
+		return request.Amount == 0
+	case adjustmentRequest:
+		return request.GetDelta() == 0
+	case *jorvikv1.CreateItemsRequest:
+		return slices.ContainsFunc(request.Items, func(item *jorvikv1.Item) bool { return item.Stock == 0 })
+	case *jorvikv1.CreateAccountsRequest:
+		return slices.ContainsFunc(request.Accounts, func(account *jorvikv1.Account) bool { return account.Balance == 0 })
+	}
+	return false
+}
+
+// findMissingField returns the path of the first number that request needs and n lacks, if any.
+func (n requiredNumbers) findMissingField(request proto.Message) string {
+	if _, isOrder := request.(*jorvikv1.PlaceOrderRequest); isOrder && n.Amount == nil {
+		return "amount"
+	}
+	if _, isAdjustment := request.(adjustmentRequest); isAdjustment && n.Delta == nil {
+		return "delta"
+	}
+	if index := slices.IndexFunc(n.Items, func(item requiredNumbers) bool { return item.Stock == nil }); index >= 0 {
+		return fmt.Sprintf("items[%d].stock", index)
+	}
+	if index := slices.IndexFunc(n.Accounts, func(account requiredNumbers) bool { return account.Balance == nil }); index >= 0 {
+		return fmt.Sprintf("accounts[%d].balance", index)
+	}
+	return ""
+}
+
+// countJSONFields counts the top-level fields, and each element of a top-level array. It stops above budget.MaxFieldCount.
+func countJSONFields(data []byte) (fieldCount int) {
+	depth, isInString := 0, false
+	for index := 0; index < len(data) && fieldCount <= budget.MaxFieldCount; index++ {
+		switch character := data[index]; {
+		case character == '"':
+			isInString = !isInString
+		case isInString && character == '\\':
+			index++
+		case isInString:
+		case character == '{' || character == '[':
+			if depth++; depth == 1 {
+				fieldCount++
+			}
+		case character == '}' || character == ']':
+			depth--
+		case character == ',' && depth <= 2:
+			fieldCount++
+		}
+	}
+	return fieldCount
+}

@@ -1,0 +1,165 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+)
+
+// The library keeps the query parser in a global, which each mux with this
+// option writes, so it is set once.
+var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{}))
+
+// outcomesPath is the route whose only field is in the path, so that its generated handler never calls the query parser.
+const outcomesPath = "/v1/outcomes/"
+
+// watchItemsPath is the only route with a repeated field in its query string.
+const watchItemsPath = "/v1/items:watch"
+
+const BearerChallenge = `Bearer realm="jorvik"`
+
+var ResponseFormat = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
+
+// newTranscoder returns the HTTP/JSON API, which calls the services in process.
+func (s *Server) newTranscoder() http.Handler {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{MarshalOptions: ResponseFormat}}),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(key string) (string, bool) { return key, strings.EqualFold(key, clusterpin.Header) }),
+		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == CacheControlKey }),
+		runtime.WithErrorHandler(handleCallError),
+		runtime.WithRoutingErrorHandler(handleRoutingError),
+	)
+	// Registration returns no error but nil.
+	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, s.Orders)
+	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, s.Catalog)
+	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, s.Admin)
+	registerWatch(mux, "/v1/orders:watch", s.WatchOrders)
+	registerWatch(mux, watchItemsPath, s.WatchItems)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.ContentLength > jorvikv1.MaxMessageSize:
+			writeError(w, http.StatusRequestEntityTooLarge,
+				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
+		case r.Method == http.MethodPost && r.URL.RawQuery != "":
+			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
+		case strings.HasPrefix(r.URL.Path, outcomesPath) && r.URL.RawQuery != "":
+			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; GetOutcome takes none", r.URL.RawQuery))
+		default:
+			s.serveCall(w, r, mux)
+		}
+	})
+}
+
+func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, transcoder http.Handler) {
+	switch body, err := readBody(w, r); {
+	case err != nil:
+		writeCallError(w, err)
+	case r.Method == http.MethodGet && len(bytes.Trim(body, "{} \t\r\n")) > 0:
+		writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a GET takes its fields in the query string, not in the body"))
+	case isSmallPlacement(r):
+		s.servePlacement(w, r, body)
+	default:
+		r.Body = bufferedBody{http.NoBody, body}
+		transcoder.ServeHTTP(w, r)
+	}
+}
+
+// strictJSON parses a body once, where JSONPb parses it twice. Unknown fields
+// and trailing data are errors. An empty body is an empty message.
+type strictJSON struct {
+	runtime.JSONPb
+}
+
+func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(message any) error {
+		data := body.(bufferedBody).data
+		if len(data) == 0 {
+			return nil
+		}
+		return decodeRequestJSON(data, message.(proto.Message))
+	})
+}
+
+// strictQueryParser refuses unknown and empty parameters, so that a misspelt filter
+// or an unset variable does not list everything.
+type strictQueryParser struct{}
+
+func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFields *utilities.DoubleArray) error {
+	fields := message.ProtoReflect().Descriptor().Fields()
+	for name := range values {
+		field := cmp.Or(fields.ByTextName(name), fields.ByJSONName(name))
+		switch {
+		case field == nil:
+			return fmt.Errorf("unknown query parameter %q", name)
+		case pathFields.HasCommonPrefix([]string{field.TextName()}):
+			return fmt.Errorf("query parameter %q repeats a part of the path", name)
+		case name != field.TextName() && values.Has(field.TextName()):
+			return fmt.Errorf("query parameter %q repeats %q", name, field.TextName())
+		case values.Get(name) == "" && field.TextName() != "page_token" && field.TextName() != "resume_token": // An empty token selects the start.
+			return fmt.Errorf("query parameter %q is empty; give it a value or omit it", name)
+		}
+	}
+	return new(runtime.DefaultQueryParser).Parse(message, values, pathFields)
+}
+
+func handleCallError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+	if pathError, ok := errors.AsType[*runtime.HTTPStatusError](err); ok {
+		writeError(w, pathError.HTTPStatus, status.New(codes.InvalidArgument, err.Error()))
+		return
+	}
+	writeCallError(w, err)
+}
+
+func writeCallError(w http.ResponseWriter, err error) {
+	failure := status.Convert(err)
+	if failure.Code() == codes.Canceled {
+		// net/http cancels a request at the end of its connection's input, although the client may still read the reply.
+		failure = status.New(codes.Unavailable, "outcome unknown: the sending side of the connection closed before the reply")
+	}
+	writeError(w, runtime.HTTPStatusFromCode(failure.Code()), failure)
+}
+
+// handleRoutingError uses UNIMPLEMENTED, since NOT_FOUND is an answer about data.
+func handleRoutingError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, httpStatus int) {
+	writeError(w, httpStatus, status.Newf(codes.Unimplemented, "no route for %s %q; /openapi.json lists the routes", r.Method, r.URL.Path))
+}
+
+func writeError(w http.ResponseWriter, httpStatus int, failure *status.Status) {
+	w.Header().Set("Content-Type", "application/json")
+	switch httpStatus {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		if w.Header()["Www-Authenticate"] == nil {
+			w.Header()["Www-Authenticate"] = []string{BearerChallenge, `Basic realm="jorvik"`}
+		}
+	}
+	w.WriteHeader(httpStatus)
+	// A failed write means that the client has gone.
+	_ = json.NewEncoder(w).Encode(struct {
+		Code    int32  `json:"code"`
+		Message string `json:"message"`
+	}{int32(failure.Code()), failure.Message()})
+}
+
+// CacheControlKey is the only response metadata that becomes an HTTP header.
+const CacheControlKey = "cache-control"
