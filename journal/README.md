@@ -1,0 +1,99 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. A file describes the code
+of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report for each bug, named after its symptom.
+
+## Transactions
+
+- [Answering an order once its locks are durable](fast-commit.md)
+- [An independent check of fast commit](fast-commit-check.md)
+- [Batch records](batch-records.md)
+- [Fewer commands for an order](commit-lists.md)
+- [Evaluation on the leader against on every replica](leader-evaluation.md)
+- [Hot keys: escrow locks against the alternatives](hot-keys.md)
+- [Storms: many orders that need one key](storms.md)
+- [Reserved stock: no order waits for a selling item](stock-reserved.md)
+- [Time](time.md)
+
+## Orders and interfaces
+
+- [Opening, pausing and closing a sale](availability.md)
+- [Holds that expire](expiry.md)
+- [Refunds](refunds.md)
+- [The change feed](change-feed.md)
+- [Reading whole tables](bulk-reads.md)
+- [Validating a large CSV file before importing it](csv-import.md)
+- [Answers that were true and misled](misleading-answers.md)
+- [Five defaults that gave wrong results](safe-defaults.md)
+- [Splitting the order package](order-packages.md)
+- [Batching, retries and failover in the client](client-batching.md)
+- [One gateway for each IP address of a name](client-host-names.md)
+- [The gateway's share of an order](gateway.md)
+- [What a token grants, and when it stops](tokens.md)
+
+## Overload
+
+- [One design for flow control](flow-control.md)
+- [Admission under overload](admission.md)
+- [Degraded servers and links](degraded-servers.md)
+- [Staying within `--memory`](memory.md)
+
+## Replication and the cluster
+
+- [Hosting many Raft groups on one node](raft-hosting.md)
+- [The metadata group and the oracle](metadata-group.md)
+- [Placement](placement.md)
+- [Deciding whether a server may be stopped](check-stop.md)
+- [The cluster version](cluster-version.md)
+- [Upgrades stop the whole cluster](full-stop-upgrade.md)
+- [Replication without mixed versions](replication-without-mixed-versions.md)
+- [The operator names the cluster (S31)](configured-cluster-id.md)
+- [Crashes and SIGHUP](signals-and-crashes.md)
+- [Transport between processes](transport.md)
+- [Who is at the other end of a connection](connection-identity.md)
+
+## Recovery
+
+- [Recovery without stored declarations](recovery.md)
+- [Rejoining with a disk that may be old](rejoin-handshake.md)
+- [A declaration needs a majority (S33)](majority-declaration.md)
+- [The metadata group records each shard's last commit (S37)](commit-records.md)
+- [An accepted loss creates a new cluster (S32)](new-id-for-an-accepted-loss.md)
+- [A replaced disk that returns can be the survivor](returned-disk.md)
+- [An erased disk and an old copy revive an obsolete membership](recovery-obsolete-membership.md)
+- [What remains of a damaged replica](retained-logs.md)
+- [Model check of the recovery code](recovery-model.md)
+- [An independent check of recovery](recovery-check.md)
+
+## Disk
+
+- [The node's Raft log](raft-log.md)
+- [Damage in the Raft log](log-damage.md)
+- [The store: tiered runs instead of Pebble](storage.md)
+- [The store's format 2](storage-format-2.md)
+- [The store in directory format 4](storage-format-4.md)
+- [Stores prove their identity, and survive full and failing disks](store-identity.md)
+- [Six servers on one disk](disk-bandwidth.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Measuring a whole sale](sale-workloads.md)
+- [The CPU cost of an order](cache-misses.md)
+- [The waits that are not the protocol's](round-trips.md)
+- [What the slowest 1% waits for](tail-latency.md)
+- [Scale](scale.md)
+
+## Tests and reviews
+
+- [The time of CI](ci-time.md)
+- [Fixtures of a killed cluster, and of each release's backup](stored-data-fixtures.md)
+- [Tests that waited for time instead of a condition](conditions-in-tests.md)
+- [Simulating the whole cluster](simulation.md)
+- [Can the simulation fail?](mutation-testing.md)
+- [The independent check under faults](fault-tests.md)
+- [Review of the tests that changed after 838b2c3](test-review.md)
+- [Two tests under internal/ depended on the machine's speed](intermittent-unit-tests.md)
+- [No test covered an oversized Raft message for an older peer](oversized-raft-message-test.md)
+- [Review of the code against its libraries](library-review.md)
+- [Suspicions that were not bugs](disproved-leads.md)
