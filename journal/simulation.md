@@ -32,10 +32,31 @@ machine. 10,000 seeds took 380 to 660 s on 12 cores. The code changed between th
 | 10,001 to 20,000, with splits and moves as faults | All passed |
 | 1 to 1,500, with slow disks | 1 failed (2 below) |
 | 20,001 to 30,000 | All passed |
-| 100,001 to 110,000, on commit 4bb0bfb | All passed; [docs/testing.md](../docs/testing.md) has the path counts |
+| 100,001 to 110,000, on commit 4bb0bfb | All passed |
 | 200,001 to 210,000, on commit 3235179 | 1 failed: the leaders waited for a dead voter's copy of an uncommitted demotion, and no status named that voter. Fixed in 666090d, with `TestServerLossWhileDemotionIsUncommitted`. |
 | 200,001 to 220,000, on commit 666090d | 2 failed: repair took over a minute. Each dropped proposal restarted the metadata leader's failure detector, which stopped repairs for another dead-node delay. Fixed, with `TestRepairContinuesAfterADroppedProposal`. |
 | 210,001 to 220,000, with both fixes | All passed |
+
+On commit 8c33b4f, all of 10,000 seeds pass (`-seed 840001 -seeds 10000`: 21 minutes on 5 cores of a busy 32-vCPU
+virtual machine). The run reaches these paths, counted over all replicas:
+
+| Path | Count | Path | Count |
+|---|---|---|---|
+| Fast commit | 95,506 | Old disk lacks an acknowledged entry | 2,834 |
+| Fast attempt falls back to S1 | 26,352 | Vote below the floor dropped (S15) | 1,730 |
+| Fast attempt recovered as committed | 12,012 | Snapshot installed | 71,178 |
+| Fast attempt recovered as rolled back | 30,509 | Split | 106,172 |
+| Attempt abandoned after its answer | 1,230 | Split with a fast primary | 4,250 |
+| Upgrade during faults | 1,633 | Voter added by a move or repair | 59,372 |
+| Lock rolled forward | 134,144 | Merge that collects garbage | 130,902 |
+| Stale lock rolled back | 566,167 | Stores damaged under R6 | 2,839 |
+| Prewrite after its rollback | 45,712 | Replica lost | 13,694 |
+| Repeated delta refused (S9) | 27,457 | Membership forced (S27) | 18,035 |
+| Bit flipped | 4,195 | Part of a damaged replica's log copied | 235 |
+| Block zeroed | 2,042 | `declare-lost` | 1,644 |
+| File truncated | 1,651 | Server judged degraded | 7,659 |
+| File or directory misplaced | 6,166 | Capture after `expires_at` | 25,286 |
+| Sector unreadable | 2,060 | Refunds in conflict | 20,134 |
 
 ## What it found
 

@@ -5,6 +5,6 @@
 // Timeouts only detect a cluster that does not recover; no test asserts a latency. The flags are in
 // main_test.go:
 //
-//	go test ./test/fault                           # about three minutes on two cores
+//	go test ./test/fault                           # about five minutes on 32 cores
 //	go test ./test/fault -long -timeout 1h -v      # six servers, more load and more rounds
 package fault

@@ -19,6 +19,10 @@ var (
 	binaryPath = flag.String("binary", "", "test this jorvik binary instead of building one")
 )
 
+// coresPerCluster leaves spare cores when .ci/run runs these tests with and without the race detector at once.
+// journal/ci-time.md has the CPU time of a cluster.
+const coresPerCluster = 6
+
 // clusterSlots bounds the number of clusters that run at once.
 var clusterSlots chan struct{}
 
@@ -39,7 +43,7 @@ func runTests(m *testing.M) error {
 	if hasRaceDetector {
 		minSlotCount, buildFlags = 1, []string{"-race"}
 	}
-	clusterSlots = make(chan struct{}, selectBySize(max(minSlotCount, runtime.NumCPU()/8), max(1, runtime.NumCPU()/16)))
+	clusterSlots = make(chan struct{}, max(selectBySize(minSlotCount, 1), runtime.NumCPU()/selectBySize(coresPerCluster, 16)))
 	directory, err := os.MkdirTemp("", "jorvik-fault-")
 	if err != nil {
 		return err

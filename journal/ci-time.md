@@ -1,0 +1,59 @@
+# The time of CI
+
+**Problem.** `.ci/run` took 1,917 s on 32 cores, most of them idle. It had four test stages in series, so that simulated tests
+could not [starve the real-time ones](bugs/bug-ci-starves-real-time-tests.md), and each stage waited for its slowest package.
+The goal is ten minutes with every test kept.
+
+## Where the time goes
+
+CPU seconds, user and system, on a 32-vCPU AMD EPYC virtual machine that other work shared (load 100 to 300). Wall times from it are not usable.
+
+| Work | Without `-race` | With | Bound by |
+|---|---|---|---|
+| Compiling and linking the tests, empty cache | 630 | 710 | CPU |
+| `go build` and the linter, already installed | 180 | | CPU |
+| `test/sim` | 3,880 | 280 | CPU |
+| The other simulated packages, but for `replica` | 350 | 1,350 | CPU; `node` has 990 of the 1,350 |
+| `replica` | 70 | 380 | One thread |
+| `test/fault`, about 55 clusters | 870 | about 3,700 (estimate) | Waiting: 20 to 35 s a cluster |
+| The other real-time packages | 270 | 800 | Waiting |
+
+A cluster of `test/fault` uses 0.4 cores, and 2.4 to 2.7 under `-race`: five cases at full traffic took 18 to 34 s and 49 to 90 CPU-s each.
+The estimate above is 55 times their mean. The sum is about 13,500 CPU-s, so the limit on 32 cores is 420 s (a calculation).
+
+## Decision
+
+1. Compile everything first, on all cores.
+2. Run nine jobs at once. The four real-time jobs have the normal priority, and are sized to leave spare cores: one cluster of `test/fault` for every
+   6 cores, with and without `-race`, and four other packages each. On 32 cores those clusters need about 15 cores, for about 300 s.
+3. The simulated jobs take the rest at niceness 19. Those with few threads, and the linter, get 10, or they would finish last and alone.
+4. Under `-race`, each test of `replica` gets its own process.
+5. The README's command runs last. It takes the results from the test cache, in 4 s, and runs any package that the jobs have missed.
+
+Below 16 cores the smallest sizes of the real-time jobs no longer fit together, so they run one at a time, after the simulated ones.
+
+| Option | Why not |
+|---|---|
+| Disjoint cores for the two kinds of test | The real-time tests need idle cores as slack, and the simulated ones could not use them. 7,800 CPU-s of the latter, with compiling, take 560 s on 14 cores. |
+| `t.Parallel` in `replica` | Its tests assert on process-wide path counters, so one could satisfy another's assertion. |
+| Slots and priorities inside the tests | Every package would need a `TestMain`. The README's command would gain little: it has no race detector. |
+| A list of the simulated packages | A new one that is missing from it would starve the others. The script derives it from the imports. |
+| Fewer seeds, or less traffic | Every test stays as it is. |
+
+## What the trial showed
+
+One whole run, with every job at the lowest priority on the shared machine, so that the real-time tests got about 40% of the CPU that they need.
+
+- `test/fault` passed without `-race`. With it, two cases failed and the package took 1,387 s. An open-loop test that is starved
+  also needs more CPU time in all: 7,300 s. So do not raise the number of clusters for speed.
+- One test of `gateway` and three of `bench` failed for lack of CPU. The run also found a data race in `bench`.
+- With normal priority on four cores, beside a load of over 100 at niceness 19, all the other real-time packages of commit 268d4d3 passed, with and without
+  `-race`, and so did the five cases above. That is the condition that the script creates.
+
+**The test cache was unsound.** After a change to `jorvik_client.py`, `go test` reported the cached success of its tests: the cache sees only
+the files that the test process opens, and none that `python3` or a nested `go build` does. `.ci/run` now expires the cached results first.
+
+## `--changed`
+
+It maps each changed file to its package, and selects the packages whose tests depend on one. No package imports `cmd/jorvik`, so a change to its
+dependencies also selects every package that uses `localcluster`. Three tests read files outside their directories, and have a rule each.
