@@ -16,3 +16,5 @@ go install github.com/grpc-ecosystem/grpc-gateway/v2/protoc-gen-{grpc-gateway,op
 export PATH=$GOBIN:$PATH
 buf lint
 buf generate
+go run ./internal/openapi3 <jorvik/v1/openapi.swagger.json >jorvik/v1/openapi.json
+rm jorvik/v1/openapi.swagger.json

@@ -11,7 +11,6 @@ openapiOptions:
               type: TYPE_API_KEY
               in: IN_HEADER
               name: Authorization
-              description: '"Bearer " and a token, if the gateway requires tokens.'
         security:
           - securityRequirement:
               token: {}

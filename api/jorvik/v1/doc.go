@@ -4,9 +4,9 @@ package jorvikv1
 
 import _ "embed"
 
-// OpenAPI is the OpenAPI 2.0 document of the HTTP routes.
+// OpenAPI is the OpenAPI 3.0 document of the HTTP routes.
 //
-//go:embed openapi.swagger.json
+//go:embed openapi.json
 var OpenAPI string
 
 // The limits of a request.
