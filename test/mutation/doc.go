@@ -4,6 +4,6 @@
 //
 //	go test ./test/mutation -v -timeout 0 -seeds 10000
 //
-// With -fast-commit or -flow it weakens the rules of fast commit or of flow control in the
+// With -fast-commit, -flow or -safe-defaults it weakens the rules of that name in the
 // same way, and requires a named deterministic test to fail under each.
 package mutation

@@ -34,7 +34,7 @@ const (
 var fastCommitRules = []weakenedRule{
 	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/write/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
 	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == schema.StateCaptured,\n"}}},
-	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "Class: txn.ClassBackground", "MayCommitFast: true"}}},
+	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: true,\n"}}},
 
 	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"kv/txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
 	{"S17 an order joins a batch that was sent", arrivalTest, []edit{

@@ -134,7 +134,7 @@ var mutations = []mutation{
 		{"orders/expiry/queue.go", "expiry <= read.SnapshotTS", "true"},
 	}},
 	{"expiry without a condition", []edit{
-		{"orders/expiry/queue.go", "Class: txn.ClassBackground, Handler: handler})", "Class: txn.ClassBackground, Handler: handler}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put"},
+		{"orders/expiry/queue.go", "})\n\t\t\tcontinue", "}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put; continue"},
 	}},
 	{"expiry cursor passes queued orders", []edit{
 		{"orders/expiry/scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},

@@ -14,7 +14,10 @@ import (
 
 // ErrOverloaded is the API's error for a request that was refused before it
 // changed anything.
-var ErrOverloaded = status.Error(codes.ResourceExhausted, "overload, or a needed shard has no leader; this send changed nothing, but an earlier one may have")
+var ErrOverloaded = status.Error(
+	codes.ResourceExhausted,
+	"overload, or a needed shard has no leader; this send changed nothing, but an earlier one may have",
+)
 
 // SnapshotError is the API's OUT_OF_RANGE for a snapshot that is not retained, or not reached yet.
 type SnapshotError struct{ cause error }

@@ -39,7 +39,8 @@ var (
 	pathExpiryRetried = coverage.NewPath("expiry_retried")
 
 	expiryDelay = metrics.Server.NewHistogram(prometheus.HistogramOpts{
-		Name: "jorvik_expiry_delay_seconds", Help: "Time from the expires_at of each hold that this server expired to the commit of its expiry.",
+		Name:    "jorvik_expiry_delay_seconds",
+		Help:    "Time from the expires_at of each hold that this server expired to the commit of its expiry.",
 		Buckets: prometheus.ExponentialBuckets(0.25, 2, 10),
 	})
 )
@@ -79,7 +80,11 @@ type expirySlot struct {
 // enqueue adds an order whose expiry is at least minExpiry, to be tried at dueAt or just after.
 func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, usage *expiryUsage) {
 	dueAt += expirySlotSpan - dueAt%expirySlotSpan
-	index, _ := slices.BinarySearchFunc(q.slots, dueAt, func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) })
+	index, _ := slices.BinarySearchFunc(
+		q.slots,
+		dueAt,
+		func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) },
+	)
 	if index < len(q.slots) && q.slots[index].dueAt == dueAt && q.slots[index].usage != usage {
 		index++
 	}
@@ -176,7 +181,11 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 		if handler.expiry = expiry; err != nil {
 			b.logger.Error("cannot expire a hold", "error", err)
 		} else if expiry <= read.SnapshotTS {
-			transactions = append(transactions, txn.Transaction{Mutations: rules.BuildTransition(&keys, order, row, schema.StateExpired), Class: txn.ClassBackground, Handler: handler})
+			transactions = append(transactions, txn.Transaction{
+				Mutations: rules.BuildTransition(&keys, order, row, schema.StateExpired),
+				Class:     txn.ClassBackground,
+				Handler:   handler,
+			})
 			continue
 		}
 		handler.enqueueRetry()

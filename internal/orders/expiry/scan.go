@@ -151,9 +151,13 @@ func (e *shardExpiry) moveHorizon() {
 	}
 	startedAt := e.runtime.Now()
 	e.nextExpiry = math.MaxUint64
-	e.load = expiryScan{filter: kv.ScanFilter{ExpiresAfter: e.loadedHorizon, ExpiresBy: e.horizon}, start: e.keys.Start.Key(), onFinish: func() {
-		e.loadedHorizon, e.loadDuration = e.horizon, e.runtime.Now()-startedAt
-	}}
+	e.load = expiryScan{
+		filter: kv.ScanFilter{ExpiresAfter: e.loadedHorizon, ExpiresBy: e.horizon},
+		start:  e.keys.Start.Key(),
+		onFinish: func() {
+			e.loadedHorizon, e.loadDuration = e.horizon, e.runtime.Now()-startedAt
+		},
+	}
 }
 
 func (e *shardExpiry) startFollowing() {
@@ -162,9 +166,13 @@ func (e *shardExpiry) startFollowing() {
 		e.followedTS = passTS // The first load finds the earlier orders.
 		return
 	}
-	e.follow = expiryScan{filter: kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon}, start: e.keys.Start.Key(), onFinish: func() {
-		e.followedTS = passTS
-	}}
+	e.follow = expiryScan{
+		filter: kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon},
+		start:  e.keys.Start.Key(),
+		onFinish: func() {
+			e.followedTS = passTS
+		},
+	}
 }
 
 // startReload covers every order that has been tried, which may be just before it was due.
@@ -185,7 +193,13 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		return
 	}
 	scan.isWaiting = true
-	request := txn.ScanRequest{SnapshotTS: e.now, Start: scan.start, End: e.keys.End.Key(), Limit: e.limitScanRows(flow.MaxScanRows), Filter: scan.filter}
+	request := txn.ScanRequest{
+		SnapshotTS: e.now,
+		Start:      scan.start,
+		End:        e.keys.End.Key(),
+		Limit:      e.limitScanRows(flow.MaxScanRows),
+		Filter:     scan.filter,
+	}
 	e.coordinator.Scan(request, postResult(e, func(page txn.ReadResult) {
 		if scan.isWaiting = false; page.Err != nil {
 			return

@@ -208,5 +208,9 @@ func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, erro
 	}
 	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS), ResumeToken: w.encodeResumeToken()}
 	var err error
-	w.feed.Reader.RunDecoder(rowCount, func() { response.Orders, err = schema.DecodeValues(rows, schema.DecodeOrderRow) }, func() { done(response, err) })
+	w.feed.Reader.RunDecoder(
+		rowCount,
+		func() { response.Orders, err = schema.DecodeValues(rows, schema.DecodeOrderRow) },
+		func() { done(response, err) },
+	)
 }

@@ -76,9 +76,15 @@ func NewService(config Config) *Service {
 	tracker := &restore.Tracker{Coordinator: coordinator, Metadata: metadata}
 	reader := &query.Reader{Config: query.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Metadata: metadata}}
 	return &Service{
-		Writer:   write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Restores: tracker}),
-		Reader:   reader,
-		Feed:     &feed.Feed{Runtime: runtime, Coordinator: coordinator, Metadata: metadata, Reader: reader, MaxScanRows: config.MaxScanRows},
+		Writer: write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Restores: tracker}),
+		Reader: reader,
+		Feed: &feed.Feed{
+			Runtime:     runtime,
+			Coordinator: coordinator,
+			Metadata:    metadata,
+			Reader:      reader,
+			MaxScanRows: config.MaxScanRows,
+		},
 		Restorer: &restore.Restorer{Tracker: tracker, Runtime: runtime, Reader: reader},
 		Metadata: metadata,
 		loop:     sharedLoop,

@@ -28,5 +28,10 @@ func DrawRequest(t *rapid.T) *jorvikv1.PlaceOrderRequest {
 
 // NewRequest returns a placement of one unit.
 func NewRequest(orderID string, amount int64) *jorvikv1.PlaceOrderRequest {
-	return &jorvikv1.PlaceOrderRequest{OrderId: orderID, ShopperId: "shopper", Amount: amount, Lines: []*jorvikv1.OrderLine{{ItemId: "item", Quantity: 1}}}
+	return &jorvikv1.PlaceOrderRequest{
+		OrderId:   orderID,
+		ShopperId: "shopper",
+		Amount:    amount,
+		Lines:     []*jorvikv1.OrderLine{{ItemId: "item", Quantity: 1}},
+	}
 }

@@ -66,5 +66,11 @@ func (r *Reader) CheckCursorOrigin(cursor keyspace.Timestamp, clusterID string) 
 
 // NewFutureCursorError returns the OUT_OF_RANGE error of a cursor that the cluster has not reached.
 func NewFutureCursorError(field string, cursor, snapshotTS keyspace.Timestamp) error {
-	return status.Errorf(codes.OutOfRange, "%s %d is above the snapshot %d; a cursor must come from an earlier call to this cluster", field, cursor, snapshotTS)
+	return status.Errorf(
+		codes.OutOfRange,
+		"%s %d is above the snapshot %d; a cursor must come from an earlier call to this cluster",
+		field,
+		cursor,
+		snapshotTS,
+	)
 }

@@ -91,14 +91,22 @@ func (r *Reader) readItemsSeparately(itemIDs []string, polls []itemPoll) {
 			}
 			return
 		}
-		reads := separateItemReads{snapshotTS: fresh.SnapshotTs, items: map[string]*jorvikv1.Item{}, errs: map[string]error{}, waiting: map[string][]waitingPoll{}}
+		reads := separateItemReads{
+			snapshotTS: fresh.SnapshotTs,
+			items:      map[string]*jorvikv1.Item{},
+			errs:       map[string]error{},
+			waiting:    map[string][]waitingPoll{},
+		}
 		for _, poll := range polls {
 			reads.advancePoll(waitingPoll{itemPoll: poll})
 		}
 		for _, itemID := range itemIDs {
-			r.readOnLoop(&jorvikv1.ReadSnapshotRequest{SnapshotTs: fresh.SnapshotTs, ItemIds: []string{itemID}}, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
-				reads.finishItem(itemID, cmp.Or(snapshot.GetItems()...), err)
-			})
+			r.readOnLoop(
+				&jorvikv1.ReadSnapshotRequest{SnapshotTs: fresh.SnapshotTs, ItemIds: []string{itemID}},
+				func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+					reads.finishItem(itemID, cmp.Or(snapshot.GetItems()...), err)
+				},
+			)
 		}
 	})
 }

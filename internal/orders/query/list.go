@@ -15,21 +15,38 @@ import (
 
 // ListItems implements CatalogService.ListItems.
 func (r *Reader) ListItems(request *jorvikv1.ListItemsRequest, done func(*jorvikv1.ListItemsResponse, error)) {
-	respondWithPage(r, request, newLedgerListing("items", schema.TableStock, schema.Ledger.BuildItem), done, func(p page[*jorvikv1.Item]) *jorvikv1.ListItemsResponse {
-		return &jorvikv1.ListItemsResponse{SnapshotTs: p.snapshotTS, Items: p.elements, NextPageToken: p.nextPageToken}
-	})
+	respondWithPage(
+		r,
+		request,
+		newLedgerListing("items", schema.TableStock, schema.Ledger.BuildItem),
+		done,
+		func(p page[*jorvikv1.Item]) *jorvikv1.ListItemsResponse {
+			return &jorvikv1.ListItemsResponse{SnapshotTs: p.snapshotTS, Items: p.elements, NextPageToken: p.nextPageToken}
+		},
+	)
 }
 
 // ListAccounts implements CatalogService.ListAccounts.
 func (r *Reader) ListAccounts(request *jorvikv1.ListAccountsRequest, done func(*jorvikv1.ListAccountsResponse, error)) {
-	respondWithPage(r, request, newLedgerListing("accounts", schema.TableShopper, schema.Ledger.BuildAccount), done, func(p page[*jorvikv1.Account]) *jorvikv1.ListAccountsResponse {
-		return &jorvikv1.ListAccountsResponse{SnapshotTs: p.snapshotTS, Accounts: p.elements, NextPageToken: p.nextPageToken}
-	})
+	respondWithPage(
+		r,
+		request,
+		newLedgerListing("accounts", schema.TableShopper, schema.Ledger.BuildAccount),
+		done,
+		func(p page[*jorvikv1.Account]) *jorvikv1.ListAccountsResponse {
+			return &jorvikv1.ListAccountsResponse{SnapshotTs: p.snapshotTS, Accounts: p.elements, NextPageToken: p.nextPageToken}
+		},
+	)
 }
 
 // ListCoupons implements CatalogService.ListCoupons.
 func (r *Reader) ListCoupons(request *jorvikv1.ListCouponsRequest, done func(*jorvikv1.ListCouponsResponse, error)) {
-	coupons := newValueListing(newTableRange("coupons", schema.TableCoupon, schema.TableCoupon), schema.TagNone, schema.DecodeCouponRow, nil)
+	coupons := newValueListing(
+		newTableRange("coupons", schema.TableCoupon, schema.TableCoupon),
+		schema.TagNone,
+		schema.DecodeCouponRow,
+		nil,
+	)
 	respondWithPage(r, request, coupons, done, func(p page[*jorvikv1.Coupon]) *jorvikv1.ListCouponsResponse {
 		return &jorvikv1.ListCouponsResponse{SnapshotTs: p.snapshotTS, Coupons: p.elements, NextPageToken: p.nextPageToken}
 	})
@@ -58,9 +75,14 @@ func (r *Reader) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jorv
 		r.listShopperOrders(request, scope, done)
 		return
 	}
-	orders := newValueListing(newTableRange(scope, schema.TableOrder, schema.TableOrder), schema.TagNone, schema.DecodeOrderRow, func(order *jorvikv1.Order) bool {
-		return MatchesFilters(order, request)
-	})
+	orders := newValueListing(
+		newTableRange(scope, schema.TableOrder, schema.TableOrder),
+		schema.TagNone,
+		schema.DecodeOrderRow,
+		func(order *jorvikv1.Order) bool {
+			return MatchesFilters(order, request)
+		},
+	)
 	orders.changedAfter = changedAfter
 	respondWithPage(r, request, orders, done, func(p page[*jorvikv1.Order]) *jorvikv1.ListOrdersResponse {
 		return &jorvikv1.ListOrdersResponse{SnapshotTs: p.snapshotTS, Orders: p.elements, NextPageToken: p.nextPageToken}
@@ -68,7 +90,10 @@ func (r *Reader) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jorv
 }
 
 // refuseFutureCursor keeps a listing from skipping the changes between its snapshot and cursor.
-func refuseFutureCursor(cursor keyspace.Timestamp, done func(*jorvikv1.ListOrdersResponse, error)) func(*jorvikv1.ListOrdersResponse, error) {
+func refuseFutureCursor(
+	cursor keyspace.Timestamp,
+	done func(*jorvikv1.ListOrdersResponse, error),
+) func(*jorvikv1.ListOrdersResponse, error) {
 	return func(response *jorvikv1.ListOrdersResponse, err error) {
 		if snapshotTS := keyspace.Timestamp(response.GetSnapshotTs()); err == nil && snapshotTS < cursor {
 			response, err = nil, NewFutureCursorError("changed_after_ts", cursor, snapshotTS)
@@ -86,7 +111,12 @@ func (r *Reader) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope st
 		start: a.BuildTaggedKey(schema.TableShopper, request.ShopperId, schema.TagHold),
 		end:   a.BuildTaggedKey(schema.TableShopper, request.ShopperId, schema.TagHold+1),
 	}
-	holds := newValueListing(holdRange, schema.TagHold, schema.DecodeHoldRow, func(hold *jorvikv1.Hold) bool { return matchesState(hold.State, request) })
+	holds := newValueListing(
+		holdRange,
+		schema.TagHold,
+		schema.DecodeHoldRow,
+		func(hold *jorvikv1.Hold) bool { return matchesState(hold.State, request) },
+	)
 	listPage(r, request, holds, func(p page[*jorvikv1.Hold], err error) {
 		if err != nil {
 			done(nil, err)
@@ -108,7 +138,12 @@ func (r *Reader) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope st
 }
 
 // joinOrders builds the page of orders from a page of holds and their records.
-func joinOrders(request *jorvikv1.ListOrdersRequest, holdRange keyRange, holds page[*jorvikv1.Hold], records txn.ReadResult) (*jorvikv1.ListOrdersResponse, error) {
+func joinOrders(
+	request *jorvikv1.ListOrdersRequest,
+	holdRange keyRange,
+	holds page[*jorvikv1.Hold],
+	records txn.ReadResult,
+) (*jorvikv1.ListOrdersResponse, error) {
 	response := &jorvikv1.ListOrdersResponse{SnapshotTs: holds.snapshotTS, NextPageToken: holds.nextPageToken}
 	byteCount := 0
 	for index, row := range records.Rows {
@@ -119,7 +154,10 @@ func joinOrders(request *jorvikv1.ListOrdersRequest, holdRange keyRange, holds p
 		}
 		if uint64(row.CommitTS) > request.ChangedAfterTs && MatchesFilters(order, request) {
 			if byteCount += measureElement(order, row); byteCount > maxPageBytes {
-				response.NextPageToken = holdRange.encodePageToken(records.SnapshotTS, new(schema.Arena).BuildHoldKey(request.ShopperId, orderID))
+				response.NextPageToken = holdRange.encodePageToken(
+					records.SnapshotTS,
+					new(schema.Arena).BuildHoldKey(request.ShopperId, orderID),
+				)
 				break
 			}
 			response.Orders = append(response.Orders, order)
@@ -166,24 +204,31 @@ func newValueListing[T any](keys keyRange, tag schema.KeyTag, decodeRow func(kv.
 }
 
 func newLedgerListing[T any](scope string, table keyspace.Table, buildElement func(schema.Ledger) *T) listing[*T] {
-	return listing[*T]{keyRange: newTableRange(scope, table, table), decodeElement: func(_ keyspace.Timestamp, rows []kv.Row) (*T, int, bool, error) {
-		if _, tag, _ := schema.SplitKey(rows[0].Key); tag != schema.TagNone {
-			return nil, 1, false, nil
-		}
-		rowCount := schema.LedgerKeyCount
-		if len(rows) > 1 && rows[1].Kind != kv.RowCounter {
-			rowCount-- // The ledger has never been adjusted.
-		}
-		if len(rows) < rowCount {
-			return nil, 0, false, nil
-		}
-		decoded, err := schema.DecodeLedger(rows[:rowCount])
-		return buildElement(decoded), rowCount, true, err
-	}}
+	return listing[*T]{
+		keyRange: newTableRange(scope, table, table),
+		decodeElement: func(_ keyspace.Timestamp, rows []kv.Row) (*T, int, bool, error) {
+			if _, tag, _ := schema.SplitKey(rows[0].Key); tag != schema.TagNone {
+				return nil, 1, false, nil
+			}
+			rowCount := schema.LedgerKeyCount
+			if len(rows) > 1 && rows[1].Kind != kv.RowCounter {
+				rowCount-- // The ledger has never been adjusted.
+			}
+			if len(rows) < rowCount {
+				return nil, 0, false, nil
+			}
+			decoded, err := schema.DecodeLedger(rows[:rowCount])
+			return buildElement(decoded), rowCount, true, err
+		},
+	}
 }
 
 // ListEncodedRows lists every row of every table, with the fences and without the markers, as encodeRow returns it.
-func (r *Reader) ListEncodedRows(request *jorvikv1.BackupRequest, encodeRow func(keyspace.Timestamp, kv.Row) []byte, done func(*jorvikv1.BackupResponse, error)) {
+func (r *Reader) ListEncodedRows(
+	request *jorvikv1.BackupRequest,
+	encodeRow func(keyspace.Timestamp, kv.Row) []byte,
+	done func(*jorvikv1.BackupResponse, error),
+) {
 	rows := listing[[]byte]{
 		keyRange:      newTableRange("backup", schema.Tables[0].ID, schema.Tables[len(schema.Tables)-1].ID),
 		includeFences: true,

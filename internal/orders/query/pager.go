@@ -94,7 +94,12 @@ func (r keyRange) decodePageToken(token string, clusterID meta.ClusterID) (snaps
 		return 0, nil, ErrMalformedPageToken
 	}
 	if r.clusterID != clusterID {
-		return 0, nil, status.Errorf(codes.OutOfRange, "page_token is from cluster %v, but the gateway serves cluster %v", r.clusterID, clusterID)
+		return 0, nil, status.Errorf(
+			codes.OutOfRange,
+			"page_token is from cluster %v, but the gateway serves cluster %v",
+			r.clusterID,
+			clusterID,
+		)
 	}
 	return snapshotTS, key, nil
 }
@@ -153,7 +158,13 @@ func listPage[T any](r *Reader, request pageRequest, l listing[T], done func(pag
 }
 
 // respondWithPage is listPage for a call whose response is built from the page alone.
-func respondWithPage[T, Response any](r *Reader, request pageRequest, l listing[T], done func(*Response, error), buildResponse func(page[T]) *Response) {
+func respondWithPage[T, Response any](
+	r *Reader,
+	request pageRequest,
+	l listing[T],
+	done func(*Response, error),
+	buildResponse func(page[T]) *Response,
+) {
 	listPage(r, request, l, func(p page[T], err error) {
 		if err != nil {
 			done(nil, err)

@@ -92,12 +92,22 @@ func (r *Reader) GetItem(request *jorvikv1.GetItemRequest, done func(*jorvikv1.I
 
 func validateItemRequest(request *jorvikv1.GetItemRequest) error {
 	if request.SnapshotTs != 0 && request.MaxStalenessMs != 0 {
-		return apierror.NewInvalidError("snapshot_ts %d and max_staleness_ms %d exclude each other", request.SnapshotTs, request.MaxStalenessMs)
+		return apierror.NewInvalidError(
+			"snapshot_ts %d and max_staleness_ms %d exclude each other",
+			request.SnapshotTs,
+			request.MaxStalenessMs,
+		)
 	}
 	return schema.ValidateIdentifier("item_id", request.ItemId)
 }
 
-func readOne[T any](r *Reader, field, identifier string, request *jorvikv1.ReadSnapshotRequest, getElements func(*jorvikv1.ReadSnapshotResponse) []*T, done func(*T, error)) {
+func readOne[T any](
+	r *Reader,
+	field, identifier string,
+	request *jorvikv1.ReadSnapshotRequest,
+	getElements func(*jorvikv1.ReadSnapshotResponse) []*T,
+	done func(*T, error),
+) {
 	if err := schema.ValidateIdentifier(field, identifier); err != nil {
 		done(nil, err)
 		return
@@ -132,7 +142,13 @@ func validateRead(request *jorvikv1.ReadSnapshotRequest) error {
 
 func buildReadKeys(request *jorvikv1.ReadSnapshotRequest) [][]byte {
 	const typicalKeySize = 48
-	keyCount := schema.LedgerKeyCount*(len(request.ItemIds)+len(request.ShopperIds)) + len(request.CouponCodes) + len(request.OrderIds) + len(request.HoldKeys)
+	keyCount := schema.LedgerKeyCount*(len(request.ItemIds)+len(request.ShopperIds)) + len(
+		request.CouponCodes,
+	) + len(
+		request.OrderIds,
+	) + len(
+		request.HoldKeys,
+	)
 	keys := make([][]byte, 0, keyCount)
 	a := schema.Arena{Buffer: make([]byte, 0, keyCount*typicalKeySize)}
 	for _, itemID := range request.ItemIds {

@@ -77,7 +77,11 @@ func numberRows(request *jorvikv1.BackupRequest, response *jorvikv1.BackupRespon
 		response.Rows = [][]byte{nil}
 	}
 	var a schema.Arena
-	number := rowRun{partitionCount: uint64(max(request.GetPartitionCount(), 1)), partitionIndex: uint64(request.GetPartitionIndex()), end: firstNumber}
+	number := rowRun{
+		partitionCount: uint64(max(request.GetPartitionCount(), 1)),
+		partitionIndex: uint64(request.GetPartitionIndex()),
+		end:            firstNumber,
+	}
 	for index, row := range response.Rows {
 		number.start, number.end, number.isLast = number.end, number.end+1, isLastPage && index == len(response.Rows)-1
 		response.Rows[index] = a.Commit(appendNumberedRow(a.Buffer, keyspace.Timestamp(response.SnapshotTs), number, row))

@@ -33,7 +33,11 @@ func ValidateBackupSnapshot(snapshotTS keyspace.Timestamp, now time.Time) error 
 		return errors.New("snapshot_ts 0 is not the timestamp of a backup")
 	}
 	if snapshotTS.Time().After(now.Add(maxBackupClockSkew)) {
-		return fmt.Errorf("snapshot_ts %d is %s, more than a year ahead of this machine's clock", snapshotTS, snapshotTS.Time().UTC().Format(time.RFC3339))
+		return fmt.Errorf(
+			"snapshot_ts %d is %s, more than a year ahead of this machine's clock",
+			snapshotTS,
+			snapshotTS.Time().UTC().Format(time.RFC3339),
+		)
 	}
 	return nil
 }
@@ -89,8 +93,11 @@ func decodeBackupRows(request *jorvikv1.RestoreRequest) ([]kv.Row, []rowRun, err
 			start := *request.FirstRowIndex + uint64(index)
 			number = rowRun{start: start, end: start + 1}
 		} else if !isNumbered {
-			return nil, nil, apierror.NewInvalidError("rows[%d] does not carry its index in the backup, so a missing row would go unnoticed; "+
-				"set first_row_index, and row_count with finish, or use `jorvik restore`", index)
+			return nil, nil, apierror.NewInvalidError(
+				"rows[%d] does not carry its index in the backup, so a missing row would go unnoticed; "+
+					"set first_row_index, and row_count with finish, or use `jorvik restore`",
+				index,
+			)
 		}
 		numbers[index] = number
 	}

@@ -48,7 +48,12 @@ func (c ClusterState) CheckSnapshot(snapshotTS keyspace.Timestamp) error {
 	switch {
 	case snapshotTS == 0 || snapshotTS == c.BackupTS:
 	case snapshotTS < c.MinSnapshotTS:
-		return status.Errorf(codes.OutOfRange, "snapshot_ts %d is older than the cluster's history, which starts at %d", snapshotTS, c.MinSnapshotTS)
+		return status.Errorf(
+			codes.OutOfRange,
+			"snapshot_ts %d is older than the cluster's history, which starts at %d",
+			snapshotTS,
+			c.MinSnapshotTS,
+		)
 	case !c.Band.Contains(snapshotTS):
 		return status.Errorf(codes.OutOfRange, "snapshot_ts %d was not issued by this cluster, which is a restored copy", snapshotTS)
 	}
@@ -61,8 +66,14 @@ func (c ClusterState) CheckCursor(cursor keyspace.Timestamp) error {
 	if c.BackupTS == 0 || c.CheckSnapshot(cursor) == nil {
 		return nil
 	}
-	return status.Errorf(codes.OutOfRange, "this cluster has not issued the cursor %d since the restore of the backup of snapshot_ts %d, which ended at %d; "+
-		"discard what was read, and start again from 0", cursor, c.BackupTS, c.MinSnapshotTS)
+	return status.Errorf(
+		codes.OutOfRange,
+		"this cluster has not issued the cursor %d since the restore of the backup of snapshot_ts %d, which ended at %d; "+
+			"discard what was read, and start again from 0",
+		cursor,
+		c.BackupTS,
+		c.MinSnapshotTS,
+	)
 }
 
 // encodeOpenState returns the fence of a marker.

@@ -31,7 +31,11 @@ var (
 // mergeRuns sorts runs, and joins those that overlap or are adjacent, in place.
 func mergeRuns(runs []rowRun) []rowRun {
 	slices.SortFunc(runs, func(a, b rowRun) int {
-		return cmp.Or(cmp.Compare(a.partitionCount, b.partitionCount), cmp.Compare(a.partitionIndex, b.partitionIndex), cmp.Compare(a.start, b.start))
+		return cmp.Or(
+			cmp.Compare(a.partitionCount, b.partitionCount),
+			cmp.Compare(a.partitionIndex, b.partitionIndex),
+			cmp.Compare(a.start, b.start),
+		)
 	})
 	merged := runs[:min(len(runs), 1)]
 	for _, run := range runs[len(merged):] {
@@ -113,7 +117,11 @@ func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
 			// A restore that a release before 09c3f79 finished has no receipts.
 			r.GetClusterState(func(state ClusterState, err error) {
 				if err == nil && state.Phase != PhaseOpen {
-					err = status.Errorf(codes.FailedPrecondition, "the cluster stays closed, because %v; send every row of the backup, and then finish again", missingRow)
+					err = status.Errorf(
+						codes.FailedPrecondition,
+						"the cluster stays closed, because %v; send every row of the backup, and then finish again",
+						missingRow,
+					)
 				}
 				done(err)
 			})

@@ -82,7 +82,10 @@ func (r *Restorer) finishIfComplete(snapshotTS keyspace.Timestamp, rowCount *uin
 func (r *Restorer) checkRestoring(done func(error)) {
 	r.GetClusterState(func(state ClusterState, err error) {
 		if state.Phase == PhaseOpen {
-			err = status.Error(codes.FailedPrecondition, "an earlier restore of this backup has finished, and the cluster serves calls; to undo later changes, restore it into a new cluster")
+			err = status.Error(
+				codes.FailedPrecondition,
+				"an earlier restore of this backup has finished, and the cluster serves calls; to undo later changes, restore it into a new cluster",
+			)
 		}
 		done(err)
 	})
@@ -97,7 +100,13 @@ func (r *Restorer) claimCluster(snapshotTS keyspace.Timestamp, done func(error))
 		case result.Status == kv.StatusCommitted, result.Status == kv.StatusExists && bytes.Equal(result.Value, marker):
 			done(nil)
 		case result.Status == kv.StatusExists:
-			done(status.Errorf(codes.FailedPrecondition, "the cluster was restored from a backup other than that of snapshot_ts %d", snapshotTS))
+			done(
+				status.Errorf(
+					codes.FailedPrecondition,
+					"the cluster was restored from a backup other than that of snapshot_ts %d",
+					snapshotTS,
+				),
+			)
 		case result.Status == kv.StatusFenced:
 			done(status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster"))
 		default:

@@ -54,9 +54,17 @@ func ParseAvailability(request *jorvikv1.SetAvailabilityRequest) (*AvailabilityP
 	case request.ClosesAt != nil && request.ClearClosesAt:
 		return nil, apierror.NewInvalidError("closes_at and clear_closes_at exclude each other")
 	case values.HasClosed(opensAt):
-		return nil, apierror.NewInvalidError("closes_at %s is not after opens_at %s", closesAt.Format(time.RFC3339Nano), opensAt.Format(time.RFC3339Nano))
+		return nil, apierror.NewInvalidError(
+			"closes_at %s is not after opens_at %s",
+			closesAt.Format(time.RFC3339Nano),
+			opensAt.Format(time.RFC3339Nano),
+		)
 	}
-	patch := &AvailabilityPatch{requestID: request.RequestId, itemIDs: slices.Compact(slices.Sorted(slices.Values(request.ItemIds))), values: values}
+	patch := &AvailabilityPatch{
+		requestID: request.RequestId,
+		itemIDs:   slices.Compact(slices.Sorted(slices.Values(request.ItemIds))),
+		values:    values,
+	}
 	if request.OpensAt != nil || request.ClearOpensAt {
 		patch.fields |= fieldOpensAt
 	}
@@ -167,7 +175,12 @@ func parseTime(field string, timestamp *timestamppb.Timestamp) (time.Time, error
 	case timestamp == nil:
 		return time.Time{}, nil
 	case !timestamp.IsValid() || timestamp.Seconds <= 0:
-		return time.Time{}, apierror.NewInvalidError("%s is %d seconds and %d nanoseconds after 1970; expected a time from then to the year 9999, or no field", field, timestamp.Seconds, timestamp.Nanos)
+		return time.Time{}, apierror.NewInvalidError(
+			"%s is %d seconds and %d nanoseconds after 1970; expected a time from then to the year 9999, or no field",
+			field,
+			timestamp.Seconds,
+			timestamp.Nanos,
+		)
 	}
 	return timestamp.AsTime(), nil
 }

@@ -48,7 +48,12 @@ func BuildCouponCreation(request *jorvikv1.CreateCouponsRequest) (Creation, erro
 }
 
 // buildLedgerCreation makes each ledger's initial value the primary, since a primary cannot be a counter.
-func buildLedgerCreation(kind schema.LedgerKind, field string, rowCount int, getRow func(index int) (identifier string, initial int64)) (Creation, error) {
+func buildLedgerCreation(
+	kind schema.LedgerKind,
+	field string,
+	rowCount int,
+	getRow func(index int) (identifier string, initial int64),
+) (Creation, error) {
 	if err := schema.ValidateBatchSize(field, rowCount); err != nil {
 		return Creation{}, err
 	}

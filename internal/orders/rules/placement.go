@@ -22,7 +22,15 @@ func MeasurePlacement(request *jorvikv1.PlaceOrderRequest) (mutationCount, byteC
 	if request.CouponCode != "" {
 		mutationCount++
 	}
-	byteCount = recordOverhead + holdSize + 2*len(request.OrderId) + 3*len(request.ShopperId) + 2*len(request.CouponCode) + len(request.SaleId)
+	byteCount = recordOverhead + holdSize + 2*len(
+		request.OrderId,
+	) + 3*len(
+		request.ShopperId,
+	) + 2*len(
+		request.CouponCode,
+	) + len(
+		request.SaleId,
+	)
 	for _, line := range request.Lines {
 		byteCount += lineOverhead + 2*len(line.ItemId)
 		if line.PerShopperLimit > 0 {
@@ -84,7 +92,11 @@ func BuildRejectionFence(request *jorvikv1.PlaceOrderRequest, mutationIndex int,
 
 // classifyRejection returns the business rule behind a failed mutation, or
 // UNSPECIFIED for the record and the hold, which have none.
-func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, failure kv.Status) (reason jorvikv1.RejectReason, itemID string) {
+func classifyRejection(
+	request *jorvikv1.PlaceOrderRequest,
+	mutationIndex int,
+	failure kv.Status,
+) (reason jorvikv1.RejectReason, itemID string) {
 	selectReason := func(ifAbsent, otherwise jorvikv1.RejectReason) jorvikv1.RejectReason {
 		switch failure {
 		case kv.StatusNotFound:
@@ -105,11 +117,17 @@ func classifyRejection(request *jorvikv1.PlaceOrderRequest, mutationIndex int, f
 	case mutationIndex == 0:
 		return jorvikv1.RejectReason_REJECT_REASON_UNSPECIFIED, ""
 	case mutationIndex <= len(request.Lines):
-		return selectReason(jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT), request.Lines[mutationIndex-1].ItemId
+		return selectReason(
+			jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND,
+			jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT,
+		), request.Lines[mutationIndex-1].ItemId
 	case mutationIndex < balanceIndex:
 		return selectReason(jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED), ""
 	case mutationIndex == balanceIndex:
-		return selectReason(jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS), ""
+		return selectReason(
+			jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND,
+			jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS,
+		), ""
 	}
 	purchasedIndex := balanceIndex + 1
 	for _, line := range request.Lines {

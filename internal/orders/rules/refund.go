@@ -21,7 +21,11 @@ func ValidateRefund(request *jorvikv1.RefundOrderRequest) error {
 	case request.Amount < 0:
 		return apierror.NewInvalidError("amount is %d; the minimum is 0", request.Amount)
 	case len(request.ReturnedLines) > jorvikv1.MaxLineCount:
-		return apierror.NewInvalidError("returned_lines has %d elements; the maximum is %d", len(request.ReturnedLines), jorvikv1.MaxLineCount)
+		return apierror.NewInvalidError(
+			"returned_lines has %d elements; the maximum is %d",
+			len(request.ReturnedLines),
+			jorvikv1.MaxLineCount,
+		)
 	case request.Amount == 0 && len(request.ReturnedLines) == 0:
 		return apierror.NewInvalidError("amount is 0 and returned_lines is empty; a refund needs one of them")
 	}
@@ -44,7 +48,13 @@ func AddRefund(order *jorvikv1.Order, request *jorvikv1.RefundOrderRequest) bool
 	earlierLines, matchedCount := order.ReturnedLines, 0
 	order.ReturnedLines = nil
 	for _, line := range order.Lines {
-		earlier, added := jorvikv1.GetReturnedQuantity(earlierLines, line.ItemId), jorvikv1.GetReturnedQuantity(request.ReturnedLines, line.ItemId)
+		earlier, added := jorvikv1.GetReturnedQuantity(
+			earlierLines,
+			line.ItemId,
+		), jorvikv1.GetReturnedQuantity(
+			request.ReturnedLines,
+			line.ItemId,
+		)
 		if added > line.Quantity-earlier {
 			return false
 		}
@@ -67,7 +77,12 @@ func AddRefund(order *jorvikv1.Order, request *jorvikv1.RefundOrderRequest) bool
 func BuildRefund(request *jorvikv1.RefundOrderRequest, stored kv.Row, refunded *jorvikv1.Order, refundKey, record []byte) []kv.Mutation {
 	var a schema.Arena
 	mutations := []kv.Mutation{
-		{Kind: kv.CompareAndPut, Key: a.BuildKey(schema.TableOrder, request.OrderId), Expected: stored.Value, Value: schema.EncodeRefundedRecord(stored.Value, refunded)},
+		{
+			Kind:     kv.CompareAndPut,
+			Key:      a.BuildKey(schema.TableOrder, request.OrderId),
+			Expected: stored.Value,
+			Value:    schema.EncodeRefundedRecord(stored.Value, refunded),
+		},
 		{Kind: kv.Insert, Key: refundKey, Value: record},
 		newAddition(a.BuildKey(schema.TableShopper, refunded.ShopperId), request.Amount),
 	}

@@ -8,10 +8,21 @@ import (
 
 // BuildTransition returns the mutations that move order, which was decoded from held, to a final state.
 func BuildTransition(a *schema.Arena, order *jorvikv1.Order, held kv.Row, target jorvikv1.OrderState) []kv.Mutation {
-	mutations := append(make([]kv.Mutation, 0, 3+len(order.Lines)),
-		kv.Mutation{Kind: kv.CompareAndPut, Key: held.Key, Expected: held.Value, Value: a.Commit(schema.AppendFinalRecord(a.Buffer, held, target))},
+	mutations := append(
+		make([]kv.Mutation, 0, 3+len(order.Lines)),
+		kv.Mutation{
+			Kind:     kv.CompareAndPut,
+			Key:      held.Key,
+			Expected: held.Value,
+			Value:    a.Commit(schema.AppendFinalRecord(a.Buffer, held, target)),
+		},
 		// The placement's lock on the hold, if it is still there, keeps the two versions in order.
-		kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(order.ShopperId, order.OrderId), Value: a.Commit(schema.AppendHold(a.Buffer, target, order.Amount))})
+		kv.Mutation{
+			Kind:  kv.InsertDependent,
+			Key:   a.BuildHoldKey(order.ShopperId, order.OrderId),
+			Value: a.Commit(schema.AppendHold(a.Buffer, target, order.Amount)),
+		},
+	)
 	if !target.IsReleased() {
 		return mutations
 	}
@@ -30,11 +41,19 @@ func BuildLateCapture(order *jorvikv1.Order, held kv.Row) []kv.Mutation {
 }
 
 // appendLineReturn appends the mutations that return quantity units of line to stock and to the purchase allowance.
-func appendLineReturn(mutations []kv.Mutation, a *schema.Arena, order *jorvikv1.Order, line *jorvikv1.OrderLine, quantity int64) []kv.Mutation {
+func appendLineReturn(
+	mutations []kv.Mutation,
+	a *schema.Arena,
+	order *jorvikv1.Order,
+	line *jorvikv1.OrderLine,
+	quantity int64,
+) []kv.Mutation {
 	mutations = append(mutations, newAddition(a.BuildKey(schema.TableStock, line.ItemId), quantity))
 	if line.PerShopperLimit == 0 {
 		return mutations
 	}
 	// Unlike Add, it waits for the placement's lock if that has yet to create the counter.
-	return append(mutations, kv.Mutation{Kind: kv.AddOrCreate, Key: a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity})
+	return append(mutations, kv.Mutation{
+		Kind: kv.AddOrCreate, Key: a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity,
+	})
 }

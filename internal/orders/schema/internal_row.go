@@ -62,7 +62,9 @@ func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
 
 // HashRefundTotals returns the contents hash of a single refund that has all the refunds of order.
 func HashRefundTotals(order *jorvikv1.Order) [sha256.Size]byte {
-	return HashRefundContents(&jorvikv1.RefundOrderRequest{OrderId: order.OrderId, Amount: order.RefundedAmount, ReturnedLines: order.ReturnedLines})
+	return HashRefundContents(
+		&jorvikv1.RefundOrderRequest{OrderId: order.OrderId, Amount: order.RefundedAmount, ReturnedLines: order.ReturnedLines},
+	)
 }
 
 // IsStorableRow reports whether row's key is one that calls can reach, and whether they can
@@ -75,7 +77,8 @@ func IsStorableRow(row kv.Row) bool {
 		identifier = decodeOrderID(stored)
 	}
 	untaggedKey := AppendKey(nil, table, identifier)
-	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) || tag == TagNone && len(row.Key) != len(untaggedKey) {
+	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) ||
+		tag == TagNone && len(row.Key) != len(untaggedKey) {
 		return false
 	}
 	var err error

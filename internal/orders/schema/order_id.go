@@ -26,7 +26,11 @@ func appendOrderID(buffer []byte, orderID string) []byte {
 	packed := append(buffer, packedMarker)
 	for _, group := range uuidGroups {
 		var err error
-		if packed, err = hex.AppendDecode(packed, text[group.start:group.end]); err != nil || group.end < len(text) && text[group.end] != '-' {
+		if packed, err = hex.AppendDecode(
+			packed,
+			text[group.start:group.end],
+		); err != nil ||
+			group.end < len(text) && text[group.end] != '-' {
 			return append(buffer, orderID...)
 		}
 	}

@@ -199,7 +199,12 @@ func AppendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
 func DecodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
 	shopperID, _, orderID := SplitKey(row.Key)
 	reader := wire.NewReader(row.Value)
-	hold := &jorvikv1.Hold{ShopperId: string(shopperID), OrderId: decodeOrderID(orderID), State: parseState(reader.Byte(), &reader), Amount: int64(reader.Uvarint())}
+	hold := &jorvikv1.Hold{
+		ShopperId: string(shopperID),
+		OrderId:   decodeOrderID(orderID),
+		State:     parseState(reader.Byte(), &reader),
+		Amount:    int64(reader.Uvarint()),
+	}
 	if reader.Err() != nil {
 		return nil, apierror.NewCorruptionError("hold of order", hold.OrderId)
 	}

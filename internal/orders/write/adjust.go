@@ -13,7 +13,12 @@ import (
 // AdjustStock implements CatalogService.AdjustStock.
 func (w *Writer) AdjustStock(request *jorvikv1.AdjustStockRequest, done func(*jorvikv1.AdjustStockResponse, error)) {
 	w.startAdjustment(&adjustment{
-		Adjustment: rules.Adjustment{Kind: schema.ItemLedger, RequestID: request.RequestId, Identifier: request.ItemId, Delta: request.Delta},
+		Adjustment: rules.Adjustment{
+			Kind:       schema.ItemLedger,
+			RequestID:  request.RequestId,
+			Identifier: request.ItemId,
+			Delta:      request.Delta,
+		},
 		done: func(commitTS keyspace.Timestamp, err error) {
 			if err != nil {
 				done(nil, err)
@@ -27,7 +32,12 @@ func (w *Writer) AdjustStock(request *jorvikv1.AdjustStockRequest, done func(*jo
 // AdjustBalance implements CatalogService.AdjustBalance.
 func (w *Writer) AdjustBalance(request *jorvikv1.AdjustBalanceRequest, done func(*jorvikv1.AdjustBalanceResponse, error)) {
 	w.startAdjustment(&adjustment{
-		Adjustment: rules.Adjustment{Kind: schema.AccountLedger, RequestID: request.RequestId, Identifier: request.ShopperId, Delta: request.Delta},
+		Adjustment: rules.Adjustment{
+			Kind:       schema.AccountLedger,
+			RequestID:  request.RequestId,
+			Identifier: request.ShopperId,
+			Delta:      request.Delta,
+		},
 		done: func(commitTS keyspace.Timestamp, err error) {
 			if err != nil {
 				done(nil, err)

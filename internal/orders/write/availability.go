@@ -34,7 +34,12 @@ func (w *Writer) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done 
 		done(nil, err)
 		return
 	}
-	c := &availabilityChange{writer: w, patch: patch, conflictDeadline: w.Runtime.Now() + flow.GetKeyWaitTimeout(flow.TransactionTimeout), done: done}
+	c := &availabilityChange{
+		writer:           w,
+		patch:            patch,
+		conflictDeadline: w.Runtime.Now() + flow.GetKeyWaitTimeout(flow.TransactionTimeout),
+		done:             done,
+	}
 	w.Coordinator.Inspect(patch.BuildRequestKey(), func(result txn.Result) {
 		switch {
 		case result.Status == kv.StatusNotFound && patch.IsEmpty():

@@ -22,7 +22,10 @@ const (
 )
 
 var (
-	errReplyFull = status.Error(codes.ResourceExhausted, "the reply has reached 4 MiB; this order was not changed, so send it in another batch")
+	errReplyFull = status.Error(
+		codes.ResourceExhausted,
+		"the reply has reached 4 MiB; this order was not changed, so send it in another batch",
+	)
 	// errResultOmitted is for an order that grew, by a concurrent refund, after its change had been admitted.
 	errResultOmitted = status.Error(codes.Unavailable, "the reply has reached 4 MiB; send this order in another batch")
 )

@@ -126,6 +126,12 @@ func (c *creation) collectResults() (existing []string, err error) {
 	case failure.Err == nil, refusedCount+len(existing) == len(c.rows):
 		return nil, apierror.ConvertFailure(failure)
 	default:
-		return nil, status.Errorf(codes.Unavailable, "%d of %d rows may not have been created; repeat the call: %v", failedCount, len(c.rows), failure.Err)
+		return nil, status.Errorf(
+			codes.Unavailable,
+			"%d of %d rows may not have been created; repeat the call: %v",
+			failedCount,
+			len(c.rows),
+			failure.Err,
+		)
 	}
 }

@@ -55,7 +55,9 @@ func (w *Writer) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pla
 			handler.FinishPlacement(index, schema.Outcome{}, err)
 			continue
 		}
-		placements = append(placements, placement{writer: w, request: request, handler: handler, index: index, hash: xxhash.Sum64String(request.OrderId)})
+		placements = append(placements, placement{
+			writer: w, request: request, handler: handler, index: index, hash: xxhash.Sum64String(request.OrderId),
+		})
 	}
 	submitted := make([]*placement, 0, len(placements))
 	for index := range placements {

@@ -44,8 +44,15 @@ func (w *Writer) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*jo
 	}
 	var keys schema.Arena
 	r := &refund{
-		writer: w, request: request, contentsHash: schema.HashRefundContents(request), done: done,
-		orderKey: keys.BuildKey(schema.TableOrder, request.OrderId), refundKey: keys.BuildTaggedKey(schema.TableAdjustment, request.RequestId, schema.TagRefund),
+		writer:       w,
+		request:      request,
+		contentsHash: schema.HashRefundContents(request),
+		done:         done,
+		orderKey: keys.BuildKey(
+			schema.TableOrder,
+			request.OrderId,
+		),
+		refundKey:        keys.BuildTaggedKey(schema.TableAdjustment, request.RequestId, schema.TagRefund),
 		conflictDeadline: w.Runtime.Now() + flow.GetKeyWaitTimeout(flow.TransactionTimeout),
 	}
 	r.readRows()

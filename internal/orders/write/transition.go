@@ -107,7 +107,11 @@ func (t *transition) handleLookup(result txn.Result) {
 	case decided.Record == nil || decided.Record.State == t.target:
 		t.done(decided)
 	case decided.Record.State != schema.StateHeld:
-		t.done(rules.Decision{Err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.Record.State)})
+		t.done(
+			rules.Decision{
+				Err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.Record.State),
+			},
+		)
 	case t.isLate:
 		t.captureLate(decided, held)
 	case t.hasSubmitted:
@@ -139,7 +143,11 @@ func (t *transition) captureLate(decided rules.Decision, held kv.Row) {
 			t.submit(decided, rules.BuildLateCapture(decided.Record, held), 0)
 		default:
 			expiresAt := decided.Record.ExpiresAt.AsTime().Format(time.RFC3339Nano)
-			t.done(rules.Decision{Err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt)})
+			t.done(
+				rules.Decision{
+					Err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt),
+				},
+			)
 		}
 	})
 }

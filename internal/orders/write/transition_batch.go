@@ -57,7 +57,13 @@ type BatchRequest interface {
 
 type finishFunc func(*jorvikv1.Order, *jorvikv1.Outcome, error)
 
-func (w *Writer) runBatch(request BatchRequest, maxReplySize int, target jorvikv1.OrderState, start func(orderID string, admit admitFunc, finish finishFunc), done func([]*jorvikv1.BatchResult, error)) {
+func (w *Writer) runBatch(
+	request BatchRequest,
+	maxReplySize int,
+	target jorvikv1.OrderState,
+	start func(orderID string, admit admitFunc, finish finishFunc),
+	done func([]*jorvikv1.BatchResult, error),
+) {
 	orderIDs := request.GetOrderIds()
 	if err := schema.ValidateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
 		done(nil, err)
