@@ -36,7 +36,7 @@ func (h *Host) createReplica(m membership) recovery.Absence {
 		return recovery.AbsenceLost
 	}
 	h.mutex.Lock()
-	absence := recovery.ClassifyAbsence(m, member.ID, h.incarnation, h.listHeldRangesLocked())
+	absence := recovery.ClassifyAbsence(m, member.ID, h.process, h.listHeldRangesLocked())
 	if h.replicas[m.ID] != nil {
 		// A split has created it since the message arrived.
 		absence = recovery.AbsenceBeforeSplit

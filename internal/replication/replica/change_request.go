@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -146,18 +147,18 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 		return fmt.Errorf("%w: shard %d cannot take a second member on node %d or at address %q", ErrInvalidChange, r.shard, c.NodeID, c.Address)
 	}
 	learner := keyspace.Replica{ID: next.NextReplicaID, NodeID: c.NodeID, Address: c.Address, IsLearner: true}
-	status := r.host.getPeerStatus(learner)
-	if !status.isLive {
+	status := r.host.peers.GetStatus(learner)
+	if !status.IsLive {
 		if r.config.Runtime.Now()-c.startTime > r.config.FailureTimeout {
 			return fmt.Errorf("%w: node %d does not answer at %s", ErrNotCaughtUp, c.NodeID, c.Address)
 		}
-		r.host.contactPeer(c.Address)
+		r.host.peers.Contact(c.Address)
 		return nil
 	}
-	if !status.canLead() {
+	if !status.CanLead() {
 		return fmt.Errorf("%w: the node at %s has a disk fault or is shutting down", ErrNotCaughtUp, c.Address)
 	}
-	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.incarnation
+	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.Process
 	c.stage = stageProposed
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
 }
@@ -174,8 +175,8 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	default:
 		next.Replicas = slices.Delete(next.Replicas, index, index+1)
 	}
-	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.getPeerStatus(f.Replica).isLive }
-	if c.Kind == Promote && (!isCurrent(f) || !r.getMemberCondition(f.Replica).canLead()) || !r.hasFollowerQuorum(next.Descriptor, isCurrent) {
+	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.peers.GetStatus(f.Replica).IsLive }
+	if c.Kind == Promote && (!isCurrent(f) || !r.getMemberCondition(f.Replica).CanLead()) || !r.hasFollowerQuorum(next.Descriptor, isCurrent) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
 	if c.Kind != Promote && !f.IsLearner {
@@ -183,9 +184,9 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 		// that is shutting down gains by a demotion, since it restarts without that voter (S15).
 		isReliable := func(member keyspace.Replica) bool {
 			condition := r.getMemberCondition(member)
-			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.hasDiskFault && (!condition.isDraining || c.Kind == Demote)
+			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.HasDiskFault && (!condition.IsDraining || c.Kind == Demote)
 		}
-		isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).canLead() }
+		isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).CanLead() }
 		prefersFaultyVoter := c.Kind == Remove && isReliable(f.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
 		if !r.isLost(f.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
 			return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, c.NodeID, r.shard)
@@ -201,11 +202,11 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
 }
 
-func (r *replica) getMemberCondition(member keyspace.Replica) nodeCondition {
+func (r *replica) getMemberCondition(member keyspace.Replica) peer.Condition {
 	if member.ID == r.id {
 		return r.host.getCondition()
 	}
-	return r.host.getPeerStatus(member).condition
+	return r.host.peers.GetStatus(member).Condition
 }
 
 func (r *replica) hasEveryCommit(member keyspace.Replica) bool {

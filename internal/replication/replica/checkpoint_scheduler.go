@@ -90,7 +90,7 @@ func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint
 	// The metadata group logs the oracle's bound even when idle. Without checkpoints, a bad bit
 	// anywhere in two logs could stop the cluster.
 	if schedule.appliedIndex != state.appliedIndex && (r.shard != keyspace.MetaShardID || schedule.appliedIndex <= state.checkpointIndex) {
-		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.tickCount.Load()
+		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.clock.GetTick()
 	}
 	if schedule.threshold == 0 {
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))
@@ -100,7 +100,7 @@ func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint
 	switch {
 	case state.isApplyPaused || pinnedIndex > state.checkpointIndex:
 		return max(urgency, overdueUrgency)
-	case h.tickCount.Load()-schedule.idleTick > h.countTicks(h.config.IdleCheckpointDelay):
+	case h.clock.GetTick()-schedule.idleTick > h.clock.CountTicks(h.config.IdleCheckpointDelay):
 		return max(urgency, 1)
 	}
 	return urgency

@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -368,7 +369,7 @@ func getKind(message simenv.Message) messageKind {
 	if message.Channel > transport.ChannelSnapshot {
 		return kindHeartbeat
 	}
-	return messageKind(message.Data[sessionHeaderSize])
+	return messageKind(message.Data[peer.HeaderSize])
 }
 
 // watchPath returns a function that counts the executions of a coverage path from now on.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -63,8 +64,8 @@ func FuzzDecoders(f *testing.F) {
 	descriptor := keyspace.Descriptor{ID: 2, Range: keyspace.Range{Start: 1, End: 9}, Epoch: 3, NextReplicaID: 5,
 		Replicas: []keyspace.Replica{{ID: 4, NodeID: 77, Address: "node:1", IsLearner: true}}}
 	m := membership{Descriptor: descriptor, Entry: entryID{Index: 10, Term: 2}, NamedProcess: 99}
-	f.Add(encodeRaftMessage(route{}, newAppendMessage())[sessionHeaderSize+4:])
-	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, nodeCondition{isDraining: true}, []leaderClaim{{route{1, 2, 3}, 4, 5, 6}}, continuity{7, 8, 9, 10}}))
+	f.Add(encodeRaftMessage(route{}, newAppendMessage())[peer.HeaderSize+4:])
+	f.Add(appendClaim(nil, leaderClaim{route{1, 2, 3}, 4, 5, 6}))
 	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
 	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
 	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
@@ -77,9 +78,14 @@ func FuzzDecoders(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decode(data, readEnvelope)
 		requireRoundTrip(t, data, readRaftMessage, func(m *raftMessage) []byte {
-			return encodeRaftMessage(route{}, &m.Message)[sessionHeaderSize+4:]
+			return encodeRaftMessage(route{}, &m.Message)[peer.HeaderSize+4:]
 		})
-		requireRoundTrip(t, data, readHeartbeat, toEncoder(appendHeartbeat))
+		requireRoundTrip(t, data, readClaims, func(claims []leaderClaim) (payload []byte) {
+			for _, claim := range claims {
+				payload = appendClaim(payload, claim)
+			}
+			return payload
+		})
 		requireRoundTrip(t, data, readHistoryMetadata, toEncoder(appendHistoryMetadata))
 		requireRoundTrip(t, data, readRejoinResponse, toEncoder(appendRejoinResponse))
 		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))

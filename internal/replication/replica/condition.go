@@ -5,27 +5,18 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
 
 // maxSlowDiskTicks keeps leadership from returning to a disk that is fast only briefly.
 const maxSlowDiskTicks = 25
 
-// nodeCondition is what a node's heartbeats say of its fitness to lead.
-type nodeCondition struct {
-	hasDiskFault, isDraining bool
-	// hasApplyBacklog means that a leadership would be unable to serve at first.
-	hasApplyBacklog bool
-}
-
-// canLead is false if the node should also give up the leaderships that it has.
-func (c nodeCondition) canLead() bool { return !c.hasDiskFault && !c.isDraining }
-
-func (h *Host) getCondition() nodeCondition {
-	return nodeCondition{h.hasDiskFault.Load(), h.isDraining.Load(), h.hasApplyBacklog.Load()}
+func (h *Host) getCondition() peer.Condition {
+	return peer.Condition{HasDiskFault: h.hasDiskFault.Load(), IsDraining: h.isDraining.Load(), HasApplyBacklog: h.hasApplyBacklog.Load()}
 }
 
 // HasDiskFault reports that the disk is slow, stalled, full or failing, or has rejected a snapshot that a
-// replica still needs. The latter is no part of nodeCondition, because the node's other replicas work.
+// replica still needs. The latter is no part of peer.Condition, because the node's other replicas work.
 func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() || h.hasFailedSnapshot.Load() }
 
 // checkDisk makes the leaders hand over while the disk is slow, stalled, full or failing.
@@ -42,7 +33,7 @@ func (h *Host) checkDisk() {
 		h.slowDiskTicks.Add(1)
 	}
 	hasFault := health.Err != nil || health.StallDuration > h.config.DiskStallTimeout || slowTicks > 0 ||
-		h.tickCount.Load() < h.storeFailureEndTick.Load()
+		h.clock.GetTick() < h.storeFailureEndTick.Load()
 	h.hasFailedSnapshot.Store(slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot))
 	if h.hasDiskFault.Swap(hasFault) == hasFault {
 		return

@@ -39,7 +39,7 @@ func (r *replica) observeConfirmingPeer(sender keyspace.Replica, response recove
 	case response.LastEntry.Term >= term:
 		r.coldStart.isFound = isAccepted
 	default:
-		r.coldStart.lastDenialTicks[sender.ID] = r.host.tickCount.Load()
+		r.coldStart.lastDenialTicks[sender.ID] = r.host.clock.GetTick()
 	}
 }
 
@@ -53,7 +53,7 @@ func (r *replica) checkConfirmingPeer() error {
 		if voter.ID == r.id {
 			continue
 		}
-		if tick, hasDenied := r.coldStart.lastDenialTicks[voter.ID]; !hasDenied || r.host.hasTimedOut(tick) {
+		if tick, hasDenied := r.coldStart.lastDenialTicks[voter.ID]; !hasDenied || r.host.clock.HasTimedOut(tick) {
 			return nil
 		}
 		addresses = append(addresses, voter.Address)

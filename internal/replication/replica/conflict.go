@@ -57,7 +57,7 @@ func (r *replica) withholdLaterTerms(sender keyspace.Replica, response recovery.
 		r.sendMembership(sender)
 		return true
 	}
-	isStarting := r.host.tickCount.Load() < r.host.countTicks(r.config.FailureTimeout)
+	isStarting := r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.FailureTimeout)
 	return r.hasOtherReplica(func(state publishedState) bool {
 		return state.isOpening || !state.isGivenUp && (isStarting && len(state.unverifiedPeers) > 0 || slices.Contains(state.unverifiedPeers, sender.Address))
 	})

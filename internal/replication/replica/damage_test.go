@@ -77,7 +77,7 @@ func TestTwoDamagedStoresAreRebuiltFromTheThird(t *testing.T) {
 	observeDirectory()
 	c.nodes[1].Kill()
 	c.nodes[1].start()
-	c.nodes[2].host.contactPeer(c.nodes[1].Address())
+	c.nodes[2].host.peers.Contact(c.nodes[1].Address())
 	observeDirectory()
 	for _, n := range c.nodes[:2] {
 		require.Len(t, n.listRetiredStores(), 1)

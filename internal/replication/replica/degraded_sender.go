@@ -32,7 +32,7 @@ func (d degradationRecord) withLeader(leaderID keyspace.ReplicaID) degradationRe
 func (r *replica) recordDegradedPredecessor() {
 	record := &r.election.degradation
 	predecessor, isMember := r.appliedMembership.FindMember(record.predecessorID)
-	if isMember && r.host.healthView.Load().IsDegraded(predecessor.Address) && (predecessor.ID == r.id || r.host.getPeerStatus(predecessor).isLive) {
+	if isMember && r.host.healthView.Load().IsDegraded(predecessor.Address) && (predecessor.ID == r.id || r.host.peers.GetStatus(predecessor).IsLive) {
 		record.wasPredecessorDegraded = true
 	}
 }

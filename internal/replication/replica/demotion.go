@@ -14,7 +14,7 @@ import (
 // hasFailingVoter reports whether demoteFailedVoter may soon have work.
 func (r *replica) hasFailingVoter() bool {
 	return slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return !f.IsLearner && (r.goneReplicas[f.ID] || r.host.getPeerStatus(f.Replica).isSilent)
+		return !f.IsLearner && (r.goneReplicas[f.ID] || r.host.peers.GetStatus(f.Replica).IsSilent)
 	})
 }
 
@@ -24,10 +24,10 @@ func (r *replica) demoteFailedVoter() {
 		return
 	}
 	// A new leader may have been cut off itself, and not have heard from a healthy voter yet.
-	isSettled := r.host.hasTimedOut(r.leadership.startTick)
+	isSettled := r.host.clock.HasTimedOut(r.leadership.startTick)
 	for _, f := range r.leadership.followers {
-		status := r.host.getPeerStatus(f.Replica)
-		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && status.silentTicks > r.host.countTicks(r.config.DemotionDelay)) {
+		status := r.host.peers.GetStatus(f.Replica)
+		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && status.SilentTicks > r.host.clock.CountTicks(r.config.DemotionDelay)) {
 			change := Change{Kind: Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: f.NodeID}
 			r.beginChange(change, func(_ keyspace.Descriptor, err error) {
 				if err == nil {

@@ -11,7 +11,7 @@ func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
 	e, err := decode(message, readEnvelope)
 	e.address = from
 	switch {
-	case err != nil || e.fromIncarnation == 0:
+	case err != nil || e.FromProcess == 0:
 		malformedMessages.Inc()
 	case e.kind == kindHeartbeat:
 		h.receiveHeartbeat(e)
@@ -20,56 +20,26 @@ func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
 	}
 }
 
-func (h *Host) receiveHeartbeat(e envelope) {
-	beat, err := decode(e.body, readHeartbeat)
-	if err != nil {
-		malformedMessages.Inc()
-		return
-	}
-	h.sendHeartbeat(e.address, h.acceptHeartbeat(e, beat))
-	for _, claim := range beat.claims {
-		e.kind, e.route, e.body = kindRaft, claim.route, nil
-		h.dispatchMessage(e, func(r *replica) { r.acceptClaim(e.getSender(), claim) })
-	}
-}
-
-// acceptClaim runs outside the replica's loop, and wakes it only if claim has news.
-func (r *replica) acceptClaim(leader keyspace.Replica, claim leaderClaim) {
-	state := r.getPublishedState()
-	if state.leader.ID == leader.ID && state.term == claim.term {
-		r.leaderContactTick.Store(r.host.tickCount.Load())
-		r.retainedIndex.Store(claim.retainedIndex)
-		if claim.commitIndex <= state.commitIndex {
-			return
-		}
-	}
-	r.loop.Post(func() { r.receiveRaftMessage(leader, newClaimHeartbeat(claim)) })
-}
-
-// dispatchMessage calls deliver if e belongs to the current session and its
-// replica exists. The mutex is held meanwhile, so that whatever deliver posts
-// precedes every message of the sender's next process: this is the draining
-// that S15 requires.
+// dispatchMessage calls deliver if e belongs to the current session and its replica exists.
 func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
-	h.mutex.RLock()
-	p, r, isClosed := h.peers[e.address], h.replicas[e.shard], h.isClosed
-	isCurrent := p != nil && p.incarnation == e.fromIncarnation && e.toIncarnation == h.incarnation
-	isDelivered := isCurrent && r != nil && r.id == e.to
+	var r *replica
 	var removed tombstone
-	if isCurrent {
-		p.lastHeardTick.Store(h.tickCount.Load())
-	}
-	if isDelivered {
-		deliver(r)
-	} else {
-		removed = h.tombstones[e.shard]
-	}
-	h.mutex.RUnlock()
+	isHandled := false
+	isCurrent := h.peers.DeliverIfCurrent(e.address, e.Header, func() {
+		h.mutex.RLock()
+		defer h.mutex.RUnlock()
+		if r = h.replicas[e.shard]; r != nil && r.id == e.to {
+			deliver(r)
+			isHandled = true
+		} else {
+			removed, isHandled = h.tombstones[e.shard], h.isClosed
+		}
+	})
 	switch {
-	case isDelivered || isClosed:
+	case isHandled:
 	case !isCurrent:
 		pathStaleSession.Record()
-		h.contactPeer(e.address)
+		h.peers.Contact(e.address)
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:

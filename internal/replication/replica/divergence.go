@@ -105,7 +105,7 @@ func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e histor
 		}
 		r.shareHistory()
 	}
-	d.lastReportTick, d.isBlocking = r.host.tickCount.Load(), m.Epoch >= r.membership.Epoch
+	d.lastReportTick, d.isBlocking = r.host.clock.GetTick(), m.Epoch >= r.membership.Epoch
 	own := r.getHistory()
 	d.isGivenUp = own.WasGivenUpBy(e.history)
 	if e.isConfirmed && m.HasRemoved(r.id) {
@@ -120,7 +120,7 @@ func (r *replica) recordDivergence(peer keyspace.Replica, m membership, e histor
 func (r *replica) superviseDivergence(d *divergence) {
 	switch {
 	case r.phase >= phaseRemoved || d.isPermanent && !d.mayBeCopy:
-	case r.host.hasTimedOut(d.lastReportTick) && (!d.isPermanent || r.host.getPeerStatus(d.peer).isReplaced):
+	case r.host.clock.HasTimedOut(d.lastReportTick) && (!d.isPermanent || r.host.peers.GetStatus(d.peer).IsReplaced):
 		// If either history may be the copy, only a new directory at the peer's address shows that an operator has chosen.
 		r.forgetDivergence(d)
 	case slices.Contains(r.divergences, d):

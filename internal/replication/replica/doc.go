@@ -30,5 +30,6 @@
 //
 // # Locks
 //
-// Host.mutex precedes replica.statusMutex and the Raft log's locks.
+// The mutex of peer.Sessions precedes Host.mutex, which precedes
+// replica.statusMutex and the Raft log's locks.
 package replica

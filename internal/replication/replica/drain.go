@@ -22,7 +22,7 @@ func (h *Host) isNeededByMove(drainDuration time.Duration) bool {
 			return len(members)%2 == 0 || len(members) > len(voters)
 		}
 		staying := slices.DeleteFunc(slices.Clone(voters), func(voter keyspace.Replica) bool {
-			return voter.ID == r.id || !h.getPeerStatus(voter).canLead()
+			return voter.ID == r.id || !h.peers.GetStatus(voter).CanLead()
 		})
 		return len(voters) > fullVoterCount && 2*len(staying) == len(voters)
 	})

@@ -87,7 +87,7 @@ func (r *replica) handleElectionTimeout() {
 		r.scheduleFlush()
 		return
 	}
-	isEligible := r.host.getCondition().canLead() && !r.host.isDegraded() || r.election.attemptCount >= lastResortAttempt
+	isEligible := r.host.getCondition().CanLead() && !r.host.isDegraded() || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
 	if r.canCampaign() && isEligible {
@@ -203,11 +203,11 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 func (r *replica) checkLiveness() {
 	switch leader, isKnown := r.findContact(r.leaderID); {
 	case r.leadership != nil:
-		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.getPeerStatus(f.Replica).isSilent }) {
+		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.peers.GetStatus(f.Replica).IsSilent }) {
 			r.stepDown("a quorum of nodes is silent")
 		}
 	case r.leaderID == 0:
-	case !isKnown || !r.host.getPeerStatus(leader).isLive || r.host.hasTimedOut(r.leaderContactTick.Load()):
+	case !isKnown || !r.host.peers.GetStatus(leader).IsLive || r.host.clock.HasTimedOut(r.leaderContactTick.Load()):
 		r.forgetLeader()
 	}
 	r.scheduleFlush()

@@ -46,7 +46,7 @@ func (h *Host) superviseHealth() {
 	var addresses []keyspace.Address
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
-		isSilent := func(member keyspace.Replica) bool { return member.ID != r.id && h.getPeerStatus(member).isSilent }
+		isSilent := func(member keyspace.Replica) bool { return member.ID != r.id && h.peers.GetStatus(member).IsSilent }
 		// The metadata group commits every few seconds in an idle cluster too.
 		isBusy := state.commitIndex > r.commitAtTick+1 || state.commitIndex > r.commitAtTick && r.shard != keyspace.MetaShardID
 		if hasFaults || isBusy || slices.ContainsFunc(state.membership.Replicas, isSilent) {
@@ -73,7 +73,7 @@ func (r *replica) isDegradedLeader(address keyspace.Address) bool {
 // shouldHandOver is false in a term's first second. Two servers' views may differ for
 // a while, and each would return the leadership at once.
 func (r *replica) shouldHandOver() bool {
-	return (r.isDegradedLeader(r.config.Network.LocalAddress()) || r.host.isUnjoined()) && r.host.hasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
+	return (r.isDegradedLeader(r.config.Network.LocalAddress()) || r.host.isUnjoined()) && r.host.clock.HasTimedOut(r.leadership.startTick) && !r.mustFinishSnapshot()
 }
 
 // defersCandidate lets the healthy voters campaign first. An evicted leader that has not heard
@@ -100,9 +100,9 @@ func (r *replica) checkLeaderHealth() {
 	majority := len(voters)/2 + 1
 	candidates := slices.DeleteFunc(voters, func(voter keyspace.Replica) bool {
 		if voter.ID == r.id {
-			return r.host.isDegraded() || !r.host.getCondition().canLead()
+			return r.host.isDegraded() || !r.host.getCondition().CanLead()
 		}
-		return r.host.healthView.Load().IsDegraded(voter.Address) || !r.host.getPeerStatus(voter).canLead()
+		return r.host.healthView.Load().IsDegraded(voter.Address) || !r.host.peers.GetStatus(voter).CanLead()
 	})
 	// A commit without a majority of healthy voters is slow under any leader.
 	index := slices.IndexFunc(candidates, func(voter keyspace.Replica) bool { return voter.ID == r.id })

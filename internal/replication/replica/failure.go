@@ -46,7 +46,7 @@ func (r *replica) handleStoreFailure(err error) {
 	}
 	pathStoreFailure.Record()
 	r.logger.Error("store operation failed; restarting the replica from its checkpoint", "error", err)
-	r.host.storeFailureEndTick.Store(r.host.tickCount.Load() + r.host.countTicks(3*r.config.FailureTimeout))
+	r.host.storeFailureEndTick.Store(r.host.clock.GetTick() + r.host.clock.CountTicks(3*r.config.FailureTimeout))
 	r.stopRaft(phaseLoading)
 	r.loop.After(delay, r.reopen)
 }

@@ -138,13 +138,13 @@ func (r *replica) isCaughtUp(f *follower) bool {
 
 // isAwaited reports that f owes a response and may be expected to send it.
 func (r *replica) isAwaited(f *follower) bool {
-	return (f.match < r.leadership.lastIndex || f.unansweredCount > 0) && !r.host.getPeerStatus(f.Replica).isSilent && !r.goneReplicas[f.ID]
+	return (f.match < r.leadership.lastIndex || f.unansweredCount > 0) && !r.host.peers.GetStatus(f.Replica).IsSilent && !r.goneReplicas[f.ID]
 }
 
 func (r *replica) hasLeaderWork() bool {
 	l := r.leadership
 	return min(r.commitIndex, l.durableIndex) < l.lastIndex || l.confirmedRound < l.startedRound ||
-		l.transferTarget != 0 || !r.host.getCondition().canLead() || r.hasFailingVoter() ||
+		l.transferTarget != 0 || !r.host.getCondition().CanLead() || r.hasFailingVoter() ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return f.snapshot != nil || r.isAwaited(f) })
 }
 

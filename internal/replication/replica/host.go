@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -21,14 +22,13 @@ var ErrClosed = errors.New("the replica host is closed")
 // Host runs the replicas of one node. Its methods are safe for concurrent use
 // and never block; each done callback runs on one of the Host's loops.
 type Host struct {
-	config      Config
-	incarnation incarnation
-	loop        loop.Loop
-	log         *raftlog.Log
+	config  Config
+	process recovery.ProcessID
+	loop    loop.Loop
+	log     *raftlog.Log
 
-	// tickCount is the failure detector's clock. It does not advance while the
-	// process is paused, so a pause makes no peer look silent.
-	tickCount atomic.Int64
+	clock *peer.Clock
+	peers *peer.Sessions
 	// bufferedBytes is the sum of the machines' write buffers.
 	bufferedBytes atomic.Int64
 	// storeFailureEndTick is the tick until which a failed store operation counts as a disk fault.
@@ -40,10 +40,6 @@ type Host struct {
 	isLogBacklogged atomic.Bool
 	// hasFailedSnapshot reports a replica that still needs a snapshot which the disk did not take.
 	hasFailedSnapshot atomic.Bool
-	// hasResumed reports that the process may come from a machine image. unstoppedCount
-	// counts the replicas that have yet to leave Raft for that reason (S29).
-	hasResumed     atomic.Bool
-	unstoppedCount atomic.Int64
 	// isLogStalled stops the messages whose responses would pile up behind a write.
 	isLogStalled    atomic.Bool
 	isDraining      atomic.Bool
@@ -59,8 +55,6 @@ type Host struct {
 	// sortedReplicas is replaced, never modified.
 	sortedReplicas []*replica
 	tombstones     map[keyspace.ShardID]tombstone
-	peers          map[keyspace.Address]*peer
-	processRecords map[keyspace.Address]*processRecord
 	// retired holds the corrupt replicas that have been removed, and whose files remain.
 	retired      []raftlog.GroupID
 	retainedLogs []retainedLog
@@ -77,12 +71,12 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, incarnation: incarnation(config.Runtime.Uint64() | 1), log: log,
-		replicas:       map[keyspace.ShardID]*replica{},
-		tombstones:     map[keyspace.ShardID]tombstone{},
-		peers:          map[keyspace.Address]*peer{},
-		processRecords: map[keyspace.Address]*processRecord{},
+		config: config, process: recovery.ProcessID(config.Runtime.Uint64() | 1), log: log,
+		replicas:   map[keyspace.ShardID]*replica{},
+		tombstones: map[keyspace.ShardID]tombstone{},
 	}
+	h.clock = peer.NewClock(config.HeartbeatInterval, config.FailureTimeout)
+	h.peers = h.newSessions()
 	h.healthView.Store(&health.View{})
 	h.commitRecords.records = recovery.CommitRecords{}
 	if err := h.registerStores(); err != nil {
@@ -170,7 +164,7 @@ func (h *Host) TransferAllLeadership(done func()) {
 func (h *Host) canTransferLeadership() bool {
 	for _, status := range h.GetReplicas() {
 		for _, follower := range status.Followers {
-			if !follower.IsLearner && !follower.IsLost && h.getPeerStatus(follower.Replica).canLead() {
+			if !follower.IsLearner && !follower.IsLost && h.peers.GetStatus(follower.Replica).CanLead() {
 				return true
 			}
 		}
@@ -219,7 +213,7 @@ func (h *Host) runCallback(callback func()) {
 
 // tick is the only periodic work of an idle node.
 func (h *Host) tick() {
-	h.tickCount.Add(1)
+	h.clock.Advance()
 	h.checkDisk()
 	h.superviseHealth()
 	h.checkApplyBacklog()
@@ -249,15 +243,8 @@ func (h *Host) scheduleTick() {
 	h.loop.After(interval-min(max(sincePhase-interval/2, -interval/4), interval/4), h.tick)
 }
 
-// countTicks converts duration to heartbeat intervals.
-func (h *Host) countTicks(duration time.Duration) int64 {
-	return max(1, int64(duration/h.config.HeartbeatInterval))
-}
-
-// hasTimedOut reports whether about FailureTimeout has passed since tick.
-func (h *Host) hasTimedOut(tick int64) bool {
-	return h.tickCount.Load()-tick > h.countTicks(h.config.FailureTimeout)
-}
+// drawToken returns a random number that is not zero.
+func (h *Host) drawToken() uint64 { return h.config.Runtime.Uint64() | 1 }
 
 // drawDuration returns a random duration in [minimum, 2*minimum].
 func (h *Host) drawDuration(minimum time.Duration) time.Duration {

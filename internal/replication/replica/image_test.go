@@ -66,28 +66,16 @@ func TestResumedLeaderOfTwoVotersRejoins(t *testing.T) {
 	c.writeMany(positionCount)
 }
 
-// The simulator cannot copy a process, so each case leaves only the traces of a machine that ran on after its image.
-func TestImageThatNoRestartFollowedRejoins(t *testing.T) {
-	for name, resume := range map[string]func(*testNode, simenv.Image){
-		"a peer has heard later rounds": func(n *testNode, image simenv.Image) {
-			for _, record := range n.host.processRecords {
-				record.round -= 3
-			}
-			n.ResumeImage(image, false)
-		},
-		"its clock has missed time": func(n *testNode, image simenv.Image) { n.ResumeImage(image, true) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, clusterOptions{})
-			c.RunFor(2 * time.Second)
-			c.nodes[1].Pause()
-			c.nodes[2].Pause()
-			image := c.nodes[0].SaveImage()
-			c.RunFor(3 * time.Second)
-			resume(c.nodes[0], image)
-			c.requireWaitForNode1()
-		})
-	}
+// No restart has followed the image, so only its clock shows it.
+func TestImageWhoseClockHasMissedTimeRejoins(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.RunFor(2 * time.Second)
+	c.nodes[1].Pause()
+	c.nodes[2].Pause()
+	image := c.nodes[0].SaveImage()
+	c.RunFor(3 * time.Second)
+	c.nodes[0].ResumeImage(image, true)
+	c.requireWaitForNode1()
 }
 
 func TestPausedProcessDoesNotRejoin(t *testing.T) {

@@ -60,7 +60,7 @@ func (r *replica) beginLeadership() {
 	lastIndex := r.log.getLastIndex()
 	r.leadership = &leadership{
 		firstIndex: lastIndex, lastIndex: lastIndex, urgentIndex: lastIndex,
-		pastCommits: [maxLearnerLag + 1]uint64(slices.Repeat([]uint64{lastIndex}, maxLearnerLag+1)), startTick: r.host.tickCount.Load(),
+		pastCommits: [maxLearnerLag + 1]uint64(slices.Repeat([]uint64{lastIndex}, maxLearnerLag+1)), startTick: r.host.clock.GetTick(),
 	}
 	r.updateFollowerList()
 	electionsWon.Inc()
@@ -196,7 +196,7 @@ func (r *replica) sendTransferRequest() {
 // advanceTransfer abandons a transfer that is late, and starts one if this node should not lead.
 func (r *replica) advanceTransfer() {
 	l := r.leadership
-	canLead := r.host.getCondition().canLead()
+	canLead := r.host.getCondition().CanLead()
 	if l.transferTarget == 0 && canLead && !r.shouldHandOver() {
 		return
 	}
@@ -227,6 +227,6 @@ func (r *replica) chooseSuccessor() (successor *follower) {
 }
 
 func (r *replica) canSucceed(f *follower) bool {
-	status := r.host.getPeerStatus(f.Replica)
-	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) && status.canLead() && !status.condition.hasApplyBacklog
+	status := r.host.peers.GetStatus(f.Replica)
+	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) && status.CanLead() && !status.Condition.HasApplyBacklog
 }

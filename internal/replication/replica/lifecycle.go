@@ -59,7 +59,7 @@ func (r *replica) awaitLog(write raftlog.Write, next func(isDurable bool)) {
 
 // register makes a new replica durable before its store exists.
 func (r *replica) register(rejoin recovery.Rejoin) {
-	if r.host.hasResumed.Load() {
+	if r.host.peers.HasResumed() {
 		// The machine may have had this replica after its image was saved (S29).
 		rejoin = recovery.Rejoin{}
 	}

@@ -32,7 +32,7 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e his
 	if r.processReady(); r.phase >= phaseRemoved || m.ID != r.shard {
 		return false
 	}
-	isCurrent := e.isConfirmed || m.NamedProcess == r.host.incarnation
+	isCurrent := e.isConfirmed || m.NamedProcess == r.host.process
 	isRemoval := m.Epoch >= r.membership.Epoch && r.isRemovedBy(m)
 	switch relation := r.compareHistory(m, e); {
 	case relation == recovery.RelationConsistent:

@@ -6,26 +6,24 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
-
-type incarnation = recovery.ProcessID
 
 type messageKind uint8
 
 const (
-	kindHeartbeat         messageKind = iota // heartbeat; the only kind between nodes, not replicas
-	kindRaft                                 // raftpb.Message
-	kindRejoinRequest                        // the sequence of a round of requests (S15)
-	kindMembershipRequest                    // no body: the recipient of a message is absent or stopped
-	kindGone                                 // membership: the replica was removed or is lost
-	kindMembership                           // membership: creates or removes the recipient
-	kindChunk                                // snapshotChunk
-	kindChunkAck                             // snapshotAck
-	kindRejoinResponse                       // recovery.RejoinResponse
-	kindSplitChild                           // membership: the first of a child that the recipient has yet to create, from its parent or from itself
-	kindLogRequest                           // logChunk without entries
-	kindLogChunk                             // logChunk
+	kindHeartbeat         messageKind = peer.KindHeartbeat + iota // leaderClaims; the only kind between nodes, which has no route
+	kindRaft                                                      // raftpb.Message
+	kindRejoinRequest                                             // the sequence of a round of requests (S15)
+	kindMembershipRequest                                         // no body: the recipient of a message is absent or stopped
+	kindGone                                                      // membership: the replica was removed or is lost
+	kindMembership                                                // membership: creates or removes the recipient
+	kindChunk                                                     // snapshotChunk
+	kindChunkAck                                                  // snapshotAck
+	kindRejoinResponse                                            // recovery.RejoinResponse
+	kindSplitChild                                                // membership: the first of a child that the recipient has yet to create, from its parent or from itself
+	kindLogRequest                                                // logChunk without entries
+	kindLogChunk                                                  // logChunk
 )
 
 func (k messageKind) getChannel() transport.Channel {
@@ -39,22 +37,8 @@ func (k messageKind) getChannel() transport.Channel {
 	}
 }
 
-// sessionHeader starts every message. It has a fixed size, so that it can be
-// written into an encoded message at the moment of sending.
-type sessionHeader struct {
-	fromNode                       keyspace.NodeID
-	fromIncarnation, toIncarnation incarnation
-}
-
-const (
-	sessionHeaderSize = 24
-	// maxEnvelopeSize covers the session header, the kind and the route.
-	maxEnvelopeSize = sessionHeaderSize + 1 + 3*binary.MaxVarintLen64
-)
-
-func (s sessionHeader) writeTo(message []byte) {
-	wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(message[:0], s.fromNode), s.fromIncarnation), s.toIncarnation)
-}
+// maxEnvelopeSize covers the session's header, the kind and the route.
+const maxEnvelopeSize = peer.HeaderSize + 1 + 3*binary.MaxVarintLen64
 
 // route names the two replicas of a message.
 type route struct {
@@ -74,12 +58,12 @@ func readRoute(reader *wire.Reader) route {
 
 // newMessage returns a message with a blank session header and capacity for its body.
 func newMessage(kind messageKind, r route, bodySize int) []byte {
-	return appendRoute(append(make([]byte, sessionHeaderSize, maxEnvelopeSize+bodySize), byte(kind)), r)
+	return appendRoute(append(make([]byte, peer.HeaderSize, maxEnvelopeSize+bodySize), byte(kind)), r)
 }
 
 // envelope is a received message whose body is not yet decoded.
 type envelope struct {
-	sessionHeader
+	peer.Header
 	kind messageKind
 	route
 	body    []byte
@@ -87,26 +71,16 @@ type envelope struct {
 }
 
 func readEnvelope(reader *wire.Reader) envelope {
-	return envelope{
-		sessionHeader: sessionHeader{keyspace.NodeID(reader.Uint64()), incarnation(reader.Uint64()), incarnation(reader.Uint64())},
-		kind:          messageKind(reader.Byte()),
-		route:         readRoute(reader),
-		body:          reader.Rest(),
+	e := envelope{Header: peer.ReadHeader(reader), kind: messageKind(reader.Byte())}
+	if e.kind != kindHeartbeat {
+		e.route = readRoute(reader)
 	}
+	e.body = reader.Rest()
+	return e
 }
 
 func (e envelope) getSender() keyspace.Replica {
-	return keyspace.Replica{ID: e.from, NodeID: e.fromNode, Address: e.address}
-}
-
-// heartbeat is the periodic message between two nodes that share a group.
-type heartbeat struct {
-	// token is the sender's current challenge, and echo the recipient's.
-	token, echo   uint64
-	requestsReply bool
-	condition     nodeCondition
-	claims        []leaderClaim
-	continuity    continuity
+	return keyspace.Replica{ID: e.from, NodeID: e.FromNode, Address: e.address}
 }
 
 // leaderClaim stands in for the Raft heartbeat of one group.
@@ -117,24 +91,16 @@ type leaderClaim struct {
 	retainedIndex uint64
 }
 
-func appendHeartbeat(buffer []byte, h heartbeat) []byte {
-	buffer = appendBool(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), h.requestsReply)
-	buffer = appendBool(appendBool(appendBool(buffer, h.condition.hasDiskFault), h.condition.isDraining), h.condition.hasApplyBacklog)
-	buffer = appendList(buffer, h.claims, func(buffer []byte, c leaderClaim) []byte {
-		return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
-	})
-	return appendContinuity(buffer, h.continuity)
+func appendClaim(buffer []byte, c leaderClaim) []byte {
+	return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
 }
 
-func readHeartbeat(reader *wire.Reader) heartbeat {
-	return heartbeat{
-		token: reader.Uint64(), echo: reader.Uint64(), requestsReply: reader.Byte() != 0,
-		condition: nodeCondition{reader.Byte() != 0, reader.Byte() != 0, reader.Byte() != 0},
-		claims: readList(reader, func(reader *wire.Reader) leaderClaim {
-			return leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
-		}),
-		continuity: readContinuity(reader),
+// readClaims reads the payload of a heartbeat.
+func readClaims(reader *wire.Reader) (claims []leaderClaim) {
+	for reader.Len() > 0 {
+		claims = append(claims, leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()})
 	}
+	return claims
 }
 
 // transferID orders the snapshots of a group: by the sender's term, then by attempt.

@@ -86,7 +86,7 @@ func (h *Host) listAwaitedServers(excluded []keyspace.Address) (addresses []keys
 
 // isStalled reports a group that has had no leader for longer than an election takes.
 func (r *replica) isStalled(state publishedState) bool {
-	return !state.hasLeader && r.leaderlessTicks.Load() > r.host.countTicks(r.config.FailureTimeout)
+	return !state.hasLeader && r.leaderlessTicks.Load() > r.host.clock.CountTicks(r.config.FailureTimeout)
 }
 
 func (r *replica) getBlockingError(state publishedState) error {
@@ -112,7 +112,7 @@ func (r *replica) listSilentVoters(state publishedState) []keyspace.Replica {
 		return nil
 	}
 	return slices.DeleteFunc(state.membership.ListVoters(), func(voter keyspace.Replica) bool {
-		status := r.host.getPeerStatus(voter)
-		return voter.ID == r.id || !status.isSilent || status.isReplaced
+		status := r.host.peers.GetStatus(voter)
+		return voter.ID == r.id || !status.IsSilent || status.IsReplaced
 	})
 }

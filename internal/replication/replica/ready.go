@@ -96,7 +96,7 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	case raftpb.MsgPreVoteResp:
 		r.receivePreVoteResponse(message)
 	case raftpb.MsgTimeoutNow:
-		if r.canCampaign() && r.host.getCondition().canLead() && !r.isReplaying() {
+		if r.canCampaign() && r.host.getCondition().CanLead() && !r.isReplaying() {
 			r.campaign(func() { r.node.step(message) })
 		}
 	default:
@@ -109,7 +109,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 		r.node.step(message) // Raft only tells the sender of the newer term.
 		return
 	}
-	r.leaderContactTick.Store(r.host.tickCount.Load())
+	r.leaderContactTick.Store(r.host.clock.GetTick())
 	// Raft trusts a heartbeat's commit index without comparing logs. One that was delayed may rest on
 	// an acknowledgement that this disk has forgotten, and its sender may have stepped down before
 	// S15 asked it. An entry of the sender's term proves that the logs match up to there.

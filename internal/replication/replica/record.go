@@ -25,7 +25,7 @@ func appendMembership(buffer []byte, m membership) []byte {
 }
 
 func readMembership(reader *wire.Reader) membership {
-	return membership{Descriptor: ReadDescriptor(reader), Entry: readEntryID(reader), NamedProcess: incarnation(reader.Uint64())}
+	return membership{Descriptor: ReadDescriptor(reader), Entry: readEntryID(reader), NamedProcess: recovery.ProcessID(reader.Uint64())}
 }
 
 // stateRecord is a store's state record. It is the same on every member, so a

@@ -130,7 +130,7 @@ func (r *replica) evaluateRejoin() {
 	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
 	r.requestCommitRecord()
 	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
-	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.tickCount.Load() < r.host.countTicks(r.config.RecoveryDelay) {
+	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.RecoveryDelay) {
 		return
 	}
 	if r.getUnconfirmedTerm() != 0 || r.awaitsCommitRecord() {

@@ -287,7 +287,7 @@ func TestMessagesOfEarlierProcessAreDropped(t *testing.T) {
 		c.Deliver(message)
 	}
 	c.RunFor(100 * time.Millisecond)
-	require.Equal(t, c.nodes[1].host.incarnation, c.nodes[0].host.peers[c.nodes[1].Address()].incarnation)
+	require.Equal(t, c.nodes[1].host.process, c.nodes[0].host.peers.GetStatus(keyspace.Replica{NodeID: c.nodes[1].id, Address: c.nodes[1].Address()}).Process)
 }
 
 // The leader sends the new process a heartbeat for the old one's log, and steps down before it responds.

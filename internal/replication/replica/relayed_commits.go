@@ -72,7 +72,7 @@ func (r *replica) listFormerMembers(relayed *recovery.RelayedCommits) (addresses
 	if r.node == nil {
 		// A server that has long been gone would only delay each survey.
 		addresses = slices.DeleteFunc(slices.Collect(maps.Keys(r.heardPeers)), func(address keyspace.Address) bool {
-			return r.host.getPeerStatus(keyspace.Replica{Address: address}).silentTicks > r.host.countTicks(r.config.FailureTimeout)
+			return r.host.peers.GetStatus(keyspace.Replica{Address: address}).SilentTicks > r.host.clock.CountTicks(r.config.FailureTimeout)
 		})
 	}
 	if relayed != nil && relayed.ColdStartTerm != 0 {

@@ -200,7 +200,7 @@ func (r *replica) newMessage(kind messageKind, to keyspace.ReplicaID, bodySize i
 
 // isLost reports whether member will never answer again.
 func (r *replica) isLost(member keyspace.Replica) bool {
-	return r.goneReplicas[member.ID] || r.host.getPeerStatus(member).isReplaced
+	return r.goneReplicas[member.ID] || r.host.peers.GetStatus(member).IsReplaced
 }
 
 // armTimer starts the retry timer if something is unacknowledged. An idle

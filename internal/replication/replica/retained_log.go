@@ -28,7 +28,7 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 		return
 	}
 	pathLogRetained.Record()
-	report := describeRetainedLog(id, log, removal, uint64(h.incarnation))
+	report := describeRetainedLog(id, log, removal, uint64(h.process))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.retainedLogs = append(h.retainedLogs, retainedLog{id: id, log: log, report: report})

@@ -108,7 +108,7 @@ func (r *replica) offerSnapshot(f *follower) {
 		return
 	}
 	// Transfers that keep failing must leave the limiter's slots to the others. A restart explains one abort.
-	if r.config.Runtime.Now() < f.nextSnapshotTime && (f.abortedSnapshotCount > 1 || r.getMemberCondition(f.Replica).hasDiskFault) {
+	if r.config.Runtime.Now() < f.nextSnapshotTime && (f.abortedSnapshotCount > 1 || r.getMemberCondition(f.Replica).HasDiskFault) {
 		return
 	}
 	r.announceChildren(f.Replica)

@@ -60,7 +60,7 @@ func (r *replica) releaseSplitRows() {
 // durably incomplete first, so that only an accepted loss continues from them.
 func (r *replica) revertToSplitRows(request recovery.RevertRequest) {
 	r.operations.enqueue(func(finish func()) {
-		if request.Replica != r.id || request.Process != r.host.incarnation || r.phase != phaseLost || !r.hasSplitRows.Load() {
+		if request.Replica != r.id || request.Process != r.host.process || r.phase != phaseLost || !r.hasSplitRows.Load() {
 			finish()
 			return
 		}

@@ -146,7 +146,7 @@ func (r *replica) getPublishedState() publishedState {
 }
 
 // collectClaims adds a key for each node that needs heartbeats, and a claim for each follower.
-func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
+func (r *replica) collectClaims(claims map[keyspace.Address][]byte) {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	state := &r.published
@@ -164,7 +164,7 @@ func (r *replica) collectClaims(claims map[keyspace.Address][]leaderClaim) {
 		if f.isSendSuppressed {
 			continue
 		}
-		claims[f.Address] = append(claims[f.Address], leaderClaim{
+		claims[f.Address] = appendClaim(claims[f.Address], leaderClaim{
 			route: route{r.shard, r.id, f.ID}, term: state.term,
 			commitIndex: min(f.match, state.commitIndex), retainedIndex: r.retainedIndex.Load(),
 		})
@@ -194,10 +194,10 @@ func (h *Host) GetReplicas() []Status {
 			status.HasCommittedInTerm = state.hasLeader
 		}
 		for _, f := range followers {
-			peer := h.getPeerStatus(f.Replica)
+			node := h.peers.GetStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{
 				Replica: f.Replica, LagEntries: state.commitIndex - min(f.match, state.commitIndex),
-				IsLive: peer.isLive && !peer.condition.hasDiskFault, IsCaughtUp: f.isCaughtUp && peer.isLive, IsLost: f.isGone || peer.isReplaced,
+				IsLive: node.IsLive && !node.Condition.HasDiskFault, IsCaughtUp: f.isCaughtUp && node.IsLive, IsLost: f.isGone || node.IsReplaced,
 			})
 		}
 		statuses = append(statuses, status)
@@ -208,7 +208,7 @@ func (h *Host) GetReplicas() []Status {
 // ListSilentPeers returns the sorted addresses of the local groups' members from which no heartbeat arrives.
 func (h *Host) ListSilentPeers() []keyspace.Address {
 	return h.listPeers(func(member keyspace.Replica) bool {
-		return h.getPeerStatus(member).silentTicks > h.countTicks(h.config.FailureTimeout)
+		return h.peers.GetStatus(member).SilentTicks > h.clock.CountTicks(h.config.FailureTimeout)
 	})
 }
 

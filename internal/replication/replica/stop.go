@@ -25,7 +25,7 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 	r.scheduleFlush()
 	last := r.log.getLastEntry()
 	isLogExpected := request.LastEntry == last || request.HasLeader && request.LastEntry.Term == last.Term
-	if request.Replica != r.id || request.Process != r.host.incarnation || !isLogExpected {
+	if request.Replica != r.id || request.Process != r.host.process || !isLogExpected {
 		done(0)
 		return
 	}

@@ -26,7 +26,7 @@ type attemptSchedule struct {
 
 // startAttempt reports whether an attempt may start. The caller then calls finishAttempt.
 func (h *Host) startAttempt(schedule *attemptSchedule) bool {
-	if h.supervisor.cluster == nil || schedule.isRunning || h.tickCount.Load() < schedule.nextTick {
+	if h.supervisor.cluster == nil || schedule.isRunning || h.clock.GetTick() < schedule.nextTick {
 		return false
 	}
 	schedule.isRunning = true
@@ -34,7 +34,7 @@ func (h *Host) startAttempt(schedule *attemptSchedule) bool {
 }
 
 func (h *Host) finishAttempt(schedule *attemptSchedule) {
-	*schedule = attemptSchedule{nextTick: h.tickCount.Load() + h.countTicks(h.drawDuration(h.config.RecoveryDelay/2))}
+	*schedule = attemptSchedule{nextTick: h.clock.GetTick() + h.clock.CountTicks(h.drawDuration(h.config.RecoveryDelay/2))}
 }
 
 func (h *Host) newRun(shards []keyspace.ShardID) *recovery.Run {
@@ -66,7 +66,7 @@ func (h *Host) superviseGroups() {
 			continue
 		}
 		shards = append(shards, r.shard)
-		isDue = r.leaderlessTicks.Add(1) > h.countTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
+		isDue = r.leaderlessTicks.Add(1) > h.clock.CountTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
 	}
 	if isDue && h.startAttempt(&h.supervisor.recovery) {
 		h.newRun(shards).Execute(h.finishRecovery)
@@ -76,7 +76,7 @@ func (h *Host) superviseGroups() {
 // countPrecedingNodes returns the number of live members whose attempt precedes this node's.
 func (h *Host) countPrecedingNodes(descriptor keyspace.Descriptor) (count int64) {
 	for _, member := range descriptor.Replicas {
-		if member.NodeID < h.config.NodeID && h.getPeerStatus(member).isLive {
+		if member.NodeID < h.config.NodeID && h.peers.GetStatus(member).IsLive {
 			count++
 		}
 	}

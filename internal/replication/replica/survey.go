@@ -51,7 +51,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 		return
 	}
 	server := recovery.ServerReport{
-		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.incarnation, Peers: peers, SilentPeers: silentPeers,
+		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.process, Peers: peers, SilentPeers: silentPeers,
 		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(), UnsplitRanges: h.listUnsplitRanges(),
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {

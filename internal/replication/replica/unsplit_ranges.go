@@ -24,7 +24,7 @@ func (u *unsplitRanges) addRange(keys keyspace.Range) {
 
 // listUnsplitRanges returns none in a process that may come from a machine image, which has forgotten its later replicas (S29).
 func (h *Host) listUnsplitRanges() []keyspace.Range {
-	if h.hasResumed.Load() {
+	if h.peers.HasResumed() {
 		return nil
 	}
 	h.unsplit.mutex.Lock()

@@ -1,0 +1,13 @@
+# Splitting package replica
+
+**Problem.** `replica.replica` had 73 fields and `Host` 100 methods. Moving files would have split nothing, because they shared that state. So each step extracts state with its fields.
+
+## peer
+
+The sessions, the failure detector's clock and the detection of resumed images moved to `peer`. It has its own mutex, and calls back for the three events that concern replicas.
+
+- A type without a lock, under `Host.mutex`, would have changed less. But every lookup of a peer's status would still share a lock with the registry, and `Host` would have kept the sending code.
+- S15 needs each delivery to precede the next process's first message. `DeliverIfCurrent` therefore runs the delivery under the sessions' read lock, which costs a second read lock for each message.
+- The leaders' claims are an opaque payload, so `peer` knows no group.
+
+One case of `ImageThatNoRestartFollowedRejoins` set a session's round back. It is now `peer`'s `EchoOfALaterRoundShowsAResumedImage`, and the other case is `ImageWhoseClockHasMissedTimeRejoins`.
