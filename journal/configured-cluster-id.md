@@ -33,3 +33,9 @@ Each fix had added a case, because an address cannot show which cluster the oper
 | `TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced` | Drops the spare's heartbeats, since a silent seed no longer keeps it from joining. |
 
 The simulation starts all gateways but the first after the initialization.
+
+## The split of `meta`
+
+`bootstrap` and `admin` hold the commands, and reach the servers through typed calls of `meta.Client`, so the shared request type stays private. The stall detector and the
+index of nodes moved to `placement`. The client, its locator and its directory cache stay in `meta`: a server's agent shares their state, and every other group imports them.
+The case of `check-stop` beside older servers that report only suspects is deleted, with its code.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -63,7 +64,9 @@ func (c *cluster) loadCatalog() {
 	for _, table := range schema.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: 1})
 	}
-	callOK(c, c.metaClient.Initialize, tables)
+	callOK(c, func(tables []meta.TableSpec, done func(bootstrap.Result, error)) {
+		(&bootstrap.Initializer{Client: c.metaClient, Tables: tables}).Run(done)
+	}, tables)
 	callOK(c, c.service.CreateItems, &jorvikv1.CreateItemsRequest{Items: []*jorvikv1.Item{{ItemId: itemID, Stock: initialStock}}})
 	callOK(c, c.service.CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: []*jorvikv1.Account{{ShopperId: shopperID, Balance: initialBalance}}})
 	coupons := &jorvikv1.CreateCouponsRequest{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -97,8 +98,9 @@ func startCluster(s *simulation) *cluster {
 	for _, table := range schema.Tables {
 		tables = append(tables, meta.TableSpec{Table: table.ID, ShardsPerNode: s.scenario.shardsPerNode})
 	}
+	initializer := &bootstrap.Initializer{Client: c.gateways[0].metaClient, Tables: tables}
 	c.waitUntil("initialization", func() error {
-		_, err := waitForResult(s, func(done func(meta.InitResult, error)) { c.gateways[0].metaClient.Initialize(tables, done) })
+		_, err := waitForResult(s, initializer.Run)
 		return err
 	})
 	c.clusterID = c.gateways[0].metaClient.GetClusterID()

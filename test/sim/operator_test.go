@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -248,7 +249,7 @@ func (o *operator) declareLost(servers []*server, done func()) { o.runCommands(s
 
 // runCommands sometimes runs two commands at once. It calls done after the last has ended.
 func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func()) {
-	declaration := meta.Declaration{Timeout: declarationTimeout, AcceptsLoss: acceptsLoss}
+	declaration := admin.Declaration{Timeout: declarationTimeout, AcceptsLoss: acceptsLoss}
 	if acceptsLoss {
 		// The command asks for each server that the cluster still lists, and refuses any other.
 		servers = slices.DeleteFunc(slices.Clone(o.removedServers), func(s *server) bool {
@@ -278,7 +279,7 @@ func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func())
 }
 
 // runCommand is one process of `jorvik node declare-lost`.
-func (o *operator) runCommand(declaration meta.Declaration, done func()) {
+func (o *operator) runCommand(declaration admin.Declaration, done func()) {
 	o.commandCount++
 	host := o.AddHost(keyspace.Address(formatID("operator", o.commandCount)))
 	process := host.Start()
@@ -296,11 +297,11 @@ func (o *operator) runCommand(declaration meta.Declaration, done func()) {
 		}
 	}
 	formerID, hasDrawnID := o.clusterID, false
+	declaration.OnNewClusterID = func(meta.ClusterID) { hasDrawnID = true }
 	client := meta.NewClient(meta.ClientConfig{
 		Runtime: process, Network: process, ClusterID: o.clusterID, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true,
-		OnNewClusterID: func(meta.ClusterID) { hasDrawnID = true },
 	})
-	client.DeclareLost(declaration, func(_ recovery.Progress, err error) {
+	admin.DeclareLost(client, declaration, func(_ recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
 		if errors.Is(err, recovery.ErrInvalidDeclaration) {
 			// A server that an earlier command asked for may have left the cluster since. The next command asks again if it has not.

@@ -35,7 +35,7 @@ type agent struct {
 	recoveringShard                              atomic.Uint64
 
 	incarnation, challenge             uint64
-	report                             nodeReport
+	report                             NodeReport
 	reportVersion, acknowledgedVersion uint64
 	isSending, hasChange, isUnanswered bool
 	answeredAt, nextHeartbeatAt        time.Duration
@@ -51,8 +51,8 @@ func (s *Server) CheckReady() error {
 	switch {
 	case a.isDraining.Load():
 		return errors.New("the node is shutting down")
-	case s.getMembership().isSuspended():
-		return fmt.Errorf("the node is %s", s.getMembership().describeSuspension())
+	case s.getIdentity().IsSuspended():
+		return fmt.Errorf("the node is %s", s.getIdentity().describeSuspension())
 	case errors.Is(s.client.GetClusterMismatch(), ErrClusterReplaced):
 		return fmt.Errorf("%w; this server can join that cluster only on an empty data directory, so keep its present one", s.client.GetClusterMismatch())
 	case s.GetClusterID() == 0:
@@ -134,7 +134,7 @@ func (a *agent) poll() {
 	a.isSending, a.nextHeartbeatAt = true, now+s.config.HeartbeatInterval
 	s.client.startCall("", request{Heartbeat: beat}, 2*s.config.HeartbeatInterval, func(r reply, err error) {
 		if err == nil && !s.HasJoined() {
-			s.join(Membership{ClusterID: r.Hint.ClusterID, JoinEpoch: r.Hint.Epoch}, func() { a.handleReply(beat, r.Heartbeat, nil) })
+			s.join(ClusterIdentity{ClusterID: r.Hint.ClusterID, JoinEpoch: r.Hint.Epoch}, func() { a.handleReply(beat, r.Heartbeat, nil) })
 		} else {
 			a.handleReply(beat, r.Heartbeat, err)
 		}
@@ -196,17 +196,17 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 	}
 }
 
-func (a *agent) buildReport() nodeReport {
+func (a *agent) buildReport() NodeReport {
 	host := a.server.host
-	report := nodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
+	report := NodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
-	report.SilentPeers = append([]keyspace.Address{}, host.ListSilentPeers()...)
+	report.SilentPeers = host.ListSilentPeers()
 	report.Seeds = a.server.client.config.Seeds
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
-		hosted := replicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
+		hosted := ReplicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
 		if status.BlockingError != nil {
-			hosted.Obstacle = fmt.Sprintf("%v; %s", status.BlockingError, recovery.GetRemedy(status.BlockingError))
+			hosted.BlockingError = fmt.Sprintf("%v; %s", status.BlockingError, recovery.GetRemedy(status.BlockingError))
 		}
 		if status.IsLeader {
 			hosted.Leadership = newLeadershipReport(status)
@@ -221,10 +221,10 @@ func (a *agent) buildReport() nodeReport {
 	return report
 }
 
-func newLeadershipReport(status replica.Status) *leadershipReport {
+func newLeadershipReport(status replica.Status) *LeadershipReport {
 	// Four significant bits keep a growing shard from changing every report.
 	droppedBits := max(bits.Len64(uint64(status.SizeBytes))-4, 0)
-	report := &leadershipReport{Descriptor: status.Descriptor, Term: status.Term, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
+	report := &LeadershipReport{Descriptor: status.Descriptor, Term: status.Term, SizeBytes: status.SizeBytes >> droppedBits << droppedBits}
 	for _, follower := range status.Followers {
 		if follower.IsLost {
 			report.Lost = append(report.Lost, follower.ID)

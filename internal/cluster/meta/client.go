@@ -28,8 +28,6 @@ type ClientConfig struct {
 	// ClusterID is the only cluster whose servers the client accepts (S31). It is zero in the client
 	// of a Server, and in one that will create a cluster.
 	ClusterID ClusterID
-	// OnNewClusterID, unless nil, receives each ID that the client draws, before any server has it.
-	OnNewClusterID func(ClusterID)
 	// Seeds are the addresses of any servers of the cluster.
 	Seeds  []keyspace.Address
 	Logger *slog.Logger
@@ -57,8 +55,6 @@ type Client struct {
 	lastID        uint64
 	seedCheck     seedCheck
 	rollbackCheck rollbackCheck
-	// created is the membership that Initialize has drawn, so that its next call offers the same.
-	created Membership
 	// onAnnouncement, unless nil, receives the hints that a leader sends to a silent node.
 	onAnnouncement   func(announcement reply)
 	isMismatchLogged bool
@@ -84,9 +80,6 @@ func NewClient(config ClientConfig) *Client {
 		locator: &Locator{runtime: config.Runtime, network: config.Network, seeds: config.Seeds, searchCount: config.Runtime.Uint64() >> 8},
 		// A random first ID keeps replies to an earlier process from matching.
 		lastID: config.Runtime.Uint64() >> 1,
-	}
-	if config.OnNewClusterID == nil {
-		c.config.OnNewClusterID = func(ClusterID) {}
 	}
 	c.locator.setCluster(config.ClusterID)
 	c.locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })

@@ -3,6 +3,8 @@ package meta
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/jorvik-market/jorvik/internal/base/loop"
 )
 
 // ClusterID is a cluster's random identity, which is odd. Zero means none.
@@ -19,7 +21,8 @@ func ParseClusterID(text string) (ClusterID, error) {
 	return ClusterID(id), nil
 }
 
-// GetClusterID returns ClientConfig.ClusterID, or the ID that the client has created or its server has adopted since.
+// GetClusterID returns ClientConfig.ClusterID, or the ID that SetClusterID or the client's server has set since.
 func (c *Client) GetClusterID() ClusterID { return c.locator.getHint().ClusterID }
 
-func (c *Client) drawClusterID() ClusterID { return ClusterID(c.config.Runtime.Uint64() | 1) }
+// DrawClusterID returns a new, random ID.
+func DrawClusterID(runtime loop.Runtime) ClusterID { return ClusterID(runtime.Uint64() | 1) }

@@ -5,9 +5,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 )
 
-func (s *Server) buildHealthReport() healthReport {
+func (s *Server) buildHealthReport() HealthReport {
 	view, isInBackoff := s.config.Monitor.GetView()
-	report := healthReport{IsDegraded: view.IsDegraded(s.config.Network.LocalAddress()), IsInBackoff: isInBackoff}
+	report := HealthReport{IsDegraded: view.IsDegraded(s.config.Network.LocalAddress()), IsInBackoff: isInBackoff}
 	for _, suspect := range s.config.Monitor.ListSuspects() {
 		report.Suspects = append(report.Suspects, suspect.Address)
 	}

@@ -20,15 +20,15 @@ type descriptorGroup struct {
 func (g descriptorGroup) Descriptor() keyspace.Descriptor { return g.descriptor }
 
 func TestStoppedDecommissioningNodeIsListedWhileItHasAMetadataReplica(t *testing.T) {
-	node := nodeRecord{ID: 7, Address: "departing", IsDecommissioning: true}
+	node := NodeRecord{ID: 7, Address: "departing", IsDecommissioning: true}
 	server := &Server{client: &Client{}}
 	process := simenv.New(1, simenv.Config{}).AddHost("leader").Start()
 	server.config.Network = process
 	l := &leader{
-		server: server, runtime: process, config: &Config{}, state: &state{Nodes: []nodeRecord{node}}, sessions: map[keyspace.Address]*session{node.Address: {}},
+		server: server, runtime: process, config: &Config{}, state: &state{Nodes: []NodeRecord{node}}, sessions: map[keyspace.Address]*session{node.Address: {}},
 		group: descriptorGroup{descriptor: keyspace.Descriptor{Replicas: []keyspace.Replica{{ID: 1, NodeID: node.ID, Address: node.Address}}}},
 	}
-	directory := newDirectory(l.getStatus())
+	directory := NewDirectory(l.getStatus())
 	require.Equal(t, []recovery.Identity{{Address: node.Address, NodeID: node.ID}}, directory.Servers)
 	require.Equal(t, []keyspace.NodeID{node.ID}, directory.Decommissioning)
 

@@ -53,7 +53,7 @@ func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
 	return nil, 0
 }
 
-// IsForRestore reports whether InitializeForRestore created the cluster.
+// IsForRestore reports whether `init --for-restore` created the cluster.
 // The result is valid once GetRoutes has returned a route.
 func (c *Client) IsForRestore() bool { return c.directory.isForRestore.Load() }
 

@@ -1,5 +1,5 @@
 // Package meta is the control plane: the metadata Raft group, its client, and the
-// agent through which every storage node reports to it.
+// agent through which every storage node reports to it. Packages bootstrap and admin have the operator's commands.
 //
 // The group replicates the nodes, the shard directory, the next shard ID, the
 // oracle's bound and batch records, the safe point and the version. Liveness, snapshot

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -18,18 +17,13 @@ const (
 	stepTimeoutHeartbeats = 2
 )
 
-var stepNames = map[replica.ChangeKind]string{
-	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
-	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
-}
-
 // executor sends the planner's steps to the shards' leaders. It expects no reply:
 // a step applies only at its epoch, and its effect arrives in a heartbeat.
 type executor struct {
 	isPlanning, isRequested bool
 	sent                    map[keyspace.ShardID]sentStep
 	nextShardID             keyspace.ShardID
-	stalls                  stallDetector
+	stalls                  placement.StallDetector
 }
 
 type sentStep struct {
@@ -76,14 +70,12 @@ func (l *leader) describeCluster() placement.Cluster {
 				now-sent.sentAt < stepTimeoutHeartbeats*l.config.HeartbeatInterval
 		}
 	}
-	l.executor.stalls.markStalls(now, l.config.HeartbeatInterval, cluster)
+	l.executor.stalls.MarkStalls(now, l.config.HeartbeatInterval, cluster)
 	updateLeaderMetrics(cluster, l.state.SafePoint, len(l.listMissingRanges()))
 	return cluster
 }
 
 func (l *leader) executeSteps(steps []placement.Step) {
-	// An accepted loss may have removed a shard from the directory during the planning.
-	steps = slices.DeleteFunc(steps, func(step placement.Step) bool { return l.state.findShard(step.ShardID) == nil })
 	if len(steps) == 0 {
 		return
 	}
@@ -100,9 +92,9 @@ func (l *leader) executeSteps(steps []placement.Step) {
 		}
 		previous := e.sent[step.ShardID]
 		if previous.Kind != step.Kind || previous.Epoch != step.Epoch || previous.Address != step.Address {
-			l.logger.Info("placement step", "kind", stepNames[step.Kind], "shard", step.ShardID, "epoch", step.Epoch, "target", step.Address)
+			l.logger.Info("placement step", "kind", placement.GetStepName(step.Kind), "shard", step.ShardID, "epoch", step.Epoch, "target", step.Address)
 		}
-		if e.stalls.recordStep(now, l.config.HeartbeatInterval, step.Change) {
+		if e.stalls.RecordStep(now, l.config.HeartbeatInterval, step.Change) {
 			l.logger.Warn("a shard's leader does not add a replica; preferring other targets", "shard", step.ShardID, "leader", step.Leader, "target", step.Address)
 		}
 		e.sent[step.ShardID] = sentStep{Step: *step, sentAt: now}
@@ -110,7 +102,7 @@ func (l *leader) executeSteps(steps []placement.Step) {
 	// A child's ID must be durable before any shard uses it.
 	l.group.Confirm(func() {
 		for _, step := range steps {
-			placementSteps.WithLabelValues(stepNames[step.Kind]).Inc()
+			placementSteps.WithLabelValues(placement.GetStepName(step.Kind)).Inc()
 			message := encode(request{ClusterID: l.clusterID, Change: &step.Change})
 			l.server.config.Network.Send(step.Leader, transport.ChannelMetaRequest, message)
 		}

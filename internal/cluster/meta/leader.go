@@ -110,7 +110,7 @@ func (l *leader) repeat(interval time.Duration, task func()) {
 func (l *leader) propose(c command) { l.group.Propose(encode(c)) }
 
 func (l *leader) tick() {
-	if l.server.getMembership().isSuspended() {
+	if l.server.getIdentity().IsSuspended() {
 		return
 	}
 	now := l.runtime.Now()
@@ -214,7 +214,7 @@ func (l *leader) decommission(r *decommissionRequest) error {
 }
 
 // hasLeft reports that node is decommissioned and a member of no group.
-func (l *leader) hasLeft(node nodeRecord) bool {
+func (l *leader) hasLeft(node NodeRecord) bool {
 	hasMember := func(descriptor keyspace.Descriptor) bool {
 		return slices.ContainsFunc(descriptor.Replicas, func(r keyspace.Replica) bool { return r.NodeID == node.ID })
 	}

@@ -44,13 +44,13 @@ type request struct {
 	Locate    *locateRequest    `json:",omitzero"`
 	Probe     bool              `json:",omitzero"`
 	Inspect   bool              `json:",omitzero"`
-	Bootstrap *Membership       `json:",omitzero"`
+	Bootstrap *ClusterIdentity  `json:",omitzero"`
 	Recovery  *recovery.Request `json:",omitzero"`
 	Change    *replica.Change   `json:",omitzero"`
 
 	// These are the steps of an accepted loss (S32), which a suspended server answers too.
 	LossSurvey *recovery.SurveyRequest `json:",omitzero"`
-	Suspend    *suspendRequest         `json:",omitzero"`
+	Suspend    *SuspendRequest         `json:",omitzero"`
 	// SwitchTo is the new ID.
 	SwitchTo ClusterID `json:",omitzero"`
 
@@ -81,8 +81,8 @@ type reply struct {
 	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
 	AnnouncedTo keyspace.NodeID `json:",omitzero"`
 
-	Probe              probeReply             `json:",omitzero"`
-	Inspection         inspection             `json:",omitzero"`
+	Probe              ProbeReply             `json:",omitzero"`
+	Inspection         Inspection             `json:",omitzero"`
 	Heartbeat          heartbeatReply         `json:",omitzero"`
 	Directory          directoryReply         `json:",omitzero"`
 	Status             Status                 `json:",omitzero"`
@@ -107,10 +107,11 @@ type locateRequest struct {
 	IsServer bool
 }
 
-type probeReply struct {
-	Node       nodeRecord
-	Membership Membership
-	Seeds      []keyspace.Address
+// ProbeReply is what any server tells any caller about itself.
+type ProbeReply struct {
+	Node            NodeRecord
+	ClusterIdentity ClusterIdentity
+	Seeds           []keyspace.Address
 	// Peers are the other servers that this one has heard of.
 	Peers []keyspace.Address
 	// Incarnation identifies the process. Only the reply to a LossSurvey has it.
@@ -128,7 +129,7 @@ type heartbeat struct {
 	Challenge   uint64 `json:",omitzero"`
 	// Report is omitted once the leader has acknowledged ReportVersion.
 	ReportVersion uint64
-	Report        *nodeReport `json:",omitzero"`
+	Report        *NodeReport `json:",omitzero"`
 	// Commits holds the last commits of the node's leaders that earlier heartbeats have not delivered.
 	Commits recovery.CommitRecords `json:",omitempty"`
 	// IsStarting asks for heartbeatReply.Recovering.
@@ -137,12 +138,13 @@ type heartbeat struct {
 	IsUnanswered bool `json:",omitzero"`
 }
 
-type nodeReport struct {
+// NodeReport is the part of a heartbeat that rarely changes.
+type NodeReport struct {
 	// Seeds is the node's --join list.
 	Seeds    []keyspace.Address `json:",omitzero"`
 	IsReady  bool
-	Replicas []replicaReport
-	Health   healthReport       `json:",omitzero"`
+	Replicas []ReplicaReport
+	Health   HealthReport       `json:",omitzero"`
 	Awaited  []keyspace.Address `json:",omitzero"`
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
@@ -151,24 +153,26 @@ type nodeReport struct {
 	SilentPeers []keyspace.Address `json:",omitzero"`
 }
 
-// healthReport is a node's part of its health.View.
-type healthReport struct {
+// HealthReport is a node's part of its health.View.
+type HealthReport struct {
 	IsDegraded  bool `json:",omitzero"`
 	IsInBackoff bool `json:",omitzero"`
 	// Suspects are the servers whose direct paths from the node are late or silent.
 	Suspects []keyspace.Address `json:",omitzero"`
 }
 
-type replicaReport struct {
+// ReplicaReport is one of a node's replicas.
+type ReplicaReport struct {
 	ShardID    keyspace.ShardID
 	ReplicaID  keyspace.ReplicaID
-	Leadership *leadershipReport `json:",omitzero"`
+	Leadership *LeadershipReport `json:",omitzero"`
 	IsCorrupt  bool              `json:",omitzero"`
-	// Obstacle says why the shard cannot recover by itself, and what helps.
-	Obstacle string `json:",omitzero"`
+	// BlockingError says why the shard cannot recover by itself, and what helps.
+	BlockingError string `json:",omitzero"`
 }
 
-type leadershipReport struct {
+// LeadershipReport is a shard as its leader sees it.
+type LeadershipReport struct {
 	Descriptor    keyspace.Descriptor
 	Term          uint64
 	SizeBytes     int64

@@ -3,7 +3,6 @@ package meta
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -43,12 +42,13 @@ func (c *Client) callServer(address keyspace.Address, r request, timeout time.Du
 func (r recoveryCluster) GetDirectory(done func(recovery.Directory, error)) {
 	r.client.loop.Post(func() {
 		r.client.startCall("", request{Status: true}, recoverySurveyTimeout, func(answer reply, err error) {
-			done(newDirectory(answer.Status), err)
+			done(NewDirectory(answer.Status), err)
 		})
 	})
 }
 
-func newDirectory(status Status) recovery.Directory {
+// NewDirectory returns what a recovery needs of status.
+func NewDirectory(status Status) recovery.Directory {
 	directory := recovery.Directory{Shards: []keyspace.Descriptor{status.Meta.Descriptor}, HighestTerm: status.HighestTerm}
 	for _, node := range status.Nodes {
 		directory.Servers = append(directory.Servers, recovery.Identity{Address: node.Address, NodeID: node.ID})
@@ -68,84 +68,14 @@ func newDirectory(status Status) recovery.Directory {
 	return directory
 }
 
-// Declaration is an operator's statement that servers will not return.
-type Declaration struct {
-	Addresses []keyspace.Address
-	// AcceptsLoss lets a shard continue without commits that are known to exist (R4). The cluster then gets a new ID (S32).
-	AcceptsLoss bool
-	// Timeout bounds the wait for every shard to commit.
-	Timeout time.Duration
-	// OnRound, unless nil, receives the progress after each attempt.
-	OnRound func(recovery.Progress)
-}
-
-// DeclareLost recovers every group that has no leader (S27), and succeeds once all groups
-// commit. It needs no quorum. Placement then replaces the declared servers without delay.
-// With AcceptsLoss, GetClusterID returns the new ID once a server may have switched to it.
-func (c *Client) DeclareLost(declaration Declaration, done func(recovery.Progress, error)) {
-	finish := func(progress recovery.Progress, err error) {
-		if err != nil || len(progress.Named) == 0 {
-			done(progress, err)
-			return
-		}
-		// Without this hint, placement only waits for DeadNodeDelay.
-		c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) { done(progress, nil) })
-	}
-	c.discoverServers(func(probes survey, err error) {
-		if err != nil {
-			done(recovery.Progress{}, err)
-			return
-		}
-		hasAcceptedLoss := false
-		finishRound := func(progress recovery.Progress) {
-			hasAcceptedLoss = hasAcceptedLoss || slices.ContainsFunc(progress.Results, func(result recovery.Result) bool { return result.Err == nil && result.Plan.LosesCommits })
-			if hasAcceptedLoss && len(progress.Named) > 0 {
-				// The directory records the loss only once these count as dead (overrulesQuorum), and the command may fail for another shard.
-				c.startCall("", request{DeadNodes: progress.Named}, recoverySurveyTimeout, func(reply, error) {})
-			}
-			if declaration.OnRound != nil {
-				declaration.OnRound(progress)
-			}
-		}
-		run := &recovery.Declaration{
-			Runtime: c.config.Runtime, Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: probes.listAssignedAddresses(),
-			Addresses: declaration.Addresses, AcceptsLoss: declaration.AcceptsLoss, Timeout: declaration.Timeout, OnRound: finishRound,
-		}
-		if !declaration.AcceptsLoss {
-			run.Execute(finish)
-			return
-		}
-		c.switchClusterID(run, probes, func(progress recovery.Progress, err error) {
-			if err != nil {
-				done(progress, err)
-				return
-			}
-			run.Execute(finish)
-		})
-	})
-}
-
-// discoverServers fails unless some server of the client's cluster answers.
-func (c *Client) discoverServers(done func(survey, error)) {
-	c.loop.Post(func() {
-		c.runSurvey(func(result survey) {
-			if len(result.listAssigned()) == 0 {
-				done(result, result.newAbsenceError(c.GetClusterID()))
-				return
-			}
-			done(result, nil)
-		})
-	})
-}
-
 func (s *Server) handleRecovery(step recovery.Request, respond func(reply)) {
 	s.host.HandleRecovery(step, func(response recovery.Response) {
-		if membership := s.getMembership(); step.Survey != nil {
-			if membership.ClusterID == 0 {
+		if identity := s.getIdentity(); step.Survey != nil {
+			if identity.ClusterID == 0 {
 				response.Server.Seeds = s.listOtherSeedAddresses()
 			}
 			hint := s.client.locator.getHint()
-			response.Server.MetadataEpoch, response.Server.MetadataTerm = max(membership.JoinEpoch, hint.Epoch), hint.Term
+			response.Server.MetadataEpoch, response.Server.MetadataTerm = max(identity.JoinEpoch, hint.Epoch), hint.Term
 		} else {
 			s.NotifyChange()
 		}

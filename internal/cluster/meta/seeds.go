@@ -2,6 +2,7 @@ package meta
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -69,9 +70,19 @@ func expandSeeds(network transport.Network, entries []keyspace.Address) []keyspa
 func (s *Server) listOtherSeedAddresses() (seeds []keyspace.Address) {
 	for _, entry := range s.client.config.Seeds {
 		if entry != s.config.Network.LocalAddress() {
-			families := groupByIPv6(s.config.Network.ExpandSeed(entry))
+			families := GroupByIPv6(s.config.Network.ExpandSeed(entry))
 			seeds = append(seeds, families[len(families[true]) > len(families[false])]...)
 		}
 	}
 	return slices.DeleteFunc(seeds, func(seed keyspace.Address) bool { return seed == s.config.Network.LocalAddress() })
+}
+
+// GroupByIPv6 returns the IPv6 addresses under true, and all others under false.
+func GroupByIPv6(addresses []keyspace.Address) map[bool][]keyspace.Address {
+	families := map[bool][]keyspace.Address{}
+	for _, address := range addresses {
+		isIPv6 := strings.HasPrefix(string(address), "[")
+		families[isIPv6] = append(families[isIPv6], address)
+	}
+	return families
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
@@ -33,11 +34,11 @@ type ServerConfig struct {
 	Client *Client
 	NodeID keyspace.NodeID
 	Zone   string
-	// Membership is what the data directory holds. SaveIdentity replaces
+	// ClusterIdentity is what the data directory holds. SaveIdentity replaces
 	// it durably, and may block on the disk. Its calls do not overlap.
-	Membership   Membership
-	SaveIdentity func(Membership) error
-	// ClusterID, unless zero, is the cluster that the operator has named. Membership.CheckConfiguredID must accept it.
+	ClusterIdentity ClusterIdentity
+	SaveIdentity    func(ClusterIdentity) error
+	// ClusterID, unless zero, is the cluster that the operator has named. ClusterIdentity.CheckConfiguredID must accept it.
 	ClusterID ClusterID
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
@@ -56,11 +57,11 @@ type Server struct {
 	host   *replica.Host
 	agent  agent
 
-	machine    atomic.Pointer[machine]
-	oracle     atomic.Pointer[tso.Oracle]
-	membership atomic.Pointer[Membership]
-	// membershipUpdates is owned by the client's loop; the first is in progress.
-	membershipUpdates []func()
+	machine  atomic.Pointer[machine]
+	oracle   atomic.Pointer[tso.Oracle]
+	identity atomic.Pointer[ClusterIdentity]
+	// identityUpdates is owned by the client's loop; the first is in progress.
+	identityUpdates []func()
 	// isRestarting is owned by the client's loop.
 	isRestarting bool
 
@@ -73,7 +74,7 @@ func NewServer(config ServerConfig) *Server {
 	config.setDefaults()
 	s := &Server{config: config, client: config.Client, searchedAt: map[keyspace.Address]time.Duration{}}
 	s.agent.server = s
-	s.membership.Store(&config.Membership)
+	s.identity.Store(&config.ClusterIdentity)
 	s.client.locator.isServer = true
 	if s.HasJoined() {
 		s.openNetwork()
@@ -144,7 +145,7 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		s.suspend(*r.Suspend, respond)
 	case r.SwitchTo != 0:
 		s.switchCluster(r.SwitchTo, respond)
-	case r.LossSurvey != nil && s.getMembership().isSelectedBy(r.ClusterID):
+	case r.LossSurvey != nil && s.getIdentity().IsSelectedBy(r.ClusterID):
 		s.handleLossSurvey(r.LossSurvey, respond)
 	case !r.Probe && (ownID == 0 || r.ClusterID != ownID):
 		respond(newErrorReply(s.explainOtherCluster(r.ClusterID)))
@@ -203,16 +204,16 @@ func (s *Server) newProbeReply(metadata *state) reply {
 		}
 	}
 	slices.Sort(peers)
-	return reply{Probe: probeReply{
-		Node:       nodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: keyspace.LatestClusterVersion},
-		Membership: s.getMembership(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), Lists: lists,
+	return reply{Probe: ProbeReply{
+		Node:            NodeRecord{Address: s.config.Network.LocalAddress(), ID: s.config.NodeID, Zone: s.config.Zone, Version: keyspace.LatestClusterVersion},
+		ClusterIdentity: s.getIdentity(), Seeds: s.client.config.Seeds, Peers: slices.Compact(peers), Lists: lists,
 	}}
 }
 
 func (s *Server) applyChange(change replica.Change) {
 	s.host.ApplyChange(change, func(_ keyspace.Descriptor, err error) {
 		if err != nil {
-			s.config.Logger.Debug("placement step failed", "kind", stepNames[change.Kind], "shard", change.ShardID, "error", err)
+			s.config.Logger.Debug("placement step failed", "kind", placement.GetStepName(change.Kind), "shard", change.ShardID, "error", err)
 		}
 		s.NotifyChange()
 	})

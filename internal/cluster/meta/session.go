@@ -14,13 +14,13 @@ type session struct {
 	challenge   uint64
 	incarnation uint64
 	// proposedNode is the registration that this leadership has proposed or found.
-	proposedNode   nodeRecord
+	proposedNode   NodeRecord
 	heardAt        time.Duration
 	liveSince      time.Duration
 	isConnected    bool
 	isDeclaredDead bool
 	reportVersion  uint64
-	report         nodeReport
+	report         NodeReport
 	readySince     time.Duration
 	// hasDeferredShard reports a leadership in report that mergeLeaderships has kept out of the directory.
 	hasDeferredShard bool
@@ -33,7 +33,7 @@ func (l *leader) getSession(address keyspace.Address) *session {
 	if s == nil {
 		s = &session{challenge: l.runtime.Uint64() | 1}
 		if node := l.state.findNode(address); node != nil {
-			s.proposedNode = nodeRecord{Address: address, ID: node.ID, Zone: node.Zone, Version: node.Version}
+			s.proposedNode = NodeRecord{Address: address, ID: node.ID, Zone: node.Zone, Version: node.Version}
 		}
 		l.sessions[address] = s
 	}
@@ -54,7 +54,7 @@ func (l *leader) handleHeartbeat(from keyspace.Address, beat *heartbeat) heartbe
 		}
 		s.heardAt, s.isConnected, s.isDeclaredDead = l.runtime.Now(), true, false
 	}
-	if node := (nodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: keyspace.LatestClusterVersion}); node != s.proposedNode {
+	if node := (NodeRecord{Address: from, ID: beat.NodeID, Zone: beat.Zone, Version: keyspace.LatestClusterVersion}); node != s.proposedNode {
 		l.logger.Info("registering node", "address", from, "zone", node.Zone, "replaces_identity", s.proposedNode.ID != 0 && s.proposedNode.ID != node.ID)
 		s.proposedNode = node
 		l.propose(command{Register: &node})
@@ -88,7 +88,7 @@ func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
 			switch record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
 			case !l.state.isNewer(record):
-			case l.overrulesQuorum(led.Descriptor):
+			case l.supersedesQuorum(led.Descriptor):
 				s.hasDeferredShard = true
 			default:
 				changed = append(changed, record)
@@ -115,8 +115,8 @@ func (l *leader) mergeDeferredLeaderships() {
 	}
 }
 
-func (s *session) findReplica(id keyspace.ShardID) *replicaReport {
-	if index := slices.IndexFunc(s.report.Replicas, func(r replicaReport) bool { return r.ShardID == id }); index >= 0 {
+func (s *session) findReplica(id keyspace.ShardID) *ReplicaReport {
+	if index := slices.IndexFunc(s.report.Replicas, func(r ReplicaReport) bool { return r.ShardID == id }); index >= 0 {
 		return &s.report.Replicas[index]
 	}
 	return nil
@@ -172,7 +172,7 @@ func (l *leader) isLive(s *session) bool {
 	return s != nil && s.isConnected && l.runtime.Now()-s.heardAt <= l.config.getLivenessTimeout()
 }
 
-func (l *leader) getHealth(node nodeRecord) placement.Health {
+func (l *leader) getHealth(node NodeRecord) placement.Health {
 	s, now := l.getSession(node.Address), l.runtime.Now()
 	switch {
 	case l.isLive(s) && s.proposedNode.ID == node.ID:
@@ -188,7 +188,7 @@ func (l *leader) getHealth(node nodeRecord) placement.Health {
 }
 
 // findLeadership returns the report of the shard's leader, if that is live.
-func (l *leader) findLeadership(shard *shardRecord) *leadershipReport {
+func (l *leader) findLeadership(shard *shardRecord) *LeadershipReport {
 	if s := l.sessions[shard.Leader]; l.isLive(s) {
 		if hosted := s.findReplica(shard.ID); hosted != nil {
 			return hosted.Leadership

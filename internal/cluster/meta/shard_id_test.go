@@ -23,7 +23,7 @@ func TestShardIDIsNotReusedAfterLostCommits(t *testing.T) {
 		l := &leader{
 			executor: executor{nextShardID: 14},
 			state:    &state{Shards: []shardRecord{{Route: keyspace.Route{Descriptor: keyspace.Descriptor{ID: testCase.inDirectory}}}}},
-			sessions: map[keyspace.Address]*session{"s1": {report: nodeReport{Replicas: []replicaReport{{ShardID: testCase.hostedByServer}}}}},
+			sessions: map[keyspace.Address]*session{"s1": {report: NodeReport{Replicas: []ReplicaReport{{ShardID: testCase.hostedByServer}}}}},
 		}
 		assert.Equal(t, testCase.expected, l.allocateShardID(testCase.term), name)
 		assert.Equal(t, testCase.expected+1, l.allocateShardID(testCase.term), name)

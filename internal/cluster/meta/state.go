@@ -13,15 +13,18 @@ import (
 // which a client's first fetch occupies the oracle's connection.
 const directoryPageSize = 256
 
+// TableSpec says how finely a table is split.
+type TableSpec = placement.TableSpec
+
 // state is the whole replicated state of the metadata group.
 type state struct {
-	// ClusterID is zero until an initialization applies, and has no other use. Each server's Membership has the present ID.
+	// ClusterID is zero until an initialization applies, and has no other use. Each server's ClusterIdentity has the present ID.
 	ClusterID    ClusterID
 	InitCallID   uint64
 	Tables       []TableSpec
 	IsForRestore bool `json:",omitzero"`
 	// Nodes is sorted by address, and Shards by ID.
-	Nodes  []nodeRecord
+	Nodes  []NodeRecord
 	Shards []shardRecord
 	// DirectoryVersion is the highest Version in Shards.
 	DirectoryVersion uint64
@@ -34,9 +37,9 @@ type state struct {
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
 
-// nodeRecord is the current identity at an address. A replica at that address with
+// NodeRecord is the current identity at an address. A replica at that address with
 // another NodeID is lost (S14).
-type nodeRecord struct {
+type NodeRecord struct {
 	Address           keyspace.Address
 	ID                keyspace.NodeID
 	Zone              string `json:",omitzero"`
@@ -45,7 +48,8 @@ type nodeRecord struct {
 	Version keyspace.ClusterVersion `json:",omitzero"`
 }
 
-func (n nodeRecord) toPlacement() placement.Node {
+// ToPlacement returns the node as the planner sees it, without its health.
+func (n NodeRecord) ToPlacement() placement.Node {
 	return placement.Node{ID: n.ID, Address: n.Address, Zone: n.Zone, IsDecommissioning: n.IsDecommissioning}
 }
 
@@ -63,7 +67,7 @@ type shardRecord struct {
 type command struct {
 	Initialize *initialization `json:",omitzero"`
 	// Register sets the identity, zone and version at an address.
-	Register       *nodeRecord            `json:",omitzero"`
+	Register       *NodeRecord            `json:",omitzero"`
 	Decommission   *decommissionRequest   `json:",omitzero"`
 	Shards         []shardRecord          `json:",omitzero"`
 	Commits        recovery.CommitRecords `json:",omitzero"`
@@ -79,7 +83,7 @@ type initialization struct {
 	// CallID tells a resent request from another call.
 	CallID       uint64
 	Tables       []TableSpec
-	Nodes        []nodeRecord
+	Nodes        []NodeRecord
 	Shards       []keyspace.Descriptor
 	IsForRestore bool `json:",omitzero"`
 }
@@ -119,7 +123,7 @@ func (s *state) initialize(initial *initialization) {
 	}
 	if len(s.Nodes) > 0 {
 		// The entry of an earlier release must set FirstTaggedTS as it did then.
-		oldest := slices.MinFunc(s.Nodes, func(a, b nodeRecord) int { return cmp.Compare(a.Version, b.Version) })
+		oldest := slices.MinFunc(s.Nodes, func(a, b NodeRecord) int { return cmp.Compare(a.Version, b.Version) })
 		s.Versions.Cluster = oldest.Version
 	}
 	for _, descriptor := range initial.Shards {
@@ -129,10 +133,10 @@ func (s *state) initialize(initial *initialization) {
 }
 
 func (s *state) searchNodes(address keyspace.Address) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s.Nodes, address, func(n nodeRecord, address keyspace.Address) int { return cmp.Compare(n.Address, address) })
+	return slices.BinarySearchFunc(s.Nodes, address, func(n NodeRecord, address keyspace.Address) int { return cmp.Compare(n.Address, address) })
 }
 
-func (s *state) findNode(address keyspace.Address) *nodeRecord {
+func (s *state) findNode(address keyspace.Address) *NodeRecord {
 	if index, isFound := s.searchNodes(address); isFound {
 		return &s.Nodes[index]
 	}
@@ -140,7 +144,7 @@ func (s *state) findNode(address keyspace.Address) *nodeRecord {
 }
 
 // registerNode keeps a decommission only for the identity that it was meant for.
-func (s *state) registerNode(node nodeRecord) {
+func (s *state) registerNode(node NodeRecord) {
 	index, isFound := s.searchNodes(node.Address)
 	if !isFound {
 		s.Nodes = slices.Insert(s.Nodes, index, node)

@@ -17,8 +17,8 @@ func newInitialization(nodeCount int) *initialization {
 	initial := &initialization{ClusterID: 9, CallID: 1, Tables: []TableSpec{{Table: 1, ShardsPerNode: 1}, {Table: 2, ShardsPerNode: 1}, {Table: 3, ShardsPerNode: 1}}}
 	var nodes []placement.Node
 	for i := range nodeCount {
-		initial.Nodes = append(initial.Nodes, nodeRecord{Address: keyspace.Address(fmt.Sprint("node-", i)), ID: keyspace.NodeID(i + 1)})
-		nodes = append(nodes, initial.Nodes[i].toPlacement())
+		initial.Nodes = append(initial.Nodes, NodeRecord{Address: keyspace.Address(fmt.Sprint("node-", i)), ID: keyspace.NodeID(i + 1)})
+		nodes = append(nodes, initial.Nodes[i].ToPlacement())
 	}
 	initial.Shards = placement.NewLayout(nodes, initial.Tables)
 	return initial
@@ -62,9 +62,9 @@ func TestReportsMergeInAnyOrder(t *testing.T) {
 func TestDecommissionEndsWithTheIdentity(t *testing.T) {
 	s := newState(4)
 	s.apply(command{Decommission: &decommissionRequest{Address: "node-0"}})
-	s.apply(command{Register: &nodeRecord{Address: "node-0", ID: 1, Zone: "b"}})
+	s.apply(command{Register: &NodeRecord{Address: "node-0", ID: 1, Zone: "b"}})
 	require.Equal(t, 3, s.countActiveNodes())
-	s.apply(command{Register: &nodeRecord{Address: "node-0", ID: 77}})
+	s.apply(command{Register: &NodeRecord{Address: "node-0", ID: 77}})
 	require.Equal(t, 4, s.countActiveNodes())
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -19,7 +20,7 @@ type Status struct {
 	// Shards holds the data shards, sorted by range.
 	Shards    []ShardStatus
 	SafePoint keyspace.Timestamp
-	// IsForRestore reports that Client.InitializeForRestore created the cluster.
+	// IsForRestore reports that `init --for-restore` created the cluster.
 	IsForRestore bool `json:",omitzero"`
 	// HighestTerm is recovery.Directory.HighestTerm.
 	HighestTerm uint64 `json:",omitzero"`
@@ -58,8 +59,8 @@ type ShardStatus struct {
 	SizeBytes int64
 	// RecordedCommit is the newest commit that the metadata group has recorded, or zero.
 	RecordedCommit recovery.EntryID `json:",omitzero"`
-	// Obstacle says why a shard without a leader cannot recover by itself, and what helps.
-	Obstacle string `json:",omitzero"`
+	// BlockingError says why a shard without a leader cannot recover by itself, and what helps.
+	BlockingError string `json:",omitzero"`
 }
 
 // CountMemberships returns the number of groups, including the metadata group,
@@ -94,7 +95,7 @@ func (l *leader) getStatus() Status {
 		if led := l.findLeadership(record); led != nil {
 			shard.SizeBytes = led.SizeBytes
 		} else {
-			shard.Obstacle = l.findObstacle(record.Descriptor)
+			shard.BlockingError = l.findBlockingError(record.Descriptor)
 		}
 		for _, member := range shard.Replicas {
 			replicaCounts[member.NodeID]++
@@ -103,7 +104,7 @@ func (l *leader) getStatus() Status {
 		status.Shards = append(status.Shards, shard)
 	}
 	slices.SortFunc(status.Shards, func(a, b ShardStatus) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
-	getNodes := sync.OnceValue(func() nodeIndex { return indexNodes(l.describeNodes()) })
+	getNodes := sync.OnceValue(func() placement.NodeIndex { return placement.IndexNodes(l.describeNodes()) })
 	for _, record := range l.state.Nodes {
 		s := l.getSession(record.Address)
 		node := NodeStatus{
@@ -129,12 +130,12 @@ func (l *leader) getStatus() Status {
 	return status
 }
 
-// findObstacle returns the first obstacle that a live member reports, or an empty string.
-func (l *leader) findObstacle(shard keyspace.Descriptor) string {
+// findBlockingError returns the first blocking error that a live member reports, or an empty string.
+func (l *leader) findBlockingError(shard keyspace.Descriptor) string {
 	for _, member := range shard.Replicas {
 		if s := l.sessions[member.Address]; l.isLive(s) {
-			if hosted := s.findReplica(shard.ID); hosted != nil && hosted.Obstacle != "" {
-				return hosted.Obstacle
+			if hosted := s.findReplica(shard.ID); hosted != nil && hosted.BlockingError != "" {
+				return hosted.BlockingError
 			}
 		}
 	}

@@ -121,3 +121,11 @@ type Step struct {
 	// IsBalancing marks the first step of optional work, which the caller paces.
 	IsBalancing bool
 }
+
+var stepNames = map[replica.ChangeKind]string{
+	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
+	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
+}
+
+// GetStepName returns the name of kind in logs and metrics.
+func GetStepName(kind replica.ChangeKind) string { return stepNames[kind] }

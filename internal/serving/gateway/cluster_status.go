@@ -45,8 +45,8 @@ func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error
 	response := status.BuildResponse(cluster)
 	g.collectLockStatistics(cluster.Shards, response)
 	for index, shard := range cluster.Shards {
-		if message := response.Shards[index]; message.Error != "" && shard.Obstacle != "" {
-			message.Error = shard.Obstacle
+		if message := response.Shards[index]; message.Error != "" && shard.BlockingError != "" {
+			message.Error = shard.BlockingError
 		}
 	}
 	response.Warnings = status.ListWarnings(cluster, response, g.monitor.ListSuspects())

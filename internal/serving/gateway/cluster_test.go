@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -69,7 +70,7 @@ func startStoppableCluster(t *testing.T, nodeCount int) (_ testCluster, stop fun
 	}
 	waitUntil(t, func() bool {
 		errs := make(chan error, 1)
-		metadata.Initialize(tables, func(_ meta.InitResult, err error) { errs <- err })
+		(&bootstrap.Initializer{Client: metadata, Tables: tables}).Run(func(_ bootstrap.Result, err error) { errs <- err })
 		return <-errs == nil
 	})
 	return testCluster{metadata.GetClusterID(), seeds}, cancel

@@ -9,15 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // declareLost runs the command through every server. If the cluster gets a new ID, it gives that to the gateway.
-func (c *cluster) declareLost(declaration meta.Declaration) (recovery.Progress, error) {
+func (c *cluster) declareLost(declaration admin.Declaration) (recovery.Progress, error) {
 	command, host := c.newClient(listAddresses(c.servers)...)
 	defer host.Kill()
-	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) { command.DeclareLost(declaration, done) })
+	progress, err := awaitResult(c, func(done func(recovery.Progress, error)) { admin.DeclareLost(command, declaration, done) })
 	if id := command.GetClusterID(); id != c.clusterID {
 		c.clusterID = id
 		c.restartGateway()
@@ -32,8 +33,8 @@ func listAddresses(servers []*server) (addresses []keyspace.Address) {
 	return addresses
 }
 
-func newLossDeclaration(lost ...*server) meta.Declaration {
-	return meta.Declaration{Addresses: listAddresses(lost), AcceptsLoss: true, Timeout: time.Minute}
+func newLossDeclaration(lost ...*server) admin.Declaration {
+	return admin.Declaration{Addresses: listAddresses(lost), AcceptsLoss: true, Timeout: time.Minute}
 }
 
 func (c *cluster) requireAcceptedLoss(lost ...*server) {

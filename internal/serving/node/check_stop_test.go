@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-func (c *cluster) checkStop(target meta.StopTarget) meta.StopReport {
-	report, err := awaitResult(c, func(done func(meta.StopReport, error)) { c.metadata.CheckStop(target, done) })
+func (c *cluster) checkStop(target admin.StopTarget) admin.StopReport {
+	report, err := awaitResult(c, func(done func(admin.StopReport, error)) { admin.CheckStop(c.metadata, target, done) })
 	require.NoError(c.t, err)
 	return report
 }
@@ -30,10 +30,10 @@ func TestZonesRestartWhenCheckStopAllows(t *testing.T) {
 		}
 		c.bootstrapRunningServers()
 		for round := range 2 * len(zones) {
-			var report meta.StopReport
+			var report admin.StopReport
 			c.waitUntil(func() error {
-				if report = c.checkStop(meta.StopTarget{Zone: zones[round%len(zones)]}); len(report.Obstacles) > 0 {
-					return fmt.Errorf("the obstacles are %v", report.Obstacles)
+				if report = c.checkStop(admin.StopTarget{Zone: zones[round%len(zones)]}); len(report.Blockers) > 0 {
+					return fmt.Errorf("the obstacles are %v", report.Blockers)
 				}
 				return nil
 			})
@@ -43,7 +43,7 @@ func TestZonesRestartWhenCheckStopAllows(t *testing.T) {
 			}
 			c.requireRows()
 			if c.DrawBool(0.5) {
-				require.NotEmpty(t, c.checkStop(meta.StopTarget{Zone: zones[(round+1)%len(zones)]}).Obstacles)
+				require.NotEmpty(t, c.checkStop(admin.StopTarget{Zone: zones[(round+1)%len(zones)]}).Blockers)
 			}
 			c.RunFor(c.DrawDuration(0, 3*time.Second))
 			for _, address := range report.Servers {
@@ -77,16 +77,16 @@ func TestCheckStopFindsASlowLinkInAnIdleCluster(t *testing.T) {
 					return !isDelayed
 				})
 				c.RunFor(20 * time.Second)
-				obstacles := c.checkStop(meta.StopTarget{Address: "server-0"}).Obstacles
+				obstacles := c.checkStop(admin.StopTarget{Address: "server-0"}).Blockers
 				if testCase.isRefused {
 					require.Contains(t, fmt.Sprint(obstacles), "the voter at server-1 has a slow link to server-2")
 				} else {
 					require.Empty(t, obstacles)
 				}
-				require.Empty(t, c.checkStop(meta.StopTarget{Address: "server-2"}).Obstacles, "an end of the slow link may stop")
+				require.Empty(t, c.checkStop(admin.StopTarget{Address: "server-2"}).Blockers, "an end of the slow link may stop")
 				c.Intercept(nil)
 				c.RunFor(3 * time.Second)
-				require.Empty(t, c.checkStop(meta.StopTarget{Address: "server-0"}).Obstacles)
+				require.Empty(t, c.checkStop(admin.StopTarget{Address: "server-0"}).Blockers)
 			})
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -30,12 +32,12 @@ func (c *cluster) restartEmptyWithID(s *server, id meta.ClusterID, seeds ...keys
 	require.NoError(c.t, c.startWithFlags(s, id, seeds...))
 }
 
-func (c *cluster) initializeThrough(seeds ...keyspace.Address) (meta.InitResult, error) {
+func (c *cluster) initializeThrough(seeds ...keyspace.Address) (bootstrap.Result, error) {
 	return c.initializeWithID(c.clusterID, seeds...)
 }
 
 // initializeWithID repeats the initialization after ErrUnavailable, as the command does, for 20 s.
-func (c *cluster) initializeWithID(id meta.ClusterID, seeds ...keyspace.Address) (meta.InitResult, error) {
+func (c *cluster) initializeWithID(id meta.ClusterID, seeds ...keyspace.Address) (bootstrap.Result, error) {
 	client, host := c.newClientOf(id, seeds...)
 	defer host.Kill()
 	for deadline := c.Now() + 20*time.Second; ; c.RunFor(100 * time.Millisecond) {
@@ -70,8 +72,8 @@ func (c *cluster) moveToOtherCluster(s *server) meta.ClusterID {
 
 func (c *cluster) decommissionAndStop(s *server) {
 	c.decommission(s)
-	_, err := awaitResult(c, func(done func(meta.DecommissionProgress, error)) {
-		c.metadata.WaitForDecommission(s.Address(), func(meta.DecommissionProgress) {}, done)
+	_, err := awaitResult(c, func(done func(admin.DecommissionProgress, error)) {
+		admin.WaitForDecommission(c.metadata, s.Address(), func(admin.DecommissionProgress) {}, done)
 	})
 	require.NoError(c.t, err)
 	s.Kill()
@@ -106,7 +108,7 @@ func TestCommandsIgnoreAnotherClusterAtAFormerNodesAddress(t *testing.T) {
 		result, err := c.initializeThrough(c.seeds...)
 		require.NoError(t, err)
 		require.True(t, result.AlreadyInitialized)
-		serverCount, _ := awaitResult(c, func(done func(int, error)) { c.metadata.CountServers(func(count int) { done(count, nil) }) })
+		serverCount, _ := awaitResult(c, func(done func(int, error)) { bootstrap.CountServers(c.metadata, func(count int) { done(count, nil) }) })
 		require.Equal(t, 3, serverCount)
 	})
 }
@@ -140,7 +142,9 @@ func TestOnlySeedInAnotherClusterCountsAsSilent(t *testing.T) {
 		_, err = c.initializeThrough(c.seeds...)
 		require.ErrorIs(t, err, meta.ErrWrongCluster)
 		client, _ := c.newClient(c.seeds...)
-		_, err = awaitResult(c, func(done func(meta.StopReport, error)) { client.CheckStop(meta.StopTarget{Address: "server-0"}, done) })
+		_, err = awaitResult(c, func(done func(admin.StopReport, error)) {
+			admin.CheckStop(client, admin.StopTarget{Address: "server-0"}, done)
+		})
 		require.ErrorIs(t, err, meta.ErrWrongCluster)
 		c.addServers(1)
 		c.RunFor(10 * time.Second)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
@@ -146,8 +147,10 @@ func (c *cluster) bootstrapRunningServers() {
 }
 
 // initialize keeps the ID of the first cluster that it creates or completes.
-func (c *cluster) initialize(client *meta.Client) (meta.InitResult, error) {
-	result, err := awaitResult(c, func(done func(meta.InitResult, error)) { client.Initialize(testTables, done) })
+func (c *cluster) initialize(client *meta.Client) (bootstrap.Result, error) {
+	result, err := awaitResult(c, func(done func(bootstrap.Result, error)) {
+		(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(done)
+	})
 	if err == nil && c.clusterID == 0 {
 		if c.clusterID = result.ClusterID; client != c.metadata {
 			c.restartGateway()

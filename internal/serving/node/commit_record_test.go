@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -55,7 +56,7 @@ func TestMetadataGroupKeepsOldCopiesFromContinuingAShard(t *testing.T) {
 				c.start(lagging)
 				if isDeclared {
 					_, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-						operator.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{third.Address()}, Timeout: time.Minute}, done)
+						admin.DeclareLost(operator, admin.Declaration{Addresses: []keyspace.Address{third.Address()}, Timeout: time.Minute}, done)
 					})
 					require.ErrorIs(t, err, recovery.ErrIncomplete)
 				} else {
@@ -66,7 +67,7 @@ func TestMetadataGroupKeepsOldCopiesFromContinuingAShard(t *testing.T) {
 				status, err := awaitResult(c, operator.GetStatus)
 				require.NoError(t, err)
 				index := slices.IndexFunc(status.Shards, func(listed meta.ShardStatus) bool { return listed.ID == shard })
-				require.NotEmpty(t, status.Shards[index].Obstacle)
+				require.NotEmpty(t, status.Shards[index].BlockingError)
 				if !isDeclared {
 					require.ErrorContains(t, old.node.CheckReady(), "the metadata group has recorded a commit")
 				}

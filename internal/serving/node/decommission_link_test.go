@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -21,9 +21,9 @@ func TestDecommissionFinishesBesideABrokenLink(t *testing.T) {
 				c.decommission(c.servers[index])
 				var waits []string
 				isDone := false
-				c.metadata.WaitForDecommission(c.servers[index].Address(),
-					func(progress meta.DecommissionProgress) { waits = progress.Waits },
-					func(_ meta.DecommissionProgress, err error) { isDone = err == nil })
+				admin.WaitForDecommission(c.metadata, c.servers[index].Address(),
+					func(progress admin.DecommissionProgress) { waits = progress.Waits },
+					func(_ admin.DecommissionProgress, err error) { isDone = err == nil })
 				c.RunUntil(func() bool { return isDone }, time.Minute)
 				require.True(t, isDone, "%q", waits)
 			})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 )
 
@@ -22,7 +23,7 @@ func TestWaitFailsOnceTheDecommissionIsUndone(t *testing.T) {
 				silent.Kill()
 				c.decommission(target)
 				var waitErr error
-				c.metadata.WaitForDecommission(target.Address(), func(meta.DecommissionProgress) {}, func(_ meta.DecommissionProgress, err error) { waitErr = err })
+				admin.WaitForDecommission(c.metadata, target.Address(), func(admin.DecommissionProgress) {}, func(_ admin.DecommissionProgress, err error) { waitErr = err })
 				c.RunFor(3 * c.config.DeadNodeDelay)
 				undoDecommission(c, target)
 				c.RunFor(time.Second)

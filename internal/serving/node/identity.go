@@ -31,7 +31,7 @@ type identity struct {
 	// Address is fixed once the node has joined, since descriptors hold it. Until then
 	// version 1 has none.
 	Address keyspace.Address `json:"address,omitzero"`
-	meta.Membership
+	meta.ClusterIdentity
 	// Versions is read only for the checksum of formats 2 and 3.
 	Versions json.RawMessage `json:"versions,omitzero"`
 	// Checksum is the CRC-32 of the encoding in which Checksum is zero.
@@ -137,12 +137,12 @@ func createIdentity(config *Config) (identity, error) {
 	return created, saveIdentity(config.FS, config.Directory, created)
 }
 
-// ReadMembership returns the cluster of the data directory at path, which a server may be using.
-func ReadMembership(path string) (meta.Membership, error) {
+// ReadClusterIdentity returns the cluster of the data directory at path, which a server may be using.
+func ReadClusterIdentity(path string) (meta.ClusterIdentity, error) {
 	encoded, err := durable.ReadFile(vfs.Default, vfs.Default.PathJoin(path, identityFile))
 	if err != nil {
-		return meta.Membership{}, err
+		return meta.ClusterIdentity{}, err
 	}
 	decoded, err := decodeIdentity(encoded)
-	return decoded.Membership, err
+	return decoded.ClusterIdentity, err
 }

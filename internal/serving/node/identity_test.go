@@ -16,7 +16,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-var testIdentity = identity{FormatVersion: formatVersion, NodeID: 12345, Address: "server", Membership: meta.Membership{ClusterID: 7}}
+var testIdentity = identity{FormatVersion: formatVersion, NodeID: 12345, Address: "server", ClusterIdentity: meta.ClusterIdentity{ClusterID: 7}}
 
 func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
 	const identityPath = testDirectory + "/" + identityFile

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -21,7 +22,7 @@ func TestInitializeBalancesOnceAndRepeatChangesNothing(t *testing.T) {
 		client, _ := c.newClient("server-8")
 		result, err := c.initialize(client)
 		require.NoError(t, err)
-		require.Equal(t, meta.InitResult{AlreadyInitialized: true, ClusterID: expected.ClusterID, NodeCount: 9, ShardCount: 18}, result)
+		require.Equal(t, bootstrap.Result{AlreadyInitialized: true, ClusterID: expected.ClusterID, NodeCount: 9, ShardCount: 18}, result)
 		c.RunFor(time.Minute)
 		for i, shard := range c.getStatus().Shards {
 			require.Equal(t, expected.Shards[i].Route, shard.Route)
@@ -52,7 +53,7 @@ func TestConcurrentInitializationsCreateOneCluster(t *testing.T) {
 		finishedCount := 0
 		for _, s := range c.servers {
 			client, _ := c.newClient(s.Address())
-			client.Initialize(testTables, func(result meta.InitResult, err error) {
+			(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(func(result bootstrap.Result, err error) {
 				if finishedCount++; err == nil {
 					createdIDs = append(createdIDs, result.ClusterID)
 				}
@@ -76,7 +77,7 @@ func TestRepeatCompletesInterruptedInitialization(t *testing.T) {
 				c.addServers(4)
 				c.RunFor(2 * time.Second)
 				client, host := c.newClient(c.seeds...)
-				client.Initialize(testTables, func(meta.InitResult, error) {})
+				(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(func(bootstrap.Result, error) {})
 				c.RunFor(delay)
 				host.Kill()
 				for _, s := range c.servers {
@@ -173,7 +174,7 @@ func TestInitializeProposesNoLayoutWhileASeedIsSilent(t *testing.T) {
 		c.addServers(1)
 		first := c.servers[0]
 		client, host := c.newClient(c.seeds...)
-		client.Initialize(testTables, func(meta.InitResult, error) {})
+		(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(func(bootstrap.Result, error) {})
 		require.True(t, c.RunUntil(func() bool { return len(first.node.Host().GetReplicas()) > 0 }, waitTimeout))
 		host.Kill()
 
@@ -196,7 +197,7 @@ func TestRepeatCompletesInitializationOfOneServerAfterAPowerLossAtAnyTime(t *tes
 			c.restartEmpty(s, c.seeds...)
 			c.RunFor(5 * time.Second)
 			client, host := c.newClient(c.seeds...)
-			client.Initialize(testTables, func(meta.InitResult, error) {})
+			(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(func(bootstrap.Result, error) {})
 			c.RunFor(delay)
 			host.Kill()
 			s.LosePower()

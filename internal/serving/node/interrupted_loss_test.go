@@ -13,6 +13,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -128,9 +129,10 @@ func (e *lossExperiment) startCommand() *lossCommand {
 	process := command.Start()
 	command.client = meta.NewClient(meta.ClientConfig{
 		Runtime: process, Network: process, ClusterID: e.clusterID, Seeds: e.seeds, IsDirectoryLazy: true,
-		OnNewClusterID: func(id meta.ClusterID) { e.After(0, func() { e.startChecker(id) }) },
 	})
-	command.client.DeclareLost(newLossDeclaration(e.lost...), func(_ recovery.Progress, err error) { command.isDone, command.err = true, err })
+	declaration := newLossDeclaration(e.lost...)
+	declaration.OnNewClusterID = func(id meta.ClusterID) { e.After(0, func() { e.startChecker(id) }) }
+	admin.DeclareLost(command.client, declaration, func(_ recovery.Progress, err error) { command.isDone, command.err = true, err })
 	return command
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -44,7 +44,7 @@ func TestKnownBugStaleServerMakesADeclarationAwaitADecommissionedOne(t *testing.
 		require.ErrorContains(t, voters[0].node.CheckReady(), string(decommissioned.Address()))
 
 		progress, err := awaitResult(c, func(done func(recovery.Progress, error)) {
-			c.metadata.DeclareLost(meta.Declaration{Addresses: []keyspace.Address{"server-3", "server-4"}, Timeout: time.Minute}, done)
+			admin.DeclareLost(c.metadata, admin.Declaration{Addresses: []keyspace.Address{"server-3", "server-4"}, Timeout: time.Minute}, done)
 		})
 		require.ErrorIs(t, err, recovery.ErrIncomplete)
 		require.ErrorContains(t, progress.Results[0].Err, string(decommissioned.Address()))

@@ -130,10 +130,10 @@ func (n *Node) start(config *Config) error {
 	}
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
-		NodeID: n.id, Zone: config.Zone, Membership: loaded.Membership, ClusterID: config.ClusterID,
+		NodeID: n.id, Zone: config.Zone, ClusterIdentity: loaded.ClusterIdentity, ClusterID: config.ClusterID,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
-		SaveIdentity: func(membership meta.Membership) error {
-			loaded.Address, loaded.Membership = config.Network.LocalAddress(), membership
+		SaveIdentity: func(cluster meta.ClusterIdentity) error {
+			loaded.Address, loaded.ClusterIdentity = config.Network.LocalAddress(), cluster
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
 				return addRemedy(err)
 			}

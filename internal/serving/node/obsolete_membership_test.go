@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -19,7 +19,7 @@ type obsoleteGroup struct {
 	*cluster
 	stale, departed, restored *server
 	image                     *simenv.Disk
-	progress                  meta.DecommissionProgress
+	progress                  admin.DecommissionProgress
 	isDecommissioned          bool
 }
 
@@ -30,8 +30,8 @@ func newObsoleteGroup(c *cluster) *obsoleteGroup {
 	c.addServers(2)
 	c.RunFor(c.config.DeadNodeDelay)
 	c.decommission(g.departed)
-	c.metadata.WaitForDecommission(g.departed.Address(), func(progress meta.DecommissionProgress) { g.progress = progress },
-		func(_ meta.DecommissionProgress, err error) { g.isDecommissioned = err == nil })
+	admin.WaitForDecommission(c.metadata, g.departed.Address(), func(progress admin.DecommissionProgress) { g.progress = progress },
+		func(_ admin.DecommissionProgress, err error) { g.isDecommissioned = err == nil })
 	c.waitUntil(func() error {
 		if status := c.getStatus(); status.CountMemberships(g.departed.Address())+status.CountMemberships(g.stale.Address()) > 0 {
 			return fmt.Errorf("the nodes are %+v", status.Nodes)
@@ -48,14 +48,14 @@ func (c *cluster) decommission(s *server) {
 }
 
 func (c *cluster) requireDeclaration(addresses ...keyspace.Address) {
-	c.runDeclaration(meta.Declaration{Addresses: addresses, Timeout: time.Minute})
+	c.runDeclaration(admin.Declaration{Addresses: addresses, Timeout: time.Minute})
 }
 
 func (c *cluster) requireDeclarationWithLoss(addresses ...keyspace.Address) {
-	c.runDeclaration(meta.Declaration{Addresses: addresses, AcceptsLoss: true, Timeout: time.Minute})
+	c.runDeclaration(admin.Declaration{Addresses: addresses, AcceptsLoss: true, Timeout: time.Minute})
 }
 
-func (c *cluster) runDeclaration(declaration meta.Declaration) {
+func (c *cluster) runDeclaration(declaration admin.Declaration) {
 	progress, err := c.declareLost(declaration)
 	require.NoError(c.t, err, "%+v", progress.Results)
 }
@@ -94,7 +94,7 @@ func TestDecommissionWaitsForAServerWithObsoleteReplicas(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		g := newObsoleteGroup(c)
 		require.False(t, g.isDecommissioned)
-		require.Equal(t, meta.DecommissionProgress{Silent: []keyspace.Address{g.stale.Address()}, IsLive: true}, g.progress)
+		require.Equal(t, admin.DecommissionProgress{Silent: []keyspace.Address{g.stale.Address()}, IsLive: true}, g.progress)
 		c.start(g.stale)
 		g.waitForDecommission()
 		g.stale.LosePower()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -170,8 +171,8 @@ func TestDeclareLostNeedsNoQuorum(t *testing.T) {
 
 		client, _ := c.newClient("server-0")
 		declareLost := func(address keyspace.Address) (recovery.Progress, error) {
-			declaration := meta.Declaration{Addresses: []keyspace.Address{address}, Timeout: time.Minute}
-			return awaitResult(c, func(done func(recovery.Progress, error)) { client.DeclareLost(declaration, done) })
+			declaration := admin.Declaration{Addresses: []keyspace.Address{address}, Timeout: time.Minute}
+			return awaitResult(c, func(done func(recovery.Progress, error)) { admin.DeclareLost(client, declaration, done) })
 		}
 		_, err := declareLost("unknown")
 		require.ErrorIs(t, err, recovery.ErrInvalidDeclaration)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -67,11 +68,11 @@ func TestCheckStopCountsAVoterThatHasNotJoined(t *testing.T) {
 		c.start(spare)
 		c.RunFor(10 * time.Second)
 		require.ErrorContains(t, spare.node.CheckReady(), "has not joined")
-		report, err := awaitResult(c, func(done func(meta.StopReport, error)) {
-			c.metadata.CheckStop(meta.StopTarget{Address: spare.Address()}, done)
+		report, err := awaitResult(c, func(done func(admin.StopReport, error)) {
+			admin.CheckStop(c.metadata, admin.StopTarget{Address: spare.Address()}, done)
 		})
 		require.NoError(t, err)
-		require.NotEmpty(t, report.Obstacles)
-		require.Contains(t, report.Obstacles[0].Reason, "1 of 2 voters would remain")
+		require.NotEmpty(t, report.Blockers)
+		require.Contains(t, report.Blockers[0].Reason, "1 of 2 voters would remain")
 	})
 }

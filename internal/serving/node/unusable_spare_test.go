@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -53,9 +53,9 @@ func TestDecommissionSaysWhatItWaitsFor(t *testing.T) {
 		c.decommission(source)
 		var waits string
 		isDone := false
-		c.metadata.WaitForDecommission(source.Address(),
-			func(progress meta.DecommissionProgress) { waits = strings.Join(progress.Waits, "\n") },
-			func(_ meta.DecommissionProgress, err error) { isDone = err == nil })
+		admin.WaitForDecommission(c.metadata, source.Address(),
+			func(progress admin.DecommissionProgress) { waits = strings.Join(progress.Waits, "\n") },
+			func(_ admin.DecommissionProgress, err error) { isDone = err == nil })
 		c.RunFor(10 * time.Second)
 		require.Contains(t, waits, "the replica at server-3 is catching up")
 		spare.SetDiskFull(true)
@@ -72,11 +72,11 @@ func TestCheckStopFindsABrokenLinkInAnIdleCluster(t *testing.T) {
 		c.bootstrap(3)
 		c.Partition([]*simenv.Host{c.servers[1].Host}, []*simenv.Host{c.servers[2].Host})
 		c.RunFor(20 * time.Second)
-		report, err := awaitResult(c, func(done func(meta.StopReport, error)) {
-			c.metadata.CheckStop(meta.StopTarget{Address: c.servers[0].Address()}, done)
+		report, err := awaitResult(c, func(done func(admin.StopReport, error)) {
+			admin.CheckStop(c.metadata, admin.StopTarget{Address: c.servers[0].Address()}, done)
 		})
 		require.NoError(t, err)
-		require.NotEmpty(t, report.Obstacles)
-		require.Contains(t, report.Obstacles[0].Reason, "server-1 has no working link to server-2")
+		require.NotEmpty(t, report.Blockers)
+		require.Contains(t, report.Blockers[0].Reason, "server-1 has no working link to server-2")
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/transporttest"
 )
@@ -72,6 +72,6 @@ func TestStoppedServerIsSilentAlthoughItsNameLeadsToAnother(t *testing.T) {
 	c.stops[2]()
 	resolver.SetTarget(serverNames[2], c.configs[0].Listener.Addr())
 	errs := make(chan error, 1)
-	c.metadata.DeclareLost(meta.Declaration{Addresses: serverNames[2:], Timeout: time.Minute}, func(_ recovery.Progress, err error) { errs <- err })
+	admin.DeclareLost(c.metadata, admin.Declaration{Addresses: serverNames[2:], Timeout: time.Minute}, func(_ recovery.Progress, err error) { errs <- err })
 	require.NoError(t, <-errs)
 }

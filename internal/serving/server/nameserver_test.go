@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/testkit/dialingtest"
@@ -28,6 +29,6 @@ func TestLookupMayOutlastTheDialAndProbeTimeouts(t *testing.T) {
 	command := meta.NewClient(meta.ClientConfig{Runtime: loop.NewSystem(), Network: network, Seeds: seeds, IsDirectoryLazy: true})
 	defer command.Close()
 	serverCounts := make(chan int, 1)
-	command.CountServers(func(count int) { serverCounts <- count })
+	bootstrap.CountServers(command, func(count int) { serverCounts <- count })
 	require.Equal(t, 1, <-serverCounts)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
@@ -106,11 +107,11 @@ func initializeCluster(t *testing.T, configs []Config, seeds []keyspace.Address)
 	t.Cleanup(c.metadata.Close)
 	require.Eventually(t, func() bool {
 		counts := make(chan int, 1)
-		c.metadata.CountServers(func(count int) { counts <- count })
+		bootstrap.CountServers(c.metadata, func(count int) { counts <- count })
 		return <-counts == len(configs)
 	}, waitTimeout, pollInterval)
 	initErrors := make(chan error, 1)
-	c.metadata.Initialize([]meta.TableSpec{{Table: testTable, ShardsPerNode: 1}}, func(_ meta.InitResult, err error) { initErrors <- err })
+	(&bootstrap.Initializer{Client: c.metadata, Tables: []meta.TableSpec{{Table: testTable, ShardsPerNode: 1}}}).Run(func(_ bootstrap.Result, err error) { initErrors <- err })
 	require.NoError(t, <-initErrors)
 	for _, config := range c.configs {
 		waitForReadiness(t, config, "ok\n")

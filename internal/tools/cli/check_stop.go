@@ -6,11 +6,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 )
 
 func newCheckStopCommand() *cobra.Command {
-	var target meta.StopTarget
+	var target admin.StopTarget
 	command := newMetaCommand(&cobra.Command{
 		Use:   "check-stop {NODE_ADDRESS | --zone NAME}",
 		Short: "Check that a node or a zone may be stopped now",
@@ -31,17 +32,17 @@ or zone at a time, and check again before each.`,
 		if len(args) == 1 {
 			target.Address = keyspace.Address(args[0])
 		}
-		report, err := awaitResult(cmd.Context(), func(done func(meta.StopReport, error)) { metadata.CheckStop(target, done) })
+		report, err := awaitResult(cmd.Context(), func(done func(admin.StopReport, error)) { admin.CheckStop(metadata, target, done) })
 		if err != nil {
 			return err
 		}
-		if len(report.Obstacles) == 0 {
+		if len(report.Blockers) == 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "every shard stays available without %s\n", formatAddresses(report.Servers))
 			return nil
 		}
 		var reasons shardMessages
-		for _, obstacle := range report.Obstacles {
-			reasons.add(obstacle.Shard, obstacle.Reason)
+		for _, blocker := range report.Blockers {
+			reasons.add(blocker.Shard, blocker.Reason)
 		}
 		reasons.write(cmd.OutOrStdout())
 		return fmt.Errorf("do not stop %s now", target)

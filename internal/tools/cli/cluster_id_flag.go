@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -40,4 +42,9 @@ func (f *clusterIDFlag) parseRequired() (meta.ClusterID, error) {
 			"and each server logs it at its start", clusterIDVariable)
 	}
 	return id, err
+}
+
+// newClusterIDPrinter returns a function that prints a new ID as a line of an environment file.
+func newClusterIDPrinter(output io.Writer) func(meta.ClusterID) {
+	return func(id meta.ClusterID) { fmt.Fprintf(output, "%s=%s\n", clusterIDVariable, id) }
 }

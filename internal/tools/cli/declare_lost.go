@@ -9,12 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 func newDeclareLostCommand() *cobra.Command {
-	var declaration meta.Declaration
+	var declaration admin.Declaration
 	command := newMetaCommand(&cobra.Command{
 		Use:   "declare-lost NODE_ADDRESS...",
 		Short: "Recover the shards that wait for nodes that will not return",
@@ -47,9 +48,9 @@ or be named. It restarts the others, and no order commits until the gateways hav
 			declaration.Addresses = append(declaration.Addresses, keyspace.Address(address))
 		}
 		printer := &declarationPrinter{writer: cmd.OutOrStdout()}
-		declaration.OnRound = printer.writeRound
+		declaration.OnRound, declaration.OnNewClusterID = printer.writeRound, newClusterIDPrinter(cmd.OutOrStdout())
 		formerID := metadata.GetClusterID()
-		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { metadata.DeclareLost(declaration, done) })
+		progress, err := awaitResult(cmd.Context(), func(done func(recovery.Progress, error)) { admin.DeclareLost(metadata, declaration, done) })
 		newID := metadata.GetClusterID()
 		if errors.Is(err, context.Canceled) {
 			return fmt.Errorf("some shards may not have been recovered; repeat the command with --cluster-id %s: %w", newID, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -44,7 +45,10 @@ Without it, the first write, such as a retried checkout, rules out a restore.`,
 		if err := waitForServers(ctx, metadata, nodeCount); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		result, err := initializeCluster(ctx, metadata, isForRestore, cmd.ErrOrStderr())
+		initializer := &bootstrap.Initializer{
+			Client: metadata, Tables: getTableSpecs(), IsForRestore: isForRestore, OnNewClusterID: newClusterIDPrinter(cmd.OutOrStdout()),
+		}
+		result, err := initializeCluster(ctx, initializer, cmd.ErrOrStderr())
 		switch id := metadata.GetClusterID(); {
 		case err == nil:
 		case id == 0:
@@ -78,7 +82,7 @@ func waitForServers(ctx context.Context, metadata *meta.Client, expectedCount in
 		return nil
 	}
 	return pollUntil(ctx, func() (bool, error) {
-		count, err := awaitResult(ctx, func(done func(int, error)) { metadata.CountServers(func(count int) { done(count, nil) }) })
+		count, err := awaitResult(ctx, func(done func(int, error)) { bootstrap.CountServers(metadata, func(count int) { done(count, nil) }) })
 		if err == nil && count < expectedCount {
 			err = fmt.Errorf("%d servers are running, but --nodes is %d", count, expectedCount)
 		}
@@ -87,14 +91,10 @@ func waitForServers(ctx context.Context, metadata *meta.Client, expectedCount in
 }
 
 // initializeCluster writes each new reason for a wait to progress.
-func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore bool, progress io.Writer) (result meta.InitResult, err error) {
-	initialize := metadata.Initialize
-	if isForRestore {
-		initialize = metadata.InitializeForRestore
-	}
+func initializeCluster(ctx context.Context, initializer *bootstrap.Initializer, progress io.Writer) (result bootstrap.Result, err error) {
 	lastReason, startedAt := "", time.Now()
 	err = pollUntil(ctx, func() (bool, error) {
-		result, err = awaitResult(ctx, func(done func(meta.InitResult, error)) { initialize(getTableSpecs(), done) })
+		result, err = awaitResult(ctx, initializer.Run)
 		isWaiting := errors.Is(err, meta.ErrUnavailable)
 		if isWaiting && time.Since(startedAt) > initReportDelay && err.Error() != lastReason {
 			lastReason = err.Error()
@@ -106,7 +106,7 @@ func initializeCluster(ctx context.Context, metadata *meta.Client, isForRestore 
 		return result, err
 	}
 	return result, pollUntil(ctx, func() (bool, error) {
-		status, err := awaitResult(ctx, metadata.GetStatus)
+		status, err := awaitResult(ctx, initializer.Client.GetStatus)
 		if index := slices.IndexFunc(status.Shards, func(shard meta.ShardStatus) bool { return shard.Leader == "" }); index >= 0 {
 			err = fmt.Errorf("shard %d has no leader", status.Shards[index].ID)
 		}

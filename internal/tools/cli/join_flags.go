@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -46,7 +45,7 @@ type joinFlags struct {
 }
 
 // newMetaCommand completes cmd with the join flags and a RunE that calls run with a metadata client.
-// Only init may omit --cluster-id. An ID that the client draws is the first line of the output.
+// Only init may omit --cluster-id.
 func newMetaCommand(cmd *cobra.Command, run func(cmd *cobra.Command, metadata *meta.Client, args []string) error) *cobra.Command {
 	var flags joinFlags
 	cmd.Flags().StringSliceVar(&flags.addresses, "join", []string{defaultServerAddress}, "`addresses` of some of the cluster's servers")
@@ -75,7 +74,6 @@ func newMetaCommand(cmd *cobra.Command, run func(cmd *cobra.Command, metadata *m
 		defer network.Close()
 		metadata := meta.NewClient(meta.ClientConfig{
 			Runtime: loop.NewSystem(), Network: network, ClusterID: clusterID, Seeds: seeds, IsDirectoryLazy: true,
-			OnNewClusterID: func(id meta.ClusterID) { fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", clusterIDVariable, id) },
 		})
 		defer metadata.Close()
 		return run(cmd, metadata, args)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 )
 
@@ -48,14 +49,14 @@ The cluster continues if the command is interrupted; repeat it to keep waiting.`
 
 func waitForDecommission(cmd *cobra.Command, metadata *meta.Client, address keyspace.Address) error {
 	lastText := ""
-	writeProgress := func(progress meta.DecommissionProgress) {
+	writeProgress := func(progress admin.DecommissionProgress) {
 		if text := formatDecommissionProgress(address, progress); text != lastText {
 			lastText = text
 			fmt.Fprint(cmd.ErrOrStderr(), text)
 		}
 	}
-	progress, err := awaitResult(cmd.Context(), func(done func(meta.DecommissionProgress, error)) {
-		metadata.WaitForDecommission(address, writeProgress, done)
+	progress, err := awaitResult(cmd.Context(), func(done func(admin.DecommissionProgress, error)) {
+		admin.WaitForDecommission(metadata, address, writeProgress, done)
 	})
 	if errors.Is(err, meta.ErrRefused) {
 		return fmt.Errorf("repeat the command before you erase %s: %w", address, err)
@@ -71,7 +72,7 @@ func waitForDecommission(cmd *cobra.Command, metadata *meta.Client, address keys
 }
 
 // formatDecommissionProgress returns what the decommission of the node at address waits for.
-func formatDecommissionProgress(address keyspace.Address, progress meta.DecommissionProgress) (text string) {
+func formatDecommissionProgress(address keyspace.Address, progress admin.DecommissionProgress) (text string) {
 	if progress.ReplicaCount > 0 {
 		text = fmt.Sprintf("%d replicas left on %s\n", progress.ReplicaCount, address)
 	} else {

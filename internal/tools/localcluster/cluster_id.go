@@ -18,12 +18,12 @@ func (c *Cluster) GetClusterID() string {
 func (c *Cluster) ReloadClusterID() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var newest meta.Membership
+	var newest meta.ClusterIdentity
 	for _, server := range selectServers(c.processes) {
 		// A server reports its own unreadable directory. One that an accepted loss has left out has fewer earlier IDs.
-		membership, err := node.ReadMembership(server.DataDirectory)
-		if err == nil && membership.ClusterID != 0 && (newest.ClusterID == 0 || len(membership.EarlierClusterIDs) > len(newest.EarlierClusterIDs)) {
-			newest, c.clusterID = membership, membership.ClusterID.String()
+		identity, err := node.ReadClusterIdentity(server.DataDirectory)
+		if err == nil && identity.ClusterID != 0 && (newest.ClusterID == 0 || len(identity.EarlierClusterIDs) > len(newest.EarlierClusterIDs)) {
+			newest, c.clusterID = identity, identity.ClusterID.String()
 		}
 	}
 	return c.writeManifest()

@@ -74,8 +74,8 @@ func listRepairWarnings(cluster meta.Status) (warnings []string) {
 	}
 	demotedCounts := map[keyspace.Address]int{}
 	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
-		if shard.Obstacle != "" {
-			warnings = append(warnings, fmt.Sprintf("shard %d has no leader: %s", shard.ID, shard.Obstacle))
+		if shard.BlockingError != "" {
+			warnings = append(warnings, fmt.Sprintf("shard %d has no leader: %s", shard.ID, shard.BlockingError))
 		}
 		for _, member := range shard.Replicas {
 			if member.IsLearner && len(shard.ListVoters()) < placement.ReplicationFactor {

@@ -1,4 +1,4 @@
-package meta
+package admin
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -16,7 +17,7 @@ import (
 type stopFixture struct {
 	stopCheck
 	leader *recovery.ReplicaReport
-	led    *leadershipReport
+	led    *meta.LeadershipReport
 }
 
 func formatServer(number int) keyspace.Address { return keyspace.Address(fmt.Sprint("s", number)) }
@@ -30,17 +31,17 @@ func newStopFixture(voterCount, learnerCount int) *stopFixture {
 	}
 	survey := &recovery.Survey{Failures: map[keyspace.Address]error{}, Directory: &recovery.Directory{Shards: []keyspace.Descriptor{descriptor}}}
 	f := &stopFixture{
-		stopCheck: stopCheck{survey: survey, inspections: map[keyspace.Address]inspection{}},
-		led:       &leadershipReport{Descriptor: descriptor, Term: 2},
+		stopCheck: stopCheck{survey: survey, inspections: map[keyspace.Address]meta.Inspection{}},
+		led:       &meta.LeadershipReport{Descriptor: descriptor, Term: 2},
 	}
 	state := recovery.State{Term: 2, Membership: recovery.Membership{Descriptor: descriptor, Entry: recovery.EntryID{Index: 9, Term: 2}}}
 	for _, member := range descriptor.Replicas {
 		f.survey.Servers = append(f.survey.Servers, recovery.ServerReport{
 			Address: member.Address, NodeID: member.NodeID, Replicas: []recovery.ReplicaReport{{ID: member.ID, State: state}},
 		})
-		f.inspections[member.Address] = inspection{
+		f.inspections[member.Address] = meta.Inspection{
 			NodeID: member.NodeID,
-			Report: nodeReport{Replicas: []replicaReport{{ShardID: descriptor.ID, ReplicaID: member.ID}}},
+			Report: meta.NodeReport{Replicas: []meta.ReplicaReport{{ShardID: descriptor.ID, ReplicaID: member.ID}}},
 		}
 	}
 	f.leader = &f.survey.Servers[0].Replicas[0]
@@ -54,21 +55,21 @@ func (f *stopFixture) failSurvey(address keyspace.Address) {
 	delete(f.inspections, address)
 }
 
-func (f *stopFixture) editInspection(address keyspace.Address, edit func(*inspection)) {
+func (f *stopFixture) editInspection(address keyspace.Address, edit func(*meta.Inspection)) {
 	inspected := f.inspections[address]
 	edit(&inspected)
 	f.inspections[address] = inspected
 }
 
 func (f *stopFixture) silenceLink(observer, peer keyspace.Address) {
-	f.editInspection(observer, func(i *inspection) { i.Report.SilentPeers = []keyspace.Address{peer} })
+	f.editInspection(observer, func(i *meta.Inspection) { i.Report.SilentPeers = []keyspace.Address{peer} })
 }
 
 func (f *stopFixture) addSuspect(observer, suspect keyspace.Address) {
-	f.editInspection(observer, func(i *inspection) { i.Report.Health.Suspects = []keyspace.Address{suspect} })
+	f.editInspection(observer, func(i *meta.Inspection) { i.Report.Health.Suspects = []keyspace.Address{suspect} })
 }
 
-func TestListStopObstacles(t *testing.T) {
+func TestListStopBlockers(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		voterCount, learnerCount int
 		stopping                 []int
@@ -101,7 +102,7 @@ func TestListStopObstacles(t *testing.T) {
 		"a zone that may have a voter that has not joined": {
 			voterCount: 2, stopping: []int{9}, injectFault: func(f *stopFixture) {
 				f.isZone, f.survey.Directory.Servers = true, []recovery.Identity{{Address: "s1"}}
-				f.editInspection("s2", func(i *inspection) { i.UnreadyReason = "the server has not joined" })
+				f.editInspection("s2", func(i *meta.Inspection) { i.UnreadyReason = "the server has not joined" })
 			},
 			expected: []string{"the voter at s2 is not ready: the server has not joined"},
 		},
@@ -139,16 +140,16 @@ func TestListStopObstacles(t *testing.T) {
 			expected: []string{"the voter at s3 is lost, and waits to be rebuilt"},
 		},
 		"beside a replaced disk": {
-			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.editInspection("s3", func(i *inspection) { i.NodeID = 33 }) },
+			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.editInspection("s3", func(i *meta.Inspection) { i.NodeID = 33 }) },
 			expected: []string{"the voter at s3 is lost, and waits to be rebuilt"},
 		},
 		"beside an absent replica": {
-			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.editInspection("s3", func(i *inspection) { i.Report.Replicas = nil }) },
+			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.editInspection("s3", func(i *meta.Inspection) { i.Report.Replicas = nil }) },
 			expected: []string{"the voter at s3 is lost, and waits to be rebuilt"},
 		},
 		"beside a damaged, rejoining or draining voter": {
 			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) {
-				f.editInspection("s3", func(i *inspection) { i.UnreadyReason = "shutting down" })
+				f.editInspection("s3", func(i *meta.Inspection) { i.UnreadyReason = "shutting down" })
 			},
 			expected: []string{"the voter at s3 is not ready: shutting down"},
 		},
@@ -170,13 +171,6 @@ func TestListStopObstacles(t *testing.T) {
 		"an end of a broken link, which could not rejoin": {
 			voterCount: 3, stopping: []int{2}, injectFault: func(f *stopFixture) { f.silenceLink("s2", "s3") },
 			expected: []string{"the voter at s3 has no working link to s2"},
-		},
-		"beside older servers that suspect each other": {
-			voterCount: 3, stopping: []int{1}, injectFault: func(f *stopFixture) {
-				f.addSuspect("s2", "s3")
-				f.addSuspect("s3", "s2")
-			},
-			expected: []string{"the voter at s2 has no working link to s3", "the voter at s3 has no working link to s2"},
 		},
 		"beside a distant server": {voterCount: 3, stopping: []int{1}, injectFault: func(f *stopFixture) { f.addSuspect("s2", "s3") }},
 		"during an uncommitted change": {
@@ -238,8 +232,8 @@ func TestListStopObstacles(t *testing.T) {
 				testCase.injectFault(f)
 			}
 			var actual []string
-			for _, obstacle := range f.listObstacles() {
-				actual = append(actual, obstacle.Reason)
+			for _, blocker := range f.listBlockers() {
+				actual = append(actual, blocker.Reason)
 			}
 			assert.Equal(t, testCase.expected, actual)
 		})

@@ -40,7 +40,7 @@ func newCopyScenario(t *testing.T) copyScenario {
 	directory := &state{}
 	for i, address := range []keyspace.Address{"a", "b", "c", "d"} {
 		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(i + 1), NodeID: keyspace.NodeID(i + 1), Address: address})
-		directory.registerNode(nodeRecord{Address: address, ID: members[i].NodeID})
+		directory.registerNode(NodeRecord{Address: address, ID: members[i].NodeID})
 	}
 	s := copyScenario{
 		simulator: simenv.New(1, simenv.Config{}),
@@ -59,24 +59,24 @@ func newCopyScenario(t *testing.T) copyScenario {
 }
 
 // sendHeartbeat sends a new report unless hosted is nil.
-func (s copyScenario) sendHeartbeat(from keyspace.Address, hosted []replicaReport) {
+func (s copyScenario) sendHeartbeat(from keyspace.Address, hosted []ReplicaReport) {
 	session := s.getSession(from)
 	beat := &heartbeat{NodeID: s.state.findNode(from).ID, Incarnation: 1, Challenge: session.challenge, ReportVersion: session.reportVersion + 1}
 	if hosted != nil {
-		beat.Report = &nodeReport{Replicas: hosted}
+		beat.Report = &NodeReport{Replicas: hosted}
 	}
 	s.handleHeartbeat(from, beat)
 }
 
 func (s copyScenario) reportLeader(descriptor keyspace.Descriptor) {
-	s.sendHeartbeat("c", []replicaReport{{ShardID: descriptor.ID, ReplicaID: 3, Leadership: &leadershipReport{Descriptor: descriptor, Term: 7}}})
+	s.sendHeartbeat("c", []ReplicaReport{{ShardID: descriptor.ID, ReplicaID: 3, Leadership: &LeadershipReport{Descriptor: descriptor, Term: 7}}})
 }
 
 func TestDirectoryRefusesACopyWhileItsOwnQuorumMayRun(t *testing.T) {
 	for name, endQuorum := range map[string]func(copyScenario){
-		"deleted replica": func(s copyScenario) { s.sendHeartbeat("b", []replicaReport{}) },
+		"deleted replica": func(s copyScenario) { s.sendHeartbeat("b", []ReplicaReport{}) },
 		"corrupt replica": func(s copyScenario) {
-			s.sendHeartbeat("b", []replicaReport{{ShardID: 2, ReplicaID: 2, IsCorrupt: true}})
+			s.sendHeartbeat("b", []ReplicaReport{{ShardID: 2, ReplicaID: 2, IsCorrupt: true}})
 		},
 		"dead node": func(s copyScenario) { s.simulator.RunFor(s.config.DeadNodeDelay + time.Second) },
 	} {
@@ -88,8 +88,8 @@ func TestDirectoryRefusesACopyWhileItsOwnQuorumMayRun(t *testing.T) {
 				s.reportLeader(child)
 				s.reportLeader(s.copied)
 				require.Equal(t, []shardRecord{{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2, Version: 1}}, s.state.Shards)
-				s.sendHeartbeat("a", []replicaReport{{ShardID: 2, ReplicaID: 1}})
-				s.sendHeartbeat("b", []replicaReport{{ShardID: 2, ReplicaID: 2}})
+				s.sendHeartbeat("a", []ReplicaReport{{ShardID: 2, ReplicaID: 1}})
+				s.sendHeartbeat("b", []ReplicaReport{{ShardID: 2, ReplicaID: 2}})
 			}
 			endQuorum(s)
 			s.sendHeartbeat("c", nil)
@@ -106,7 +106,7 @@ func TestDirectoryTakesTheReplacementOfOneVoterAtOnce(t *testing.T) {
 }
 
 func (s copyScenario) reportShard(from keyspace.Address, descriptor keyspace.Descriptor, term uint64) {
-	s.sendHeartbeat(from, []replicaReport{{ShardID: descriptor.ID, Leadership: &leadershipReport{Descriptor: descriptor, Term: term}}})
+	s.sendHeartbeat(from, []ReplicaReport{{ShardID: descriptor.ID, Leadership: &LeadershipReport{Descriptor: descriptor, Term: term}}})
 }
 
 // The directory is from before the split, and the parent has no leader that could report it.

@@ -1,4 +1,4 @@
-package meta
+package admin
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -27,14 +28,14 @@ type DecommissionProgress struct {
 // WaitForDecommission succeeds once no group lists the node at address, and no other server may hold a
 // replica that does (recovery.AllowsErasure). Until then it calls onProgress once a second. It fails
 // with ErrRefused if the decommission is undone.
-func (c *Client) WaitForDecommission(address keyspace.Address, onProgress func(DecommissionProgress), done func(DecommissionProgress, error)) {
+func WaitForDecommission(c *meta.Client, address keyspace.Address, onProgress func(DecommissionProgress), done func(DecommissionProgress, error)) {
 	wait := &decommissionWait{client: c, address: address, onProgress: onProgress, done: done, isConfirmed: map[keyspace.NodeID]bool{}}
 	wait.poll()
 }
 
 // decommissionWait runs on the client's loop.
 type decommissionWait struct {
-	client     *Client
+	client     *meta.Client
 	address    keyspace.Address
 	onProgress func(DecommissionProgress)
 	done       func(DecommissionProgress, error)
@@ -43,7 +44,7 @@ type decommissionWait struct {
 }
 
 func (w *decommissionWait) poll() {
-	w.client.GetStatus(func(status Status, err error) {
+	w.client.GetStatus(func(status meta.Status, err error) {
 		if err != nil {
 			w.done(DecommissionProgress{}, err)
 			return
@@ -52,11 +53,11 @@ func (w *decommissionWait) poll() {
 		if progress.ReplicaCount > 0 {
 			clear(w.isConfirmed)
 		}
-		var unconfirmed []NodeStatus
+		var unconfirmed []meta.NodeStatus
 		for _, node := range status.Nodes {
 			switch {
 			case node.Address == w.address && !node.IsDecommissioning:
-				w.done(DecommissionProgress{}, fmt.Errorf("%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk", ErrRefused, w.address))
+				w.done(DecommissionProgress{}, fmt.Errorf("%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk", meta.ErrRefused, w.address))
 				return
 			case node.Address == w.address:
 				progress.IsLive, progress.Waits = node.IsLive, node.DecommissionWaits
@@ -67,17 +68,17 @@ func (w *decommissionWait) poll() {
 				progress.Silent = append(progress.Silent, node.Address)
 			}
 		}
-		w.surveyNodes(unconfirmed, newDirectory(status), progress)
+		w.surveyNodes(unconfirmed, meta.NewDirectory(status), progress)
 	})
 }
 
-func (w *decommissionWait) surveyNodes(nodes []NodeStatus, directory recovery.Directory, progress DecommissionProgress) {
+func (w *decommissionWait) surveyNodes(nodes []meta.NodeStatus, directory recovery.Directory, progress DecommissionProgress) {
 	openCount := len(nodes)
 	if openCount == 0 {
 		w.finishRound(progress)
 	}
 	for _, node := range nodes {
-		recoveryCluster{w.client}.Call(node.Address, recovery.Request{Survey: &recovery.SurveyRequest{IsDurable: true}}, func(response recovery.Response, err error) {
+		w.client.RecoveryCluster().Call(node.Address, recovery.Request{Survey: &recovery.SurveyRequest{IsDurable: true}}, func(response recovery.Response, err error) {
 			switch {
 			case err == nil && recovery.AllowsErasure(response.Server, directory, w.address):
 				w.isConfirmed[node.ID] = true
@@ -105,5 +106,5 @@ func (w *decommissionWait) finishRound(progress DecommissionProgress) {
 	slices.Sort(progress.Silent)
 	slices.Sort(progress.Outdated)
 	w.onProgress(progress)
-	w.client.loop.After(decommissionPollInterval, w.poll)
+	w.client.Loop().After(decommissionPollInterval, w.poll)
 }

@@ -1,4 +1,4 @@
-package meta
+package admin
 
 import (
 	"cmp"
@@ -6,25 +6,16 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// StopObstacle is a reason why a stop could leave a shard unavailable.
-type StopObstacle struct {
+// StopBlocker is a reason why a stop could leave a shard unavailable.
+type StopBlocker struct {
 	Shard  keyspace.ShardID
 	Reason string
-}
-
-// inspection is a server's present state. A heartbeat's may be seconds old.
-type inspection struct {
-	NodeID keyspace.NodeID
-	// UnreadyReason is the body of a failing /readyz.
-	UnreadyReason string `json:",omitzero"`
-	Report        nodeReport
-	// SlowPeers is the result of monitor.Monitor.ListSlowPeers. A server below version 3 omits it.
-	SlowPeers []keyspace.Address `json:",omitzero"`
 }
 
 // stopCheck is what the servers have said about a stop.
@@ -33,21 +24,21 @@ type stopCheck struct {
 	isZone   bool
 	survey   *recovery.Survey
 	// inspections were taken after the survey, which silent servers may have prolonged.
-	inspections map[keyspace.Address]inspection
+	inspections map[keyspace.Address]meta.Inspection
 }
 
-// listObstacles returns nothing only if every shard stays available while the
+// listBlockers returns nothing only if every shard stays available while the
 // servers stop and restart.
-func (c stopCheck) listObstacles() (obstacles []StopObstacle) {
+func (c stopCheck) listBlockers() (blockers []StopBlocker) {
 	if c.survey.Directory == nil {
-		obstacles = append(obstacles, StopObstacle{keyspace.MetaShardID, "no leader lists the cluster's nodes and shards"})
+		blockers = append(blockers, StopBlocker{keyspace.MetaShardID, "no leader lists the cluster's nodes and shards"})
 	}
 	for _, shard := range c.survey.ListShards() {
 		for _, reason := range c.checkShard(shard) {
-			obstacles = append(obstacles, StopObstacle{shard, reason})
+			blockers = append(blockers, StopBlocker{shard, reason})
 		}
 	}
-	return obstacles
+	return blockers
 }
 
 func (c stopCheck) isStopping(member keyspace.Replica) bool {
@@ -73,7 +64,7 @@ func (c stopCheck) checkShard(shard keyspace.ShardID) (reasons []string) {
 		}
 		return reasons
 	}
-	led := c.inspections[address].Report.findLeadership(shard)
+	led := c.inspections[address].Report.FindLeadership(shard)
 	if led == nil || led.Term != confirmed.Term {
 		return []string{fmt.Sprintf("the leadership of %s has just ended", address)}
 	}
@@ -103,7 +94,7 @@ func (c stopCheck) checkDecommissions(shard keyspace.Descriptor) (reasons []stri
 	return reasons
 }
 
-func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
+func (c stopCheck) checkVoters(led *meta.LeadershipReport) (reasons []string) {
 	voters := led.Descriptor.ListVoters()
 	remaining := slices.DeleteFunc(slices.Clone(voters), c.isStopping)
 	if len(remaining) < len(voters) && 2*len(remaining) <= len(voters) {
@@ -119,7 +110,7 @@ func (c stopCheck) checkVoters(led *leadershipReport) (reasons []string) {
 	// A majority is not enough, because a restarted voter waits for every other one (S15).
 	nodes := c.describeNodes(voters)
 	for _, voter := range remaining {
-		if fault := cmp.Or(c.findFault(voter, led), nodes.findFault(voter.Address, voters), c.findSlowLink(voter, remaining)); fault != "" {
+		if fault := cmp.Or(c.findFault(voter, led), nodes.FindFault(voter.Address, voters), c.findSlowLink(voter, remaining)); fault != "" {
 			reasons = append(reasons, fmt.Sprintf("the voter at %s %s", voter.Address, fault))
 		} else if c.mayBeStopping(voter) {
 			reasons = append(reasons, fmt.Sprintf("the voter at %s had not joined when the check began, and may be in the zone", voter.Address))
@@ -140,21 +131,14 @@ func (c stopCheck) findSlowLink(voter keyspace.Replica, remaining []keyspace.Rep
 }
 
 // describeNodes leaves out the voters' servers that do not answer.
-func (c stopCheck) describeNodes(voters []keyspace.Replica) nodeIndex {
-	nodes := nodeIndex{}
+func (c stopCheck) describeNodes(voters []keyspace.Replica) placement.NodeIndex {
+	nodes := placement.NodeIndex{}
 	for _, voter := range voters {
 		inspected, isInspected := c.inspections[voter.Address]
 		if !isInspected {
 			continue
 		}
-		silentPeers := inspected.Report.SilentPeers
-		if silentPeers == nil {
-			// An older server reports only suspects. One that is merely distant does not suspect the others in turn.
-			silentPeers = slices.DeleteFunc(slices.Clone(inspected.Report.Health.Suspects), func(suspect keyspace.Address) bool {
-				return !slices.Contains(c.inspections[suspect].Report.Health.Suspects, voter.Address)
-			})
-		}
-		nodes[voter.Address] = &placement.Node{Address: voter.Address, Health: placement.Live, HasDiskFault: inspected.Report.HasDiskFault, SilentPeers: silentPeers}
+		nodes[voter.Address] = &placement.Node{Address: voter.Address, Health: placement.Live, HasDiskFault: inspected.Report.HasDiskFault, SilentPeers: inspected.Report.SilentPeers}
 	}
 	return nodes
 }
@@ -172,9 +156,9 @@ func (c stopCheck) findLeader(shard keyspace.ShardID) (address keyspace.Address,
 }
 
 // findFault returns why the shard cannot rely on voter, or an empty string.
-func (c stopCheck) findFault(voter keyspace.Replica, led *leadershipReport) string {
+func (c stopCheck) findFault(voter keyspace.Replica, led *meta.LeadershipReport) string {
 	inspected, isInspected := c.inspections[voter.Address]
-	isHosted := slices.ContainsFunc(inspected.Report.Replicas, func(r replicaReport) bool {
+	isHosted := slices.ContainsFunc(inspected.Report.Replicas, func(r meta.ReplicaReport) bool {
 		return r.ShardID == led.Descriptor.ID && r.ReplicaID == voter.ID
 	})
 	switch {
@@ -189,12 +173,4 @@ func (c stopCheck) findFault(voter keyspace.Replica, led *leadershipReport) stri
 	default:
 		return ""
 	}
-}
-
-// findLeadership returns nil unless the node leads shard.
-func (r nodeReport) findLeadership(shard keyspace.ShardID) *leadershipReport {
-	if index := slices.IndexFunc(r.Replicas, func(hosted replicaReport) bool { return hosted.ShardID == shard }); index >= 0 {
-		return r.Replicas[index].Leadership
-	}
-	return nil
 }

@@ -1,10 +1,12 @@
-package meta
+package admin
 
 import (
 	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
@@ -25,22 +27,22 @@ func (t StopTarget) String() string {
 	return fmt.Sprintf("zone %q", t.Zone)
 }
 
-// StopReport answers CheckStop. The stop is safe only if Obstacles is empty.
+// StopReport answers CheckStop. The stop is safe only if Blockers is empty.
 type StopReport struct {
-	Servers   []keyspace.Address
-	Obstacles []StopObstacle
+	Servers  []keyspace.Address
+	Blockers []StopBlocker
 }
 
 // CheckStop finds out whether every shard stays available while target stops and
 // restarts. It asks the servers themselves, and changes nothing.
-func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
-	c.discoverServers(func(probes survey, err error) {
+func CheckStop(c *meta.Client, target StopTarget, done func(StopReport, error)) {
+	bootstrap.DiscoverCluster(c, func(found bootstrap.Discovery, err error) {
 		if err != nil {
 			done(StopReport{}, err)
 			return
 		}
-		c.startCall("", request{Status: true}, recoverySurveyTimeout, func(answer reply, statusErr error) {
-			stopping, err := target.resolve(answer.Status)
+		c.GetStatusBriefly(func(status meta.Status, statusErr error) {
+			stopping, err := target.resolve(status)
 			var directory *recovery.Directory
 			switch {
 			case statusErr != nil:
@@ -50,20 +52,20 @@ func (c *Client) CheckStop(target StopTarget, done func(StopReport, error)) {
 				done(StopReport{}, err)
 				return
 			default:
-				directory = new(newDirectory(answer.Status))
+				directory = new(meta.NewDirectory(status))
 			}
-			run := &recovery.Run{Loop: c.loop, Cluster: recoveryCluster{c}, Seeds: probes.listAssignedAddresses()}
+			run := &recovery.Run{Loop: c.Loop(), Cluster: c.RecoveryCluster(), Seeds: found.ListAssignedAddresses()}
 			run.Survey(directory, func(survey *recovery.Survey) {
-				c.probeAndInspectServers(survey.Servers, func(inspections map[keyspace.Address]inspection) {
+				probeAndInspectServers(c, survey.Servers, func(inspections map[keyspace.Address]meta.Inspection) {
 					check := stopCheck{stopping: stopping, isZone: target.Address == "", survey: survey, inspections: inspections}
-					done(StopReport{stopping, check.listObstacles()}, nil)
+					done(StopReport{stopping, check.listBlockers()}, nil)
 				})
 			})
 		})
 	})
 }
 
-func (t StopTarget) resolve(status Status) (addresses []keyspace.Address, err error) {
+func (t StopTarget) resolve(status meta.Status) (addresses []keyspace.Address, err error) {
 	var known []string
 	for _, node := range status.Nodes {
 		name, expected := string(node.Address), string(t.Address)
@@ -82,44 +84,33 @@ func (t StopTarget) resolve(status Status) (addresses []keyspace.Address, err er
 		// A recovery can make a server a voter before it has joined.
 		return []keyspace.Address{t.Address}, nil
 	case t.Address != "":
-		return nil, fmt.Errorf("%w: the cluster has no node at %s; its nodes advertise %v", ErrRefused, t.Address, known)
+		return nil, fmt.Errorf("%w: the cluster has no node at %s; its nodes advertise %v", meta.ErrRefused, t.Address, known)
 	default:
-		return nil, fmt.Errorf("%w: the cluster has no node in zone %q; its zones are %q", ErrRefused, t.Zone, slices.Compact(known))
+		return nil, fmt.Errorf("%w: the cluster has no node in zone %q; its zones are %q", meta.ErrRefused, t.Zone, slices.Compact(known))
 	}
 }
 
 // probeAndInspectServers inspects twice, because an idle server probes its links only after an inspection.
-func (c *Client) probeAndInspectServers(servers []recovery.ServerReport, done func(map[keyspace.Address]inspection)) {
-	c.inspectServers(servers, func(map[keyspace.Address]inspection) {
-		c.loop.After(linkProbeDuration, func() { c.inspectServers(servers, done) })
+func probeAndInspectServers(c *meta.Client, servers []recovery.ServerReport, done func(map[keyspace.Address]meta.Inspection)) {
+	inspectServers(c, servers, func(map[keyspace.Address]meta.Inspection) {
+		c.Loop().After(linkProbeDuration, func() { inspectServers(c, servers, done) })
 	})
 }
 
 // inspectServers leaves out the servers that do not answer.
-func (c *Client) inspectServers(servers []recovery.ServerReport, done func(map[keyspace.Address]inspection)) {
-	inspections, openCount := map[keyspace.Address]inspection{}, len(servers)
+func inspectServers(c *meta.Client, servers []recovery.ServerReport, done func(map[keyspace.Address]meta.Inspection)) {
+	inspections, openCount := map[keyspace.Address]meta.Inspection{}, len(servers)
 	if openCount == 0 {
 		done(inspections)
 	}
 	for _, server := range servers {
-		c.startCall(server.Address, request{Inspect: true}, recoverySurveyTimeout, func(answer reply, err error) {
+		c.Inspect(server.Address, func(inspected meta.Inspection, err error) {
 			if err == nil {
-				inspections[server.Address] = answer.Inspection
+				inspections[server.Address] = inspected
 			}
 			if openCount--; openCount == 0 {
 				done(inspections)
 			}
 		})
 	}
-}
-
-func (s *Server) inspect() inspection {
-	for _, hosted := range s.host.GetReplicas() {
-		s.config.Monitor.Watch(keyspace.ListAddresses(hosted.Descriptor.Replicas))
-	}
-	inspected := inspection{NodeID: s.config.NodeID, Report: s.agent.buildReport(), SlowPeers: s.config.Monitor.ListSlowPeers()}
-	if err := s.CheckReady(); err != nil {
-		inspected.UnreadyReason = err.Error()
-	}
-	return inspected
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// Membership is the cluster that a data directory belongs to.
-type Membership struct {
+// ClusterIdentity is the cluster that a data directory belongs to.
+type ClusterIdentity struct {
 	// ClusterID is set when the server joins. Only an accepted loss changes it.
 	ClusterID ClusterID `json:"cluster_id,omitzero"`
 	// PendingClusterID is the cluster that the server is about to join, and that may already create replicas in it.
@@ -30,45 +30,46 @@ type Membership struct {
 }
 
 // GetID returns the cluster that the server has joined or is about to join, or zero.
-func (m Membership) GetID() ClusterID { return cmp.Or(m.ClusterID, m.PendingClusterID) }
+func (m ClusterIdentity) GetID() ClusterID { return cmp.Or(m.ClusterID, m.PendingClusterID) }
 
-func (m Membership) hasHad(id ClusterID) bool {
+// HasHad reports whether id is the present ID or an earlier one.
+func (m ClusterIdentity) HasHad(id ClusterID) bool {
 	return id == m.GetID() || slices.Contains(m.EarlierClusterIDs, id)
 }
 
 // CheckConfiguredID fails if id is not zero, and the directory has joined a cluster and never had that ID.
-func (m Membership) CheckConfiguredID(id ClusterID) error {
-	if m.ClusterID != 0 && id != 0 && !m.hasHad(id) {
+func (m ClusterIdentity) CheckConfiguredID(id ClusterID) error {
+	if m.ClusterID != 0 && id != 0 && !m.HasHad(id) {
 		return m.newConfiguredIDError(id)
 	}
 	return nil
 }
 
-func (m Membership) newConfiguredIDError(id ClusterID) error {
+func (m ClusterIdentity) newConfiguredIDError(id ClusterID) error {
 	return fmt.Errorf("%w: it belongs to cluster %s, but --cluster-id or JORVIK_CLUSTER_ID is %s", ErrWrongCluster, m.GetID(), id)
 }
 
-// GetClusterID returns Membership.GetID of the data directory.
-func (s *Server) GetClusterID() ClusterID { return s.getMembership().GetID() }
+// GetClusterID returns ClusterIdentity.GetID of the data directory.
+func (s *Server) GetClusterID() ClusterID { return s.getIdentity().GetID() }
 
-func (s *Server) getMembership() Membership { return *s.membership.Load() }
+func (s *Server) getIdentity() ClusterIdentity { return *s.identity.Load() }
 
 // HasJoined reports whether the server belongs to a cluster.
-func (s *Server) HasJoined() bool { return s.getMembership().ClusterID != 0 }
+func (s *Server) HasJoined() bool { return s.getIdentity().ClusterID != 0 }
 
-// updateMembership applies change to the membership, saves the result if it differs, and then calls done. Updates run
+// updateIdentity applies change to the identity, saves the result if it differs, and then calls done. Updates run
 // one at a time on the client's loop. If change fails, nothing is saved. A failed write is fatal, and done is then not called.
-func (s *Server) updateMembership(change func(*Membership) error, done func(error)) {
+func (s *Server) updateIdentity(change func(*ClusterIdentity) error, done func(error)) {
 	finish := func(err error) {
 		done(err)
-		if s.membershipUpdates = s.membershipUpdates[1:]; len(s.membershipUpdates) > 0 {
-			s.client.loop.Post(s.membershipUpdates[0])
+		if s.identityUpdates = s.identityUpdates[1:]; len(s.identityUpdates) > 0 {
+			s.client.loop.Post(s.identityUpdates[0])
 		}
 	}
-	s.membershipUpdates = append(s.membershipUpdates, func() {
-		next := s.getMembership()
+	s.identityUpdates = append(s.identityUpdates, func() {
+		next := s.getIdentity()
 		err := change(&next)
-		if err != nil || reflect.DeepEqual(next, s.getMembership()) {
+		if err != nil || reflect.DeepEqual(next, s.getIdentity()) {
 			finish(err)
 			return
 		}
@@ -77,18 +78,18 @@ func (s *Server) updateMembership(change func(*Membership) error, done func(erro
 				s.config.OnFatal(fmt.Errorf("record cluster %s in the data directory: %w", next.GetID(), err))
 				return
 			}
-			s.membership.Store(&next)
+			s.identity.Store(&next)
 			finish(nil)
 		})
 	})
-	if len(s.membershipUpdates) == 1 {
-		s.client.loop.Post(s.membershipUpdates[0])
+	if len(s.identityUpdates) == 1 {
+		s.client.loop.Post(s.identityUpdates[0])
 	}
 }
 
 // openNetwork lets the server exchange messages with the cluster that its directory names, unless it is suspended.
 func (s *Server) openNetwork() {
-	if s.getMembership().isSuspended() {
+	if s.getIdentity().IsSuspended() {
 		s.client.locator.suspend()
 	}
 	s.client.locator.setCluster(s.GetClusterID())
@@ -98,11 +99,11 @@ func (s *Server) openNetwork() {
 // joined, unless that holds replicas of another. It calls done if the server may continue.
 func (s *Server) applyConfiguredID(done func()) {
 	configured := s.config.ClusterID
-	s.updateMembership(func(m *Membership) error {
+	s.updateIdentity(func(m *ClusterIdentity) error {
 		switch {
-		case m.ClusterID != 0 || len(m.EarlierClusterIDs) > 0 && (configured == 0 || m.hasHad(configured)):
+		case m.ClusterID != 0 || len(m.EarlierClusterIDs) > 0 && (configured == 0 || m.HasHad(configured)):
 		case len(s.host.GetReplicas()) == 0:
-			*m = Membership{PendingClusterID: configured}
+			*m = ClusterIdentity{PendingClusterID: configured}
 		case m.PendingClusterID != 0 && configured != 0 && configured != m.PendingClusterID:
 			return m.newConfiguredIDError(configured)
 		default:
@@ -124,7 +125,7 @@ func (s *Server) handleAnnouncement(announcement reply) {
 		s.client.locator.observe(announcement.Hint)
 		return
 	}
-	s.updateMembership(func(m *Membership) error {
+	s.updateIdentity(func(m *ClusterIdentity) error {
 		if m.GetID() == 0 {
 			m.PendingClusterID = announcement.Hint.ClusterID
 		}
@@ -139,22 +140,22 @@ func (s *Server) handleAnnouncement(announcement reply) {
 // that wait for `jorvik init` it is no ErrWrongCluster, which would hide that advice.
 func (s *Server) explainOtherCluster(id ClusterID) error {
 	address, ownID := s.config.Network.LocalAddress(), s.client.GetClusterID()
-	switch membership := s.getMembership(); {
-	case membership.isSuspended():
-		return fmt.Errorf("%w: %s is %s", ErrWrongCluster, address, membership.describeSuspension())
+	switch identity := s.getIdentity(); {
+	case identity.IsSuspended():
+		return fmt.Errorf("%w: %s is %s", ErrWrongCluster, address, identity.describeSuspension())
 	case id == 0 || ownID == 0:
 		return fmt.Errorf("%w: %s has no --cluster-id, or the caller has none", errNoCluster, address)
-	case membership.hasHad(id):
+	case identity.HasHad(id):
 		return &ReplacedClusterError{Address: address, FormerID: id, NewID: ownID}
 	}
 	return fmt.Errorf("%w: %s belongs to cluster %s, not %s", ErrWrongCluster, address, ownID, id)
 }
 
 // join durably adopts offered unless the server has joined, or is about to join another cluster. It then calls done.
-func (s *Server) join(offered Membership, done func()) {
+func (s *Server) join(offered ClusterIdentity, done func()) {
 	hasJoined := false
-	s.updateMembership(func(m *Membership) error {
-		if hasJoined = m.ClusterID == 0 && !m.isSuspended() && (m.PendingClusterID == 0 || m.PendingClusterID == offered.ClusterID); hasJoined {
+	s.updateIdentity(func(m *ClusterIdentity) error {
+		if hasJoined = m.ClusterID == 0 && !m.IsSuspended() && (m.PendingClusterID == 0 || m.PendingClusterID == offered.ClusterID); hasJoined {
 			m.ClusterID, m.PendingClusterID, m.JoinEpoch = offered.ClusterID, 0, offered.JoinEpoch
 			m.InitialGroup, m.IsInitialReplicaPending = offered.InitialGroup, offered.InitialGroup != nil
 		}
@@ -169,29 +170,29 @@ func (s *Server) join(offered Membership, done func()) {
 	})
 }
 
-// bootstrap answers with the membership that the node ends up with.
-func (s *Server) bootstrap(offered Membership, respond func(reply)) {
+// bootstrap answers with the identity that the node ends up with.
+func (s *Server) bootstrap(offered ClusterIdentity, respond func(reply)) {
 	if offered.ClusterID == 0 || offered.InitialGroup == nil ||
 		!slices.ContainsFunc(offered.InitialGroup.Replicas, func(r keyspace.Replica) bool { return r.NodeID == s.config.NodeID }) {
 		respond(newErrorReply(fmt.Errorf("%w: the node at %s changed its identity during the initialization", ErrUnavailable, s.config.Network.LocalAddress())))
 		return
 	}
-	s.join(offered, func() { respond(reply{Probe: probeReply{Membership: s.getMembership()}}) })
+	s.join(offered, func() { respond(reply{Probe: ProbeReply{ClusterIdentity: s.getIdentity()}}) })
 }
 
 // createInitialReplica also runs at every start, since a crash may have come
-// between the membership and the replica.
+// between the identity and the replica.
 func (s *Server) createInitialReplica() {
-	membership := s.getMembership()
-	if !membership.IsInitialReplicaPending {
+	identity := s.getIdentity()
+	if !identity.IsInitialReplicaPending {
 		return
 	}
-	markCreated := func(m *Membership) error {
+	markCreated := func(m *ClusterIdentity) error {
 		m.IsInitialReplicaPending = false
 		return nil
 	}
-	s.createReplica(*membership.InitialGroup, func() {
-		s.client.loop.Post(func() { s.updateMembership(markCreated, func(error) {}) })
+	s.createReplica(*identity.InitialGroup, func() {
+		s.client.loop.Post(func() { s.updateIdentity(markCreated, func(error) {}) })
 	})
 }
 

@@ -7,10 +7,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 )
 
-// overrulesQuorum reports whether reported has removed a majority of the voters that the directory lists for
+// supersedesQuorum reports whether reported has removed a majority of the voters that the directory lists for
 // its keys, although these may still have intact replicas. Its leader may then run on a copy of the cluster (S28).
 // A removal by the shard itself deletes those replicas, which ends the condition.
-func (l *leader) overrulesQuorum(reported keyspace.Descriptor) bool {
+func (l *leader) supersedesQuorum(reported keyspace.Descriptor) bool {
 	return slices.ContainsFunc(l.state.Shards, func(known shardRecord) bool {
 		return (known.ID == reported.ID || known.Range.Overlaps(reported.Range)) && known.HasQuorum(func(voter keyspace.Replica) bool {
 			member, _ := reported.FindMember(voter.ID)

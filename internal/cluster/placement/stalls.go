@@ -1,11 +1,10 @@
-package meta
+package placement
 
 import (
 	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -23,8 +22,8 @@ const (
 	maxAdditionCount = 3
 )
 
-// stallDetector remembers for the planner, which has no memory, which steps make no progress.
-type stallDetector struct {
+// StallDetector remembers for the planner, which has no memory, which steps make no progress.
+type StallDetector struct {
 	shards map[keyspace.ShardID]*shardProgress
 	nodes  map[keyspace.NodeID]nodeStalls
 }
@@ -48,7 +47,7 @@ type nodeStalls struct {
 	stalledAt, avoidedUntil time.Duration
 }
 
-func (d *stallDetector) getShard(id keyspace.ShardID) *shardProgress {
+func (d *StallDetector) getShard(id keyspace.ShardID) *shardProgress {
 	if d.shards == nil {
 		d.shards, d.nodes = map[keyspace.ShardID]*shardProgress{}, map[keyspace.NodeID]nodeStalls{}
 	}
@@ -58,8 +57,8 @@ func (d *stallDetector) getShard(id keyspace.ShardID) *shardProgress {
 	return d.shards[id]
 }
 
-// recordStep reports whether step is the first repetition that counts as a stall.
-func (d *stallDetector) recordStep(now, interval time.Duration, step replica.Change) (isNewStall bool) {
+// RecordStep reports whether step is the first repetition that counts as a stall.
+func (d *StallDetector) RecordStep(now, interval time.Duration, step replica.Change) (isNewStall bool) {
 	shard := d.getShard(step.ShardID)
 	if step.Kind == replica.Promote {
 		shard.stallCount = 0
@@ -80,7 +79,7 @@ func (d *stallDetector) recordStep(now, interval time.Duration, step replica.Cha
 	return shard.additionCounts[step.NodeID] == maxAdditionCount+1
 }
 
-func (d *stallDetector) avoidNode(now, interval time.Duration, id keyspace.NodeID) {
+func (d *StallDetector) avoidNode(now, interval time.Duration, id keyspace.NodeID) {
 	node := d.nodes[id]
 	if now >= node.avoidedUntil {
 		node.count++
@@ -89,9 +88,9 @@ func (d *stallDetector) avoidNode(now, interval time.Duration, id keyspace.NodeI
 	d.nodes[id] = node
 }
 
-// markStalls sets Shard.Stalled, Shard.StalledTargets and Node.StalledAt. It must run at least once per interval.
-func (d *stallDetector) markStalls(now, interval time.Duration, cluster placement.Cluster) {
-	nodes := indexNodes(cluster.Nodes)
+// MarkStalls sets Shard.Stalled, Shard.StalledTargets and Node.StalledAt. It must run at least once per interval.
+func (d *StallDetector) MarkStalls(now, interval time.Duration, cluster Cluster) {
+	nodes := IndexNodes(cluster.Nodes)
 	for i := range cluster.Shards {
 		// Without a leader's report, nothing is known of the learners.
 		if shard := &cluster.Shards[i]; shard.Leader != "" {
@@ -116,21 +115,21 @@ func (p *shardProgress) listStalledTargets(epoch uint64) (targets []keyspace.Nod
 	return targets
 }
 
-func (d *stallDetector) markLearners(now, interval time.Duration, shard *placement.Shard, nodes nodeIndex) {
+func (d *StallDetector) markLearners(now, interval time.Duration, shard *Shard, nodes NodeIndex) {
 	progress := d.getShard(shard.ID)
 	former, unit := progress.learners, interval<<min(progress.stallCount, maxStallDoublingCount)
 	progress.learners = map[keyspace.ReplicaID]learnerProgress{}
 	for _, member := range shard.Replicas {
 		// A node that is down has DeadNodeDelay to return.
 		node := nodes[member.Address]
-		if !member.IsLearner || !slices.Contains(shard.Lagging, member.ID) || node == nil || node.Health < placement.Live {
+		if !member.IsLearner || !slices.Contains(shard.Lagging, member.ID) || node == nil || node.Health < Live {
 			continue
 		}
 		learner, isKnown := former[member.ID]
 		if !isKnown {
 			learner.laggingSince = now
 		}
-		if !isKnown || nodes.findFault(member.Address, shard.ListVoters()) == "" {
+		if !isKnown || nodes.FindFault(member.Address, shard.ListVoters()) == "" {
 			learner.faultlessAt = now
 		}
 		if !learner.isStalled && (now-learner.faultlessAt > faultyLearnerHeartbeats*unit || now-learner.laggingSince > laggingLearnerHeartbeats*unit) {
