@@ -39,7 +39,7 @@ type operator struct {
 	silentAddresses []keyspace.Address
 	// lastResults is the outcome of the last round of a command.
 	lastResults []recovery.Result
-	// isLossUnfinished reports a command with --accept-loss that has failed after it drew an ID.
+	// isLossUnfinished makes the operator run --accept-loss, as after one that has failed with a new ID drawn.
 	isLossUnfinished bool
 	// confirmedAt is the last time at which eraseOldCopy had no wait to end.
 	confirmedAt time.Duration
@@ -47,7 +47,7 @@ type operator struct {
 
 func (o *operator) superviseShards() {
 	o.eraseOldCopy()
-	if len(o.removedServers) == 0 && !o.scenario.damagesManyStores && !slices.ContainsFunc(o.replicaMonitor.refreshShards(), (*shardHistory).hasUncreatedVoter) {
+	if !o.isLossUnfinished && len(o.removedServers) == 0 && !o.scenario.damagesManyStores && !slices.ContainsFunc(o.replicaMonitor.refreshShards(), (*shardHistory).hasUncreatedVoter) {
 		for _, shard := range o.replicaMonitor.refreshShards() {
 			shard.confirmTime = o.Now()
 		}

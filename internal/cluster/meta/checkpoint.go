@@ -7,14 +7,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 )
 
-// checkpointVersion2 starts a state record that has batch records. One without is the
-// JSON object alone, which a replica of version 1 can read.
+// checkpointVersion2 starts a state record. Earlier releases wrote the JSON object alone while they had no batch records.
 const checkpointVersion2 = 2
 
 func encodeCheckpoint(s state, records *tso.BatchRecords) []byte {
-	if records.IsZero() {
-		return encode(s)
-	}
 	return records.Append(wire.AppendBytes([]byte{checkpointVersion2}, encode(s)))
 }
 

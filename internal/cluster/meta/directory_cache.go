@@ -58,7 +58,7 @@ func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
 func (c *Client) IsForRestore() bool { return c.directory.isForRestore.Load() }
 
 // GetFirstTaggedTS returns the timestamp from which on the oracle issues none with a cluster's tag, or zero
-// below cluster version 3. A lazy client does not learn it.
+// before the first fetch. A lazy client does not learn it.
 func (c *Client) GetFirstTaggedTS() keyspace.Timestamp {
 	return keyspace.Timestamp(c.directory.firstTaggedTS.Load())
 }

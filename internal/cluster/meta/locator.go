@@ -97,7 +97,7 @@ func (l *Locator) suspend() {
 }
 
 // setMembers takes the members from the leader itself, whose epoch is below the
-// highest known one if an accepted loss (R4) has undone changes of the group.
+// highest known one if a start on old copies of its disks has undone changes of the group.
 func (l *Locator) setMembers(members []keyspace.Address) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -47,7 +47,7 @@ type shardState struct {
 	Shard
 	voters, learners, lost []member
 	// unregistered are voters that the directory lacks, such as a recovery's spare that has not joined, and that keep up or cannot be removed.
-	// From version 2 on, a leader demotes one that stays silent.
+	// A leader demotes one that stays silent.
 	unregistered       []member
 	expectedVoterCount int
 	// voterNodes are the nodes of voters.

@@ -71,9 +71,6 @@ func newRecordBlock(sorted []batchRecord) recordBlock {
 // Count returns the number of records.
 func (r *BatchRecords) Count() int { return r.count }
 
-// IsZero reports that no entry has applied.
-func (r *BatchRecords) IsZero() bool { return r.count == 0 && r.expiredID == 0 }
-
 // findBlock returns the index of the block for id, or -1 if id precedes all blocks.
 func (r *BatchRecords) findBlock(id keyspace.Timestamp) int {
 	index, isFirst := slices.BinarySearchFunc(r.blocks, id, func(b recordBlock, id keyspace.Timestamp) int { return cmp.Compare(b.firstID, id) })

@@ -107,8 +107,8 @@ func (c *Client) GetTimestamps(count int, done func(first keyspace.Timestamp, er
 }
 
 // GetBatchTimestamp implements txn.Oracle (S17). Zero with a nil error means that batchID has
-// expired (S25) or, unless isRecovery, that the records are at their limit. It needs cluster
-// version 2. done must not block.
+// expired (S25) or, unless isRecovery, that the records are at their limit.
+// done must not block.
 func (c *Client) GetBatchTimestamp(batchID keyspace.Timestamp, isRecovery bool, done func(batchTS keyspace.Timestamp, err error)) {
 	c.startCall(call{batch: batchQuery{id: batchID, isRecovery: isRecovery}, done: done})
 }

@@ -12,7 +12,6 @@ const (
 	maxBatchQueries = 1 << 10
 )
 
-// Without batches, a request and its reply are those of cluster version 1.
 type request struct {
 	clusterID, id, count uint64
 	batches              []batchQuery

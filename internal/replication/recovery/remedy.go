@@ -43,7 +43,7 @@ func GetRemedy(err error) string {
 	case errors.Is(err, ErrNoSurvivor):
 		return "no file has been deleted: repair the files of a damaged replica and restart its server, bring back a disk that has the shard, or restore a backup into a new cluster"
 	case errors.Is(err, ErrNoSpareServer):
-		return "start another server, which may have an empty disk"
+		return "start another server with the cluster's ID, which may have an empty disk"
 	default:
 		return ""
 	}

@@ -50,7 +50,8 @@ func getRemedy(err error) string {
 	case isAny(errInUse):
 		return "stop that process, or correct --data-dir"
 	case isAny(meta.ErrWrongCluster):
-		return "correct --data-dir or the ID"
+		return "correct --data-dir or the ID. If `declare-lost --accept-loss` has changed the ID since this directory last ran, " +
+			"keep the directory, and start the server on an empty one"
 	case isAny(errWrongAddress):
 		return "correct --data-dir or --advertise"
 	case isAny(errUnjoinedReplica):

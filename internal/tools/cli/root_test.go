@@ -10,6 +10,7 @@ import (
 )
 
 func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
+	t.Setenv("JORVIK_CLUSTER_ID", "")
 	const place = "order place --shopper-id alice --amount 1 "
 	for commandLine, expectedError := range map[string]string{
 		"":                                             "a subcommand is required",
@@ -29,6 +30,10 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		"node declare-lost":                            "--accept-loss",
 		"node declare-lost missing-port":               "NODE_ADDRESS",
 		"node declare-lost --accept-loss --timeout 0s": "--timeout",
+		"node check-stop 127.0.0.1:1":                  "--cluster-id or JORVIK_CLUSTER_ID is required",
+		"gateway --join 127.0.0.1:1":                   "`jorvik status` shows it",
+		"init --cluster-id ea6cd0025f4cd02":            "not a cluster ID",
+		"init --cluster-id 0000000000000000":           "not a cluster ID",
 		"import items":                                 "accepts 1 arg",
 		"order list --state lost":                      "expected held, captured, cancelled or expired",
 		"item adjust --item-id a --delta 1":            "request-id",

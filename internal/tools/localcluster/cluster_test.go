@@ -78,10 +78,16 @@ func TestClusterOfRealProcesses(t *testing.T) {
 		}
 		require.Equal(t, expected, selectServers(readManifest(t, config.Directory)))
 
+		formerID := cluster.GetClusterID()
+		output, err := exec.CommandContext(newTestContext(t), binary, "node", "declare-lost", "--accept-loss",
+			"--cluster-id", formerID, "--join", servers[0].Address).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+
 		cluster.Stop()
 		require.False(t, cluster.IsRunning(name))
 		reopened := startCluster(t, config)
 		require.Equal(t, getAddresses(servers), getAddresses(reopened.Servers()))
+		require.NotEqual(t, formerID, reopened.GetClusterID())
 		require.Contains(t, runClientCommand(t, reopened, "item", "get", "--item-id", "lamp"), "4711")
 	})
 
