@@ -11,3 +11,16 @@ The sessions, the failure detector's clock and the detection of resumed images m
 - The leaders' claims are an opaque payload, so `peer` knows no group.
 
 One case of `ImageThatNoRestartFollowedRejoins` set a session's round back. It is now `peer`'s `EchoOfALaterRoundShowsAResumedImage`, and the other case is `ImageWhoseClockHasMissedTimeRejoins`.
+
+## recovery.HistoryTracker
+
+The decisions of S28 were methods of `replica`, on nine of its fields, although `recovery` is meant to hold every decision. They are now one type without I/O.
+`receiveMembership`, which had a cyclomatic complexity of 50, is a sequence of its answers and the messages that each requires.
+
+- The tracker reads its replica through an interface. A value with all inputs would have to summarize the log on every flush, since each flush publishes the tracker's errors.
+- The rules that compare a server's other shards stay in `replica`, because they read what other loops publish.
+- The model still has its own abstraction of these rules. Letting it run the tracker would make the tracker's state part of every model state.
+
+`TrimmedHistoryIsConsistentOnlyAfterAComparableReportOfItsMembership` moved to `recovery` with the same cases.
+
+**Not split.** The registry, the snapshots and the recovery's executor all change `replica`'s phase and operation queue, which would have to be extracted first.

@@ -7,6 +7,8 @@
 //     what it may have promised (S15).
 //   - CheckDeparture and IsSendSuppressed let a voter leave without taking the second copy
 //     of a commit with it (S26).
+//   - HistoryTracker decides what a replica may take from a peer that may run on a
+//     copy of the cluster (S28).
 //   - NewPlan chooses the survivor of a group that cannot elect a leader, and Run
 //     carries out that plan through the servers (S27).
 //

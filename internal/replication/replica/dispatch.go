@@ -43,7 +43,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
-		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, historyMetadata{history: removed.history})
+		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, historyMetadata{History: removed.history})
 	case r != nil && e.to < r.id:
 		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
 	default:
@@ -72,7 +72,7 @@ func (r *replica) receiveMessage(e envelope) {
 		return
 	}
 	if r.node == nil && e.kind != kindRaft && e.kind != kindRejoinRequest {
-		r.heardPeers[e.address] = true
+		r.histories.ObservePeer(e.address)
 	}
 	switch e.kind {
 	case kindRaft:

@@ -111,7 +111,9 @@ func (r *replica) canCampaign() bool {
 }
 
 // mayLead is false while the log lacks a commit that a peer has reported (R4).
-func (r *replica) mayLead() bool { return r.rejoin.MayCampaign() && r.checkDivergences() == nil }
+func (r *replica) mayLead() bool {
+	return r.rejoin.MayCampaign() && r.histories.CheckDivergences() == nil
+}
 
 // receivePreVoteResponse skips a random number of terms if message starts the first election after S15 (S28).
 func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
@@ -119,7 +121,7 @@ func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
 	r.node.step(message)
 	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
 		skip := 1 + r.config.Runtime.Uint64()%recovery.ColdStartTermSkip
-		if !r.coldStart.hasKnownLeader {
+		if !r.histories.HasKnownLeader() {
 			skip += recovery.ColdStartTermSkip - 1
 		}
 		r.callWithDiskReads(func() { r.node.campaignAfterTerm(status.GetTerm() + skip) })
@@ -175,8 +177,7 @@ func (r *replica) forgetLeader() {
 
 // handleNewProcess is called when the process at address has been replaced.
 func (r *replica) handleNewProcess(address keyspace.Address) {
-	delete(r.heardPeers, address)
-	delete(r.consistentPeers, address)
+	r.histories.ForgetProcess(address)
 	for _, member := range r.membership.Replicas {
 		if member.Address != address {
 			continue

@@ -12,20 +12,7 @@ const (
 	maxTombstoneTerms = 16
 )
 
-// historyMetadata accompanies each membership that a replica sends (S28).
-type historyMetadata struct {
-	history recovery.History
-	// isConfirmed reports that the sender has the membership's entry, and a leader that commits.
-	isConfirmed bool
-	// isRelayed reports that the sender has only heard of the membership and its history.
-	isRelayed bool
-	// hasConflict is the sender's result of hasConflict.
-	hasConflict bool
-	// hasKnownLeader is the sender's coldStartState.hasKnownLeader.
-	hasKnownLeader bool
-	// hasMissedColdStart reports that the sender's log lacks the last cold start of a history that it relays.
-	hasMissedColdStart bool
-}
+type historyMetadata = recovery.HistoryMetadata
 
 func appendHistory(buffer []byte, h recovery.History) []byte {
 	return appendBool(appendList(appendEntryID(buffer, h.Start), h.TermEnds, appendEntryID), h.IsTrimmed)
@@ -36,13 +23,16 @@ func readHistory(reader *wire.Reader) recovery.History {
 }
 
 func appendHistoryMetadata(message []byte, e historyMetadata) []byte {
-	message = appendBool(appendBool(appendHistory(message, e.history), e.isConfirmed), e.isRelayed)
-	return appendBool(appendBool(appendBool(message, e.hasConflict), e.hasKnownLeader), e.hasMissedColdStart)
+	message = appendBool(appendBool(appendHistory(message, e.History), e.IsConfirmed), e.IsRelayed)
+	return appendBool(appendBool(appendBool(message, e.HasConflict), e.HasKnownLeader), e.HasMissedColdStart)
 }
 
 func readHistoryMetadata(reader *wire.Reader) historyMetadata {
 	readBool := func() bool { return reader.Byte() != 0 }
-	return historyMetadata{readHistory(reader), readBool(), readBool(), readBool(), readBool(), readBool()}
+	return historyMetadata{
+		History: readHistory(reader), IsConfirmed: readBool(), IsRelayed: readBool(),
+		HasConflict: readBool(), HasKnownLeader: readBool(), HasMissedColdStart: readBool(),
+	}
 }
 
 // handleBodyWithHistory is handleBody for a message that ends with historyMetadata.
@@ -53,14 +43,6 @@ func handleBodyWithHistory[T any](e envelope, read func(*wire.Reader) T, handle 
 		attached = readHistoryMetadata(reader)
 		return body
 	}, func(body T) { handle(body, attached) })
-}
-
-// getHistoryOf returns the history that has committed m. Without one in e, only the entry of m is known.
-func (e historyMetadata) getHistoryOf(m membership) recovery.History {
-	if e.history.GetLast().Index == 0 {
-		return recovery.History{Log: recovery.Log{Start: m.Entry}}
-	}
-	return e.history
 }
 
 // getHistoryThrough returns the history of this replica's own entries, up to a committed index.
@@ -88,10 +70,11 @@ func (g *machineGroup) GetHistory() recovery.History { return g.replica.getHisto
 
 // getHistoryMetadata returns the history that has committed r.membership, whose entry the log may lack.
 func (r *replica) getHistoryMetadata() historyMetadata {
-	if own := r.getHistory(); own.Contains(r.membership.Entry) {
-		return historyMetadata{history: own, isConfirmed: r.hasLeader(), hasConflict: r.hasConflict(), hasKnownLeader: r.coldStart.hasKnownLeader}
+	metadata := r.histories.GetMetadata()
+	if !metadata.IsRelayed {
+		metadata.IsConfirmed, metadata.HasConflict = r.hasLeader(), r.hasConflict()
 	}
-	return historyMetadata{history: r.reportedHistory, isRelayed: true, hasKnownLeader: r.coldStart.hasKnownLeader, hasMissedColdStart: r.getMissedColdStartTerm() != 0}
+	return metadata
 }
 
 // newStateRecord returns the record of a checkpoint at applied.

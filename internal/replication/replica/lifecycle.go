@@ -273,7 +273,7 @@ func (r *replica) remove() {
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
 	r.tombstone = registration{
 		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
-		history: r.getHistoryMetadata().history.TrimTerms(maxTombstoneTerms),
+		history: r.getHistoryMetadata().History.TrimTerms(maxTombstoneTerms),
 	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()

@@ -32,64 +32,63 @@ func (r *replica) receiveMembership(sender keyspace.Replica, m membership, e his
 	if r.processReady(); r.phase >= phaseRemoved || m.ID != r.shard {
 		return false
 	}
-	isCurrent := e.isConfirmed || m.NamedProcess == r.host.process
-	isRemoval := m.Epoch >= r.membership.Epoch && r.isRemovedBy(m)
-	switch relation := r.compareHistory(m, e); {
-	case relation == recovery.RelationConsistent:
-	case isRemoval && isCurrent && r.isCorrupt():
-		// An operator has accepted the loss of this log's commits. The removal keeps its files.
-	case relation == recovery.RelationDiverged && !e.isRelayed || e.isConfirmed && m.Epoch > r.membership.Epoch:
-		r.recordDivergence(sender, m, e)
-		return false
-	default:
+	report := recovery.MembershipReport{
+		Sender: sender, Membership: m, HistoryMetadata: e, IsCurrent: e.IsConfirmed || m.NamedProcess == r.host.process,
+		IsRemoval: m.Epoch >= r.membership.Epoch && r.isRemovedBy(m),
+	}
+	if !r.admitReport(report) {
 		return false
 	}
-	if d := r.findDivergence(sender.Address); d != nil && e.history.GetLast().Index > 0 {
-		r.forgetDivergence(d)
-	}
-	// Two replicas would otherwise pass a stopped copy's removal to each other across their restarts.
-	isRelayedRemoval := isRemoval && e.isRelayed && !r.isCorrupt() && !r.log.hasEntry(m.Entry)
-	hasConflict := r.rejectConflictingReport(e)
-	if !isCurrent && (r.deferToLeader(sender, m, e) || hasConflict || isRelayedRemoval || r.isRelayedMembership(m, e) || r.awaitsOtherShards(sender, e.getHistoryOf(m))) {
-		if e.isRelayed {
-			r.requestDirectReport(m)
-		}
-		return false
-	}
-	isInOwnLog := !e.isRelayed && e.history.GetLast().Index > 0 && r.log.hasEntry(e.history.GetLast())
-	if heard := r.getHistoryMetadata(); heard.isRelayed && heard.getHistoryOf(r.membership).Compare(e.history) == recovery.RelationDiverged {
-		if !isCurrent && (!isInOwnLog || isRemoval || r.isCorrupt()) {
-			return false
-		}
-		if !isRemoval {
-			r.dropReportedMembership("the shard's leader, or a committed entry of this log, contradicts it")
-		}
-	}
-	if r.consistentPeers[sender.Address] = true; isInOwnLog && e.history.GetLast().Index > r.reportedCommit.Index {
-		r.reportedCommit = e.history.GetLast()
-	}
-	if m.Epoch > r.membership.Epoch || m.Epoch == r.membership.Epoch && !r.reportedHistory.Contains(m.Entry) {
-		r.reportedHistory = e.history
-	}
-	r.reportedColdStartTerm = max(r.reportedColdStartTerm, e.history.FindColdStartTerm(m))
+	r.histories.AcceptReport(report)
 	isNewer := m.Epoch > r.membership.Epoch
-	if isRemoval && !isCurrent && !r.isCorrupt() && !r.log.hasEntry(m.Entry) {
+	if r.histories.IsUnverifiedRemoval(report) {
 		r.exclude(m)
 	} else {
 		r.observeMembership(m)
 	}
-	if isNewer && !isCurrent && r.node != nil && len(m.Replicas) > len(m.ListVoters()) && recovery.NeedsLearners(r.id, r.summarizeLog(), m) {
+	hasLearners := len(m.Replicas) > len(m.ListVoters())
+	if isNewer && !report.IsCurrent && r.node != nil && hasLearners && recovery.NeedsLearners(r.id, r.summarizeLog(), m) {
 		r.restartRejoin()
 	}
 	return true
 }
 
+// admitReport carries out the tracker's decisions on report, and reports whether the replica may take its membership.
+func (r *replica) admitReport(report recovery.MembershipReport) bool {
+	if r.histories.FindDivergence(report.Sender.Address) != nil {
+		// The report may end that divergence, which the flush publishes.
+		defer r.scheduleFlush()
+	}
+	if relation := r.histories.ClassifyReport(report); relation != recovery.RelationConsistent {
+		if relation == recovery.RelationDiverged {
+			r.recordDivergence(report)
+		}
+		return false
+	}
+	hasConflict, mustDrop := r.histories.RejectConflictingReport(report.HistoryMetadata)
+	if mustDrop {
+		r.dropReportedMembership("its source has another history of some shard, or no confirming peer")
+	}
+	if !report.IsCurrent && (r.deferToLeader(report) || hasConflict || r.histories.NeedsDirectReport(report) || r.awaitsOtherShards(report)) {
+		if report.IsRelayed {
+			r.requestDirectReport(report.Membership)
+		}
+		return false
+	}
+	isAccepted, mustDrop := r.histories.CompareWithRelayed(report)
+	if mustDrop {
+		r.dropReportedMembership("the shard's leader, or a committed entry of this log, contradicts it")
+	}
+	return isAccepted
+}
+
 // deferToLeader reports whether a peer without a leader claims commits that this replica's leader has not
 // sent. Either that leader sends them or fails soon, or they come from a copy of an idle group's disks.
 // The leader then commits an entry, which the copy's history lacks.
-func (r *replica) deferToLeader(sender keyspace.Replica, m membership, e historyMetadata) bool {
+func (r *replica) deferToLeader(report recovery.MembershipReport) bool {
 	leader, hasLeader := r.findContact(r.leaderID)
-	if !hasLeader || leader.Address == sender.Address || r.summarizeLog().Contains(e.getHistoryOf(m).GetLast()) {
+	reportedCommit := report.GetHistoryOf(report.Membership).GetLast()
+	if !hasLeader || leader.Address == report.Sender.Address || r.summarizeLog().Contains(reportedCommit) {
 		return false
 	}
 	pathReportDeferred.Record()
@@ -113,7 +112,8 @@ func (r *replica) dropReportedMembership(reason string) {
 	if r.membership = r.registration.membership; r.isInitialized() {
 		r.membership = r.appliedMembership
 	}
-	r.reportedHistory, r.reportedColdStartTerm, r.rejoin.MissingCommit = recovery.History{}, 0, entryID{}
+	r.histories.DropReportedHistory()
+	r.rejoin.MissingCommit = entryID{}
 	if r.phase == phaseExcluded {
 		r.resume()
 	}

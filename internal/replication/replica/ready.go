@@ -40,7 +40,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
 	}
 	r.node, r.term, r.commitIndex = &raftNode{node, r.scheduleFlush}, state.GetTerm(), state.GetCommit()
-	r.coldStart.isFound = true
+	r.histories.ObserveRaftStart()
 	r.rejoin.ObserveCommit(r.membership.Entry, r.summarizeLog())
 	r.commitKnownEntry(r.membership.Entry)
 	r.startElectionTimer(0)
@@ -64,7 +64,7 @@ func (r *replica) receiveRaftMessage(sender keyspace.Replica, message *raftpb.Me
 	case r.phase.isUnusable():
 		r.replyGone(sender, kindRaft, route{r.shard, sender.ID, r.id})
 		return
-	case r.findDivergence(sender.Address) != nil:
+	case r.histories.FindDivergence(sender.Address) != nil:
 		return
 	case r.membership.HasRemoved(sender.ID):
 		r.sendMembership(sender)
@@ -116,7 +116,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 	if commit := (entryID{Index: message.GetCommit(), Term: message.GetTerm()}); message.GetType() == raftpb.MsgHeartbeat && commit.Index > r.commitIndex && !r.log.hasEntry(commit) {
 		pathUnverifiedCommit.Record()
 		message.Commit = nil
-		if !r.consistentPeers[sender.Address] {
+		if !r.histories.IsConsistent(sender.Address) {
 			r.requestMembership(sender)
 		}
 	}
@@ -294,7 +294,8 @@ func (r *replica) handleRoleChange(isNewTerm bool) {
 	switch {
 	case r.leaderID != 0:
 		r.stopElectionTimer()
-		r.election, r.needsUniqueTerm, r.coldStart.hasKnownLeader = election{degradation: r.election.degradation.withLeader(r.leaderID)}, false, true
+		r.histories.ObserveLeader()
+		r.election, r.needsUniqueTerm = election{degradation: r.election.degradation.withLeader(r.leaderID)}, false
 	case isNewTerm && (formerLeader != r.id || status.GetVote() != raft.None):
 		r.awaitElectionResult()
 	case formerLeader != 0:

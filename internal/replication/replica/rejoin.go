@@ -41,7 +41,7 @@ func (r *replica) repeatRejoinRequests() {
 		return
 	}
 	members := r.rejoin.required
-	if r.getUnconfirmedTerm() != 0 {
+	if r.histories.GetUnconfirmedTerm() != 0 {
 		// A learner may be the confirming peer.
 		members = slices.Concat(members, slices.DeleteFunc(slices.Clone(r.membership.Replicas), func(member keyspace.Replica) bool { return slices.Contains(members, member) }))
 	}
@@ -93,15 +93,18 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, sequence uint64)
 
 func (r *replica) receiveRejoinResponse(sender keyspace.Replica, response recovery.RejoinResponse, e historyMetadata) {
 	isAccepted := r.receiveMembership(sender, response.Membership, e)
-	r.coldStart.hasKnownLeader = r.coldStart.hasKnownLeader || isAccepted && e.hasKnownLeader
-	if r.observeConfirmingPeer(sender, response, isAccepted); r.withholdLaterTerms(sender, response) || !isAccepted {
+	if isAccepted && e.HasKnownLeader {
+		r.histories.ObserveLeader()
+	}
+	r.histories.ObserveResponse(sender, response.LastEntry, isAccepted, r.host.clock.GetTick())
+	if r.withholdLaterTerms(sender, response) || !isAccepted {
 		return
 	}
 	state, isValid := r.readLoadedState()
 	if !isValid {
 		return
 	}
-	if e.isConfirmed && response.Term < state.Commit.Term {
+	if e.IsConfirmed && response.Term < state.Commit.Term {
 		// Either the peer's leader is about to fail, or this disk's commits are not the group's (S28).
 		r.sendMembership(sender)
 		return
@@ -133,7 +136,7 @@ func (r *replica) evaluateRejoin() {
 	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.RecoveryDelay) {
 		return
 	}
-	if r.getUnconfirmedTerm() != 0 || r.awaitsCommitRecord() {
+	if r.histories.GetUnconfirmedTerm() != 0 || r.awaitsCommitRecord() {
 		return
 	}
 	r.rejoin.Evaluate(r.id, state)

@@ -1,41 +1,11 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
-
-// A replica that lacks a reported cold start cannot tell the cluster's later commits from those of a copy that has
-// run. It keeps the report while its process lasts (R4), but no other such replica takes it from there (S28).
-
-// lacksTerm is false for an empty log, which has no history of its own.
-func (r *replica) lacksTerm(term uint64) bool {
-	last := r.log.getLastEntry()
-	return last.Index > 0 && last.Term < term
-}
-
-// getMissedColdStartTerm returns the term of the last cold start among the reported commits, or zero if the log has reached it.
-func (r *replica) getMissedColdStartTerm() (term uint64) {
-	if !r.summarizeLog().Contains(r.membership.Entry) {
-		term = r.reportedHistory.FindColdStartTerm(r.membership)
-	}
-	if r.rejoin.MissingCommit.Term >= r.reportedColdStartTerm {
-		term = max(term, r.reportedColdStartTerm)
-	}
-	if r.log.getLastEntry().Term >= term {
-		return 0
-	}
-	return term
-}
-
-// isRelayedMembership reports a newer membership from after a cold start that both this replica and the sender lack.
-// The two would otherwise pass a stopped copy's membership to each other across their restarts.
-func (r *replica) isRelayedMembership(m membership, e historyMetadata) bool {
-	return e.hasMissedColdStart && m.Epoch > r.membership.Epoch && r.lacksTerm(e.history.FindColdStartTerm(m))
-}
 
 // requestDirectReport asks the members of m, which this replica has refused to take from a relay. The relay may wait for
 // this replica, and a member that has m in its log sends it only once. A reply may be another relay, so the requests are paced.
@@ -48,7 +18,7 @@ func (r *replica) requestDirectReport(m membership) {
 
 // describeRelayedCommits returns nil unless the log lacks the membership's entry or a reported cold start.
 func (r *replica) describeRelayedCommits() (*recovery.RelayedCommits, error) {
-	relayed := &recovery.RelayedCommits{ColdStartTerm: r.getMissedColdStartTerm()}
+	relayed := &recovery.RelayedCommits{ColdStartTerm: r.histories.GetMissedColdStartTerm()}
 	if relayed.ColdStartTerm == 0 && r.summarizeLog().Contains(r.membership.Entry) {
 		return nil, nil
 	}
@@ -71,7 +41,7 @@ func (r *replica) describeRelayedCommits() (*recovery.RelayedCommits, error) {
 func (r *replica) listFormerMembers(relayed *recovery.RelayedCommits) (addresses []keyspace.Address) {
 	if r.node == nil {
 		// A server that has long been gone would only delay each survey.
-		addresses = slices.DeleteFunc(slices.Collect(maps.Keys(r.heardPeers)), func(address keyspace.Address) bool {
+		addresses = slices.DeleteFunc(r.histories.ListHeardPeers(), func(address keyspace.Address) bool {
 			return r.host.peers.GetStatus(keyspace.Replica{Address: address}).SilentTicks > r.host.clock.CountTicks(r.config.FailureTimeout)
 		})
 	}

@@ -69,22 +69,11 @@ type replica struct {
 	// which is zero until the replica has a checkpoint.
 	membership        membership
 	appliedMembership membership
-	// reportedHistory came with membership, if a peer has reported that.
-	reportedHistory recovery.History
-	// reportedColdStartTerm is the term of the last cold start in any history that a peer has reported, or zero.
-	reportedColdStartTerm uint64
+	histories         *recovery.HistoryTracker
 	// nextReportRequestTime is the earliest time at which requestDirectReport asks again.
 	nextReportRequestTime time.Duration
 	// droppedEpoch is the last that dropReportedMembership has logged.
 	droppedEpoch uint64
-	// reportedCommit is the newest entry of the log that a peer's history has shown to be committed.
-	reportedCommit entryID
-	// conflictingTerm is the last term of a history that rejectConflictingReport has rejected, or zero.
-	conflictingTerm uint64
-	divergences     []*divergence
-	// heardPeers holds the servers whose present process has answered this replica in S15,
-	// and consistentPeers those whose process has shown its history.
-	heardPeers, consistentPeers map[keyspace.Address]bool
 	// logged is the newest descriptor in the log. It is valid on a candidate or leader.
 	logged keyspace.Descriptor
 	// unconfirmedParent is the shard that split this one off, until hasReplicatedCommit.
@@ -116,8 +105,7 @@ type replica struct {
 	// bufferedBytes is this replica's part of Host.bufferedBytes.
 	bufferedBytes int
 
-	rejoin    rejoinState
-	coldStart coldStartState
+	rejoin rejoinState
 	// hasRecordedRange reports that Host.unsplit covers this replica.
 	hasRecordedRange bool
 	// stop is nil unless a recovery has stopped the replica.
@@ -162,17 +150,14 @@ func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
 	m := record.membership
 	r := &replica{
 		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.parent,
-		loop:            h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
-		logger:          h.config.Logger.With("shard", m.ID, "replica", id),
-		log:             raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
-		contacts:        map[keyspace.ReplicaID]keyspace.Replica{},
-		goneReplicas:    map[keyspace.ReplicaID]bool{},
-		heardPeers:      map[keyspace.Address]bool{},
-		consistentPeers: map[keyspace.Address]bool{},
-		coldStart:       coldStartState{lastDenialTicks: map[keyspace.ReplicaID]int64{}},
-		published:       publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
+		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
+		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
+		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
+		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
+		goneReplicas: map[keyspace.ReplicaID]bool{},
+		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
 	}
-	r.flushTask = r.flush
+	r.flushTask, r.histories = r.flush, r.newHistoryTracker()
 	return r
 }
 

@@ -31,9 +31,9 @@ func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshotChunk) {
 	if r.node == nil || chunk.transfer.term < r.term {
 		return
 	}
-	if !r.consistentPeers[sender.Address] {
+	if !r.histories.IsConsistent(sender.Address) {
 		// Only a sender that has shown this replica's history may replace the store (S28). It repeats the chunk.
-		if r.requestMembership(sender); chunk.isLast || chunk.index <= r.commitIndex || r.findDivergence(sender.Address) != nil {
+		if r.requestMembership(sender); chunk.isLast || chunk.index <= r.commitIndex || r.histories.FindDivergence(sender.Address) != nil {
 			return
 		}
 	}

@@ -127,7 +127,7 @@ func (r *replica) announceOwnSplit(member keyspace.Replica) {
 
 // announceChild sends the first membership of this replica's child, or its own. Both share the history up to the split.
 func (r *replica) announceChild(member keyspace.Replica, child membership) {
-	shared := historyMetadata{history: r.getHistory().TruncateAfter(child.Entry.Index)}
+	shared := historyMetadata{History: r.getHistory().TruncateAfter(child.Entry.Index)}
 	r.host.send(member, appendHistoryMetadata(appendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
 }
 
@@ -138,7 +138,7 @@ func (r *replica) createChildWithoutStore(child membership, e historyMetadata, r
 	if r.phase != phaseLoaded || !isMember || member.NodeID != r.config.NodeID || !r.getHeldRange().Overlaps(child.Range) {
 		return
 	}
-	if r.getHistory().Compare(e.getHistoryOf(child)) != recovery.RelationConsistent {
+	if r.getHistory().Compare(e.GetHistoryOf(child)) != recovery.RelationConsistent {
 		return
 	}
 	// A split from a later term than the leader's may come from a copy of an idle group's disks (S28).
@@ -148,7 +148,7 @@ func (r *replica) createChildWithoutStore(child membership, e historyMetadata, r
 		return
 	}
 	// So may one from after a cold start that this replica lacks. The child would outlast that copy, and every restart.
-	if !hasLeader && r.lacksTerm(e.history.FindColdStartTerm(child)) {
+	if !hasLeader && r.histories.LacksTerm(e.History.FindColdStartTerm(child)) {
 		return
 	}
 	r.host.mutex.Lock()

@@ -67,12 +67,12 @@ type publishedState struct {
 	descriptor keyspace.Descriptor
 	leader     keyspace.Replica
 	hasLeader  bool
-	// divergence is the result of checkDivergences.
+	// divergence is the result of CheckDivergences.
 	divergence error
-	// conflict and isGivenUp are the results of checkOwnConflict and isGivenUp.
+	// conflict and isGivenUp are the results of CheckConflict and IsGivenUp.
 	conflict  error
 	isGivenUp bool
-	// hasMissedColdStart reports a replica outside Raft for which getMissedColdStartTerm is not zero.
+	// hasMissedColdStart reports a replica outside Raft for which GetMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
 	// awaitsCommitRecord is the result of that method.
 	awaitsCommitRecord bool
@@ -121,9 +121,9 @@ func (r *replica) publishState() {
 	r.published = publishedState{
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
-		hasLeader:   r.hasLeader(), divergence: r.checkDivergences(), hasMissedColdStart: r.node == nil && r.getMissedColdStartTerm() != 0,
-		conflict: r.checkOwnConflict(), isGivenUp: r.isGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
-		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.listUnverifiedPeers(),
+		hasLeader:   r.hasLeader(), divergence: r.histories.CheckDivergences(), hasMissedColdStart: r.node == nil && r.histories.GetMissedColdStartTerm() != 0,
+		conflict: r.histories.CheckConflict(), isGivenUp: r.histories.IsGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
+		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.histories.ListUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		checkpointHistory: r.checkpoint.history,
 		required:          r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,

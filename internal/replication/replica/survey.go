@@ -156,7 +156,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
 	attached := r.getHistoryMetadata()
-	if report.History, report.HasRejoined = attached.history, r.rejoin.HasRejoined(); attached.hasConflict {
+	if report.History, report.HasRejoined = attached.History, r.rejoin.HasRejoined(); attached.HasConflict {
 		report.Conflict = r.describeConflict()
 	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()

@@ -4,11 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // truncateLog discards every applied entry of the node's replica of firstShard.
@@ -47,44 +44,11 @@ func TestOldCopyAcceptsALearnerThatRelaysATrimmedHistory(t *testing.T) {
 	learner.start()
 	c.waitUntil("the trimmed history", func() bool {
 		r := learner.host.replicas[firstShard]
-		return r.membership.Epoch == 2 && r.reportedHistory.IsTrimmed
+		return r.membership.Epoch == 2 && r.histories.GetMetadata().History.IsTrimmed
 	})
 
 	repaired.restartOn(intact)
 	restored.restartOn(old)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
-}
-
-func TestTrimmedHistoryIsConsistentOnlyAfterAComparableReportOfItsMembership(t *testing.T) {
-	c := newCluster(t, clusterOptions{})
-	c.writeMany(positionCount)
-	r := c.nodes[0].host.replicas[firstShard]
-	own := r.getHistory()
-	last := own.GetLast()
-	known := r.membership
-	known.Epoch, known.Entry = known.Epoch+1, entryID{Index: last.Index + 10, Term: last.Term + 1}
-	newer := known
-	newer.Epoch, newer.Entry.Index = known.Epoch+1, known.Entry.Index+1
-	newHistory := func(start entryID, termEnds ...entryID) recovery.History {
-		return recovery.History{Log: recovery.Log{Start: start, TermEnds: termEnds}, IsTrimmed: start != own.Start}
-	}
-	trimmed := newHistory(entryID{Index: last.Index + 5, Term: known.Entry.Term}, newer.Entry)
-	whole := newHistory(own.Start, last, newer.Entry)
-	for name, test := range map[string]struct {
-		earlier, received recovery.History
-		membership        membership
-		expected          recovery.Relation
-	}{
-		"whole earlier report":     {whole, trimmed, known, recovery.RelationConsistent},
-		"no earlier report":        {recovery.History{}, trimmed, known, recovery.RelationUnknown},
-		"trimmed earlier report":   {trimmed, trimmed, known, recovery.RelationUnknown},
-		"diverged earlier report":  {newHistory(own.Start, entryID{Index: last.Index - 1, Term: last.Term}, newer.Entry), trimmed, known, recovery.RelationUnknown},
-		"report without the entry": {own, trimmed, known, recovery.RelationUnknown},
-		"another membership":       {whole, trimmed, newer, recovery.RelationUnknown},
-		"contradiction":            {whole, newHistory(entryID{Index: last.Index, Term: known.Entry.Term}, newer.Entry), known, recovery.RelationDiverged},
-	} {
-		r.membership, r.reportedHistory = known, test.earlier
-		require.Equal(t, test.expected, r.compareHistory(test.membership, historyMetadata{history: test.received, isRelayed: true}), name)
-	}
 }
