@@ -286,3 +286,8 @@ func FuzzKeyList(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+// The index may keep entries of runs that a view no longer has. A lookup then predicts the second run of an empty view.
+func TestViewWithoutRunsFindsNoRunOfASource(t *testing.T) {
+	require.Equal(t, -1, (&runView{}).findLastRun(1, 1))
+}

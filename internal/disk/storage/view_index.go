@@ -75,7 +75,7 @@ func (v *runView) appendCandidates(candidates []candidate, position keyspace.Pos
 
 // findLastRun returns the index of the last run whose firstSource is at most source, or -1. It tries prediction first.
 func (v *runView) findLastRun(source sourceID, prediction int) int {
-	if sources := v.firstSources[prediction:]; len(sources) > 1 && sources[0] <= source && source < sources[1] {
+	if sources := v.firstSources[min(prediction, len(v.firstSources)):]; len(sources) > 1 && sources[0] <= source && source < sources[1] {
 		return prediction
 	}
 	index, _ := slices.BinarySearch(v.firstSources, source+1)
