@@ -13,6 +13,12 @@ A pause erased the window, and a new `closes_at` ended a pause. The call is now 
 | Read the gates, and give `SetGate` an `Expected` | Chosen. The lock already encodes that field, so no format changes. A mismatch reads again. An A-B-A change is harmless, because the result depends only on the value. |
 
 The call now takes a lookup and a read before its transaction. The lookup answers a repeat while an item's shard is down, as before.
+Ten calls on the item of `bench --workload hot`, with three servers, a gateway and the load on three shared cores, one run each:
+
+| Offered orders/s | 09c3f79, ms | Now, ms |
+|---|---|---|
+| 5,000 | 61 to 130 | 90 to 159 |
+| 150,000, an overload; the last calls may follow its end | 61 to 1,315, and one refusal | 92 to 1,636 |
 
 Earlier releases stored a hash of all three fields. The new hash adds the set of given fields, and a stored result matches either.
 A request without any field was the documented way to resume, so it is invalid only after the lookup has found no result.
@@ -56,6 +62,8 @@ A restore creates the counter only if it writes a hold with a timeout, so other 
 of its backup, was suspended, so the record marks a late capture.
 
 ## Tests
+
+`go test ./test/mutation -run EachSafeDefault -safe-defaults` removes ten of these rules in turn, and each fails its test.
 
 | Test | Change |
 |---|---|
