@@ -127,7 +127,7 @@ func (s *Survey) checkStores(tables []keyspace.Table) error {
 // getStoredRange returns the keys that could continue from the replica's store, if it has one.
 func (r ReplicaReport) getStoredRange() (keys keyspace.Range, hasStore bool) {
 	if r.Excluded != nil {
-		return r.Excluded.Membership.Range, true
+		return r.CommittedRange, true
 	}
 	hasLog := r.Log.GetLast().Index > 0
 	if hasLog && (r.Condition.hasStore() || r.PrefixCondition.hasStore()) {

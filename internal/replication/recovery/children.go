@@ -49,7 +49,8 @@ func (s *Survey) listChildren(keys keyspace.Range) (children []keyspace.Descript
 func (s *Survey) mayHaveStore(shard keyspace.ShardID) bool {
 	return slices.ContainsFunc(s.Servers, func(server ServerReport) bool {
 		report := server.findReplica(shard)
-		return report != nil && (report.Condition == ConditionUnavailable || report.HasSplitRows || report.canSurvive() || report.getPrefix().canSurvive())
+		return report != nil && (report.Condition == ConditionUnavailable || report.HasSplitRows || report.Excluded != nil ||
+			report.canSurvive() || report.getPrefix().canSurvive())
 	})
 }
 

@@ -91,3 +91,14 @@ func TestMemberWithAStorePrecedesARemovedReplica(t *testing.T) {
 	require.Len(t, plan.Members, 3, "the removed replica must be stopped too")
 	require.True(t, plan.Force.Membership.HasRemoved(replicaA.ID))
 }
+
+// The removal follows a split that the returned disk lacks, so its store also has the child's keys.
+func TestExcludedReplicaCountsAsAStoreOfItsOwnRange(t *testing.T) {
+	survey := newReturnedDiskSurvey(dataShardID)
+	report := &survey.Servers[0].Replicas[0]
+	report.Membership.Range, report.Excluded.Membership.Range = parentRange, parentRange
+	keys, hasStore := report.getStoredRange()
+	require.True(t, hasStore)
+	require.Equal(t, wholeRange, keys)
+	require.True(t, survey.mayHaveStore(dataShardID))
+}
