@@ -40,7 +40,7 @@ func newSmallConfig(fileSystem vfs.FS, isSynchronous bool) Config {
 		FS: fileSystem, CacheBytes: 48 << 10, Logger: slog.New(slog.DiscardHandler), IsSynchronous: isSynchronous,
 		tuning: tuning{
 			blockSize: 100, partitionSize: 3000, segmentSize: 20_000, sampleCellCount: 100, writeSize: 8000,
-			peakRate: math.MaxFloat64, peakFanIn: 6, smallRunSize: math.MaxInt64,
+			maxInlineLoadSize: 4 << 20, peakRate: math.MaxFloat64, peakFanIn: 6, smallRunSize: math.MaxInt64,
 			mergeFanIn: 3, pieceSize: 15_000, minTierSize: 1, majorRunSize: 30_000, mergeRates: [mergeClassCount]float64{1e9, 1e9},
 		},
 	}

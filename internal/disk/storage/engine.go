@@ -47,6 +47,8 @@ type tuning struct {
 	sampleCellCount int
 	// writeSize is the unit in which a writer uses the disk.
 	writeSize int
+	// maxInlineLoadSize is the size up to which Open indexes a store itself.
+	maxInlineLoadSize int64
 	// mergeFanIn is the number of runs in one tier at which a merge is due, or half of it
 	// if a run has smallRunSize.
 	mergeFanIn int
@@ -67,19 +69,20 @@ type tuning struct {
 
 // defaultTuning comes from the measurements in journal/storage.md and journal/storage-format-4.md.
 var defaultTuning = tuning{
-	blockSize:       4 << 10,
-	partitionSize:   256 << 10,
-	segmentSize:     32 << 20,
-	sampleCellCount: 2048,
-	writeSize:       256 << 10,
-	mergeFanIn:      12,
-	peakRate:        4 << 20,
-	peakFanIn:       256,
-	smallRunSize:    1 << 20,
-	pieceSize:       256 << 20,
-	minTierSize:     64 << 10,
-	majorRunSize:    128 << 20,
-	mergeRates:      [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},
+	blockSize:         4 << 10,
+	partitionSize:     256 << 10,
+	segmentSize:       32 << 20,
+	sampleCellCount:   2048,
+	writeSize:         256 << 10,
+	maxInlineLoadSize: 4 << 20,
+	mergeFanIn:        12,
+	peakRate:          4 << 20,
+	peakFanIn:         256,
+	smallRunSize:      1 << 20,
+	pieceSize:         256 << 20,
+	minTierSize:       64 << 10,
+	majorRunSize:      128 << 20,
+	mergeRates:        [mergeClassCount]float64{minorMerge: 32 << 20, majorMerge: 16 << 20},
 }
 
 // runEngine keeps each store as a list of immutable sorted runs.

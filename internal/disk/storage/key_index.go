@@ -189,7 +189,7 @@ func (u *indexUpdate) sortAdded() {
 	u.added.entries, u.spare = source, target
 }
 
-// extendChunk returns former, which may be nil and starts at position start, with the entries in added.
+// extendChunk returns former, which may be nil and starts at position start, with the entries in added, which has some.
 func (u *indexUpdate) extendChunk(former *keyChunk, start keyspace.Position) *keyChunk {
 	next := new(keyChunk)
 	if former != nil {
@@ -212,19 +212,21 @@ func (u *indexUpdate) extendChunk(former *keyChunk, start keyspace.Position) *ke
 	return next
 }
 
-// checkpointReadSize is the unit in which the key lists of a new run are read back.
-const checkpointReadSize = 64 << 10
+// keyListReadSize is the largest unit in which the key lists of a run are read.
+const keyListReadSize = 256 << 10
 
-// addRun indexes a new run. oldest is the store's oldest view that is in use.
+// addRun indexes a run that the index lacks. oldest is the store's oldest view that is in use.
 func (x *keyIndex) addRun(added *run, oldest *runView) error {
 	update := indexUpdate{levelMerger: levelMerger{view: oldest}}
-	readers := []keyReader{{run: added, readSize: checkpointReadSize}}
+	readers := []keyReader{{run: added, readSize: keyListReadSize}}
 	for position, exists := readers[0].findNextPosition(); exists; position, exists = readers[0].findNextPosition() {
 		keys := getChunkRange(position)
 		if err := update.readEntries(readers, keys); err != nil {
 			return err
 		}
-		x.updateChunk(keys.Start, func(former *keyChunk) *keyChunk { return update.extendChunk(former, keys.Start) })
+		if len(update.added.entries) > 0 {
+			x.updateChunk(keys.Start, func(former *keyChunk) *keyChunk { return update.extendChunk(former, keys.Start) })
+		}
 	}
 	x.cache.trimKeyIndexes()
 	return nil

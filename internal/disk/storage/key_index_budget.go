@@ -28,8 +28,10 @@ func (c *partitionCache) getAvailableKeyIndexBytes(rank int) int64 {
 }
 
 func (c *partitionCache) addKeyIndexBytes(rank int, size int64) {
-	c.bytesByRank[rank].Add(size)
-	keyIndexBytes.Add(float64(size))
+	if size != 0 {
+		c.bytesByRank[rank].Add(size)
+		keyIndexBytes.Add(float64(size))
+	}
 }
 
 func (c *partitionCache) newKeyIndex() *keyIndex {

@@ -9,31 +9,53 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-const (
-	// maxInlineLoadSize is the size up to which Open indexes a store itself.
-	maxInlineLoadSize = 4 << 20
-	// loadBufferSize is what the key lists of all runs of one store are read into.
-	loadBufferSize = 16 << 20
-)
+// loadBufferSize is what the key lists of all runs of one store are read into.
+const loadBufferSize = 16 << 20
 
 var errLoadStopped = errors.New("loading of the key index has stopped")
 
-// openKeyIndex numbers the runs of a store that is being opened, and returns an index that lacks their keys.
-func openKeyIndex(cache *partitionCache, runs []*run) (index *keyIndex, nextSource sourceID) {
-	index, nextSource = cache.newKeyIndex(), sourceID(len(runs))
-	unloaded := &keyChunk{firstCovered: nextSource}
-	for source, run := range runs {
-		run.firstSource = sourceID(source)
+// markUnloaded makes the index say that it lacks the keys of view's runs.
+func (x *keyIndex) markUnloaded(view *runView) {
+	unloaded := &keyChunk{firstCovered: view.nextSource}
+	for _, run := range view.runs {
 		start := max(run.partitions[0].firstPosition, run.keys.Start)
 		end := min(run.slots[len(run.slots)-1].lastPosition+1, run.keys.End)
 		for position := start; position < end; position = getChunkRange(position).End {
-			if index.getChunk(position) == nil {
-				index.updateChunk(position, func(*keyChunk) *keyChunk { return unloaded })
+			if x.getChunk(position) == nil {
+				x.updateChunk(position, func(*keyChunk) *keyChunk { return unloaded })
 			}
 		}
 	}
-	index.isIncomplete.Store(len(runs) > 0)
-	return index, nextSource
+	x.isIncomplete.Store(true)
+}
+
+// openIndex makes runs the store's first view, and starts to index them. The caller holds s.mutex.
+func (s *runStore) openIndex(state []byte, runs []*run) {
+	s.index, s.nextSource = s.engine.inheritKeyIndex(s.path, runs)
+	isInherited := s.index != nil
+	if !isInherited {
+		s.index, s.nextSource = s.engine.cache.newKeyIndex(), sourceID(len(runs))
+		for source, run := range runs {
+			run.firstSource = sourceID(source)
+		}
+	}
+	s.view = newRunView(nil, s.engine)
+	s.replaceView(state, runs)
+	switch size, _ := sumRunSizes(runs); {
+	case isInherited:
+	case size > s.engine.tuning.maxInlineLoadSize:
+		s.index.markUnloaded(s.view)
+	default:
+		// Unlike a load, this visits only the chunks that have keys.
+		for index := 0; index < len(runs) && s.err == nil; index++ {
+			s.err = s.index.addRun(runs[index], s.view)
+		}
+		return
+	}
+	if s.index.isIncomplete.Load() {
+		s.index.isLoading.Store(true)
+		s.startIndexLoad()
+	}
 }
 
 // loadChunks adds the keys that chunks lack while the budget has room. oldest is the store's oldest view
@@ -41,7 +63,7 @@ func openKeyIndex(cache *partitionCache, runs []*run) (index *keyIndex, nextSour
 func (x *keyIndex) loadChunks(oldest *runView, isStopped func() bool) error {
 	update, readers := indexUpdate{levelMerger: levelMerger{view: oldest}}, make([]keyReader, len(oldest.runs))
 	for index, run := range oldest.runs {
-		readers[index] = keyReader{run: run, readSize: min(max(loadBufferSize/len(readers), checkpointReadSize), 1<<20)}
+		readers[index] = keyReader{run: run, readSize: min(loadBufferSize/len(readers), keyListReadSize)}
 	}
 	x.isIncomplete.Store(false)
 	for start, chunk := range x.iterateChunks() {
@@ -75,7 +97,7 @@ func (x *keyIndex) loadChunks(oldest *runView, isStopped func() bool) error {
 // startIndexLoad completes the key index, in the background unless that is quick. The caller holds s.mutex.
 func (s *runStore) startIndexLoad() {
 	oldest := s.retainOldestView()
-	if size, _ := sumRunSizes(oldest.runs); size <= maxInlineLoadSize || s.engine.IsSynchronous {
+	if size, _ := sumRunSizes(oldest.runs); size <= s.engine.tuning.maxInlineLoadSize || s.engine.IsSynchronous {
 		s.finishIndexLoad(oldest, s.index.loadChunks(oldest, func() bool { return false }))
 		return
 	}
@@ -140,7 +162,7 @@ func (s *runStore) discardInheritedIndex() {
 	})
 }
 
-// inheritKeyIndex is openKeyIndex for a clone. It returns nil unless runs are still the cloned ones.
+// inheritKeyIndex returns the index of a clone and numbers its runs, or returns nil unless runs are still the cloned ones.
 func (e *runEngine) inheritKeyIndex(directory string, runs []*run) (index *keyIndex, nextSource sourceID) {
 	value, _ := e.inheritedIndexes.LoadAndDelete(directory)
 	inherited, exists := value.(*inheritedIndex)

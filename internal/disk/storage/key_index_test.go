@@ -62,12 +62,13 @@ func commitDenseRuns(t *testing.T, store Store, runCount, cellCount, positionCou
 
 // A key for each position is the density of a table with 4 billion orders.
 func TestReadsDoNotGrowWithTheRunCount(t *testing.T) {
-	const runCount, cellCount, sampleCount = 200, 1000, 500
+	const runCount, cellCount, sampleCount = 200, 1500, 500
 	var readCount atomic.Int64
 	engine := NewEngine(newUnmergedConfig(newCountingDisk(&readCount)))
 	store, err := engine.Open("/store", testOwner)
 	require.NoError(t, err)
 	cells := commitDenseRuns(t, store, runCount, cellCount, runCount*cellCount)
+	require.Greater(t, store.Size(), defaultTuning.maxInlineLoadSize)
 	sorted, random := memoryView(sortCells(slices.Clone(cells))), rand.New(rand.NewPCG(3, 4))
 	for range 2 { // The second index is loaded from the files.
 		view := loadView(t, store)
@@ -123,6 +124,15 @@ func TestOldViewsShareTheKeyIndex(t *testing.T) {
 	}
 }
 
+// The loads run beside the model's reads, checkpoints, merges and splits.
+func TestStoreMatchesModelWhileItsKeyIndexLoads(t *testing.T) {
+	for seed := range uint64(4) {
+		config := newSmallConfig(vfs.NewMem(), seed == 0)
+		config.CacheBytes, config.tuning.maxInlineLoadSize = 48<<10<<(seed%2*10), 0
+		runModelTest(t, NewEngine(config), seed, 80, func(string, ...contents) {})
+	}
+}
+
 func TestKeyIndexShrinksAfterMerges(t *testing.T) {
 	store := openTestStore(t, NewEngine(Config{FS: vfs.NewMem(), IsSynchronous: true}), "/store")
 	cells := generateDenseCells(rand.New(rand.NewPCG(1, 2)), 5000, 1<<chunkBits, 0)
@@ -165,7 +175,7 @@ func TestKeyIndexBeyondItsBudgetLosesOnlyTheExcess(t *testing.T) {
 }
 
 func TestKeyIndexesAreEvictedInTheConfiguredOrder(t *testing.T) {
-	const cellCount, positionCount = 100_000, 64 << chunkBits
+	const cellCount, positionCount = 300_000, 64 << chunkBits
 	config := newUnmergedConfig(vfs.NewMem())
 	config.CacheBytes, config.EvictionOrder = cellCount*6, []keyspace.Table{2}
 	engine, random := NewEngine(config), rand.New(rand.NewPCG(1, 2))
@@ -210,7 +220,7 @@ func createLargeStore(t *testing.T, disk vfs.FS) (Engine, *blockedReads, []Cell)
 	store, err := NewEngine(newUnmergedConfig(disk)).Open("/store", testOwner)
 	require.NoError(t, err)
 	cells := commitDenseRuns(t, store, 4, 100_000, 4<<chunkBits)
-	require.Greater(t, store.Size(), int64(maxInlineLoadSize))
+	require.Greater(t, store.Size(), defaultTuning.maxInlineLoadSize)
 	reads := &blockedReads{released: make(chan struct{})}
 	reads.isBlocking.Store(true)
 	engine := NewEngine(Config{FS: reads.wrapDisk(disk, store)})

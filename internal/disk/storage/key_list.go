@@ -152,15 +152,17 @@ func (r *keyReader) visitDigests(keys keyspace.Range, visit func([]keyDigest)) e
 	return nil
 }
 
-// findNextPosition returns a lower bound on the position of the next unread digest, if there is one.
-func (r *keyReader) findNextPosition() (_ keyspace.Position, exists bool) {
-	if len(r.unread) > 0 {
-		return r.unread[0].getPosition(), true
+// findNextPosition returns a lower bound on the position of the next unread digest within the run's keys, if there may be one.
+func (r *keyReader) findNextPosition() (position keyspace.Position, exists bool) {
+	switch {
+	case len(r.unread) > 0:
+		position = r.unread[0].getPosition()
+	case r.partitionIndex < len(r.run.slots):
+		position = r.run.partitions[r.partitionIndex].firstPosition
+	default:
+		return 0, false
 	}
-	if r.partitionIndex < len(r.run.slots) {
-		return r.run.partitions[r.partitionIndex].firstPosition, true
-	}
-	return 0, false
+	return max(position, r.run.keys.Start), position < r.run.keys.End
 }
 
 func (r *keyReader) readPartition() (err error) {

@@ -79,19 +79,10 @@ func openStore(engine *runEngine, path string, owner Owner) (Store, error) {
 func (s *runStore) start(state []byte, runs []*run) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.index, s.nextSource = s.engine.inheritKeyIndex(s.path, runs); s.index == nil {
-		s.index, s.nextSource = openKeyIndex(s.engine.cache, runs)
-	}
-	s.view = newRunView(nil, s.engine)
-	s.replaceView(state, runs)
-	if s.index.isIncomplete.Load() {
-		s.index.isLoading.Store(true)
-		if s.startIndexLoad(); s.err != nil {
-			return s.err
-		}
-	}
+	s.openIndex(state, runs)
+	err := s.err
 	s.scheduleMerges()
-	return nil
+	return err
 }
 
 // openRuns opens the manifest's runs, then deletes the files that a crash left beside them.
