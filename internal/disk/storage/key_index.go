@@ -32,7 +32,7 @@ func getChunkRange(position keyspace.Position) keyspace.Range {
 // which moves into base once those copies have cost as much as one of base (journal/storage-format-4.md).
 type keyChunk struct {
 	base, recent keyLevel
-	// The chunk has the keys of all runs whose firstSource is at least firstCovered. A reader searches the other runs.
+	// The chunk has the keys of all runs whose first source is at least firstCovered. A reader searches the other runs.
 	firstCovered sourceID
 	// copiedCount is the number of entries that the rewrites of recent have copied.
 	copiedCount uint32
@@ -139,7 +139,7 @@ func (u *indexUpdate) gatherEntries(reader *keyReader, keys keyspace.Range) erro
 	})
 	if len(u.added.entries) > formerCount {
 		for class := range int(classes&1) + 1 {
-			u.added.sources = append(u.added.sources, newSourceClass(reader.run.firstSource, class))
+			u.added.sources = append(u.added.sources, newSourceClass(reader.run.sources.first, class))
 		}
 	}
 	return err

@@ -36,7 +36,7 @@ func (s *runStore) openIndex(state []byte, runs []*run) {
 	if !isInherited {
 		s.index, s.nextSource = s.engine.cache.newKeyIndex(), sourceID(len(runs))
 		for source, run := range runs {
-			run.firstSource = sourceID(source)
+			run.sources = sourceRange{sourceID(source), sourceID(source)}
 		}
 	}
 	s.view = newRunView(nil, s.engine)
@@ -133,17 +133,16 @@ func (s *runStore) reloadIndex() {
 
 // inheritedIndex carries the chunks of a store to its clone, which thus needs no loading.
 type inheritedIndex struct {
-	parent       *runStore
-	records      []runRecord
-	firstSources []sourceID
-	nextSource   sourceID
-	chunks       map[keyspace.Position]*keyChunk
+	parent     *runStore
+	runs       []*run
+	nextSource sourceID
+	chunks     map[keyspace.Position]*keyChunk
 }
 
 // bequeathIndex keeps the chunks within keys for the clone in directory, which has runs, until
 // that opens, or the store is cloned again or closed. The caller holds s.mutex.
 func (s *runStore) bequeathIndex(directory string, keys keyspace.Range, runs []*run) {
-	inherited := &inheritedIndex{s, getRunRecords(runs), listFirstSources(runs), s.nextSource, map[keyspace.Position]*keyChunk{}}
+	inherited := &inheritedIndex{s, runs, s.nextSource, map[keyspace.Position]*keyChunk{}}
 	for start, chunk := range s.index.iterateChunks() {
 		if keys.Overlaps(getChunkRange(start)) {
 			inherited.chunks[start] = chunk
@@ -166,14 +165,14 @@ func (s *runStore) discardInheritedIndex() {
 func (e *runEngine) inheritKeyIndex(directory string, runs []*run) (index *keyIndex, nextSource sourceID) {
 	value, _ := e.inheritedIndexes.LoadAndDelete(directory)
 	inherited, exists := value.(*inheritedIndex)
-	if !exists || !slices.EqualFunc(inherited.records, getRunRecords(runs), func(a, b runRecord) bool {
+	if !exists || !slices.EqualFunc(getRunRecords(inherited.runs), getRunRecords(runs), func(a, b runRecord) bool {
 		return a.keys == b.keys && slices.Equal(a.segments, b.segments)
 	}) {
 		return nil, 0
 	}
 	index = e.cache.newKeyIndex()
 	for runIndex, run := range runs {
-		run.firstSource = inherited.firstSources[runIndex]
+		run.sources = inherited.runs[runIndex].sources
 	}
 	for start, chunk := range inherited.chunks {
 		index.updateChunk(start, func(*keyChunk) *keyChunk { return chunk })

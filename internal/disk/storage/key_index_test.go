@@ -301,3 +301,25 @@ func FuzzKeyList(f *testing.F) {
 func TestViewWithoutRunsFindsNoRunOfASource(t *testing.T) {
 	require.Equal(t, -1, (&runView{}).findLastRun(1, 1))
 }
+
+// The key has entries of both version classes that resolve to one merged run, and another run's entry lies between them.
+func TestLookupVisitsEachCellOnceAndInOrder(t *testing.T) {
+	store, key := openTestStore(t, NewEngine(newUnmergedConfig(vfs.NewMem())), "/store").(*runStore), generateRows(1, 0)[0].Key
+	expected := []Cell{{key, firstLargeVersion, []byte("a")}, {key, 9, []byte("b")}, {key, 5, []byte("c")}}
+	for _, cell := range expected {
+		commitCells(t, store, nil, []Cell{cell})
+	}
+	store.mutex.Lock()
+	require.NoError(t, store.runMergeStep(&mergeJob{mergeProgress: mergeProgress{inputs: store.view.runs[:2]}}))
+	store.mutex.Unlock()
+	// A load after an eviction appends the entries of earlier sources in the same way.
+	require.NoError(t, store.index.addRun(&run{
+		keys: allPositions, slots: store.view.runs[1].slots, partitions: store.view.runs[1].partitions, sources: sourceRange{1, 1},
+	}, store.view))
+	var actual []Cell
+	require.NoError(t, loadView(t, store).Lookup([][]byte{key}, func(_ int, cell Cell) bool {
+		actual = append(actual, cloneCell(cell))
+		return true
+	}))
+	requireCells(t, expected, actual)
+}

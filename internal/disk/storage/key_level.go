@@ -17,6 +17,18 @@ const (
 // sourceID numbers the runs that a store has opened and the checkpoints that it has written since.
 type sourceID uint32
 
+// sourceRange is the sources from first to last, inclusive.
+type sourceRange struct{ first, last sourceID }
+
+// joinSources returns the sources of adjacent runs.
+func joinSources(runs []*run) sourceRange {
+	joined := runs[0].sources
+	for _, run := range runs {
+		joined.last = max(joined.last, run.sources.last)
+	}
+	return joined
+}
+
 // sourceClass is a sourceID and, in the lowest bit, a version class.
 type sourceClass uint32
 

@@ -102,12 +102,11 @@ func (l *lookup) findCandidates(view *runView, keys [][]byte) {
 	}
 	for index := range l.keys {
 		key := &l.keys[index]
-		key.candidates = view.appendCandidates(key.candidates[:0], key.position, key.identity, 0)
+		key.candidates = view.findCandidates(key.candidates, key.position, key.identity, 0)
 		if chunk := view.index.getChunk(key.position); chunk != nil && chunk.firstCovered > 0 && view.IsReady() {
 			view.index.unindexedRunCount.Add(int64(len(key.candidates)))
 		}
 		if len(key.candidates) > 1 {
-			slices.Reverse(key.candidates) // Later runs mostly have higher bounds.
 			slices.SortFunc(key.candidates, func(a, b candidate) int { return cmp.Compare(b.versionBound, a.versionBound) })
 		}
 		if len(key.candidates) > 0 {

@@ -116,7 +116,7 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 		return mergeProgress{}, err
 	}
 	if piece != nil {
-		piece.keys, piece.firstSource = keys, job.inputs[0].firstSource
+		piece.keys, piece.sources = keys, joinSources(job.inputs)
 	}
 	return mergeProgress{appendRun(job.pieces, piece), restrictRuns(job.inputs, keyspace.Range{Start: keys.End, End: allPositions.End})}, nil
 }
@@ -155,7 +155,7 @@ func (s *runStore) joinPieces(pieces []*run) (mergeProgress, error) {
 	}
 	joined, err := openRun(&s.segmentDirectory, record)
 	if joined != nil {
-		joined.firstSource = pieces[0].firstSource
+		joined.sources = joinSources(pieces)
 	}
 	return mergeProgress{pieces: appendRun(nil, joined)}, err
 }

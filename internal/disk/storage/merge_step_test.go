@@ -18,7 +18,7 @@ const testPieceSize = 30_000
 
 func newPieceConfig(disk vfs.FS) Config {
 	config := newSmallConfig(disk, true)
-	config.tuning.pieceSize, config.tuning.segmentSize = testPieceSize, 10_000
+	config.CacheBytes, config.tuning.pieceSize, config.tuning.segmentSize = 1<<30, testPieceSize, 10_000
 	return config
 }
 
@@ -131,4 +131,21 @@ func TestPowerLossAtEveryWriteOfAMergeInPieces(t *testing.T) {
 	commitCells(t, store, nil, last)
 	require.Equal(t, 1, countRuns(store))
 	require.Greater(t, store.Size(), int64(3*testPieceSize))
+}
+
+// Runs with different ranges can hide that a merge was interrupted. Its inputs may then merge without its pieces.
+func TestInputsThatMergeWithoutTheirPiecesHideNoKey(t *testing.T) {
+	disk := newLimitedDisk()
+	_, opened, expected := interruptMerge(t, disk, 2)
+	store := opened.(*runStore)
+	disk.setFreeBytes(1 << 40)
+	store.mutex.Lock()
+	job := mergeJob{mergeProgress: mergeProgress{inputs: store.view.runs[2:]}}
+	for !job.isFinished() {
+		require.NoError(t, store.runMergeStep(&job))
+	}
+	store.mutex.Unlock()
+	require.Equal(t, 3, countRuns(store))
+	requireContents(t, disk, store, expected)
+	require.NoError(t, store.Close())
 }

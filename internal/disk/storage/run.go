@@ -24,8 +24,8 @@ type run struct {
 	timeBounds     timeBounds
 	// versionBounds holds, for each class, an upper bound on the versions of the keys in it or a lower one.
 	versionBounds [versionClassCount]uint64
-	// firstSource is the lowest source whose keys the run may hold. It never falls along a store's runs.
-	firstSource sourceID
+	// sources includes every source whose keys the run holds. Its first never falls along a store's runs.
+	sources sourceRange
 }
 
 // density predicts the index of a position among evenly filled intervals.
@@ -116,7 +116,7 @@ func (r *run) restrictKeys(keys keyspace.Range) *run {
 	if keys.Start >= keys.End || start >= end {
 		return nil
 	}
-	part := &run{keys: keys, firstSource: r.firstSource, slots: r.slots[start:end], partitions: r.partitions[start:end]}
+	part := &run{keys: keys, sources: r.sources, slots: r.slots[start:end], partitions: r.partitions[start:end]}
 	part.segments = r.segments[slices.Index(r.segments, r.partitions[start].segment) : slices.Index(r.segments, r.partitions[end-1].segment)+1]
 	part.density = newDensity(r.partitions[start].firstPosition, r.slots[end-1].lastPosition, end-start)
 	for _, segment := range part.segments {

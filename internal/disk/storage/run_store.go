@@ -149,7 +149,7 @@ func (s *runStore) indexRun(written *run) error {
 	}
 	s.mutex.Lock()
 	oldest := s.retainOldestView()
-	written.firstSource = s.nextSource
+	written.sources = sourceRange{s.nextSource, s.nextSource}
 	s.mutex.Unlock()
 	defer oldest.Release()
 	return s.index.addRun(written, oldest)
@@ -218,7 +218,7 @@ func (s *runStore) removeUnlistedSegments(runs, listed []*run) {
 func (s *runStore) replaceView(state []byte, runs []*run) {
 	previous := s.view
 	s.state, s.view = append([]byte(nil), state...), newRunView(runs, s.engine)
-	s.view.index, s.view.firstSources, s.view.nextSource = s.index, listFirstSources(runs), s.nextSource
+	s.view.attachIndex(s.index, s.nextSource)
 	size, _ := sumRunSizes(runs)
 	s.size.Store(size + int64(len(state)))
 	runCount.Add(float64(len(runs) - len(previous.runs)))

@@ -15,9 +15,10 @@ type runView struct {
 
 	// index is nil in a view that only keeps its segments open.
 	index *keyIndex
-	// firstSources holds each run's firstSource. The view has the sources below nextSource.
-	firstSources []sourceID
-	nextSource   sourceID
+	// firstSources holds each run's first source, and lastSources the highest of that run and the
+	// earlier ones. The view has the sources below nextSource.
+	firstSources, lastSources []sourceID
+	nextSource                sourceID
 }
 
 func newRunView(runs []*run, engine *runEngine) *runView {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -9,6 +10,7 @@ import (
 // candidate is a run that probably holds a key, at versions up to versionBound.
 type candidate struct {
 	run          *run
+	runIndex     int
 	versionBound uint64
 }
 
@@ -35,45 +37,43 @@ func (v *runView) MayContain(position keyspace.Position, hash uint64) bool {
 		len(v.runs) > 0 && v.firstSources[0] < chunk.firstCovered
 }
 
-// appendCandidates appends the runs that may hold a key at position with identity, apart from
-// its lowest ignoredBits. They mostly ascend, and a run may occur more than once.
-func (v *runView) appendCandidates(candidates []candidate, position keyspace.Position, identity uint32, ignoredBits uint8) []candidate {
-	chunk := v.index.getChunk(position)
+// findCandidates reuses buffer for the runs that may hold a key at position with identity, apart from
+// its lowest ignoredBits. They are the newest first, and each occurs once, with its highest bound.
+func (v *runView) findCandidates(buffer []candidate, position keyspace.Position, identity uint32, ignoredBits uint8) []candidate {
+	candidates, chunk := buffer[:0], v.index.getChunk(position)
 	if chunk == nil {
 		return candidates
 	}
 	for index := 0; index < len(v.runs) && v.firstSources[index] < chunk.firstCovered; index++ {
 		if run := v.runs[index]; run.keys.Contains(position) {
-			candidates = append(candidates, candidate{run, run.versionBounds[1]})
+			candidates = append(candidates, candidate{run, index, run.versionBounds[1]})
 		}
 	}
-	runIndex := 0
+	runIndex := -1
 	for _, level := range [...]*keyLevel{&chunk.base, &chunk.recent} {
 		for _, entry := range level.findEntries(identity, ignoredBits) {
-			source := level.getSourceOf(entry)
-			if source.getSource() >= v.nextSource {
-				continue
-			}
-			// The runs of an unfinished merge divide its sources by position.
-			runIndex = v.findLastRun(source.getSource(), runIndex+1)
-			for runIndex >= 0 && !v.runs[runIndex].keys.Contains(position) {
-				runIndex--
-			}
-			if runIndex < 0 {
-				continue
-			}
-			next := candidate{v.runs[runIndex], v.runs[runIndex].versionBounds[source&1]}
-			if last := len(candidates) - 1; last >= 0 && candidates[last].run == next.run {
-				candidates[last].versionBound = max(candidates[last].versionBound, next.versionBound)
-			} else {
-				candidates = append(candidates, next)
+			sourceClass := level.getSourceOf(entry)
+			source := sourceClass.getSource()
+			// The pieces of an unfinished merge share sources with each other and with its inputs.
+			runIndex = v.findLastRun(source, runIndex+1)
+			for index := runIndex; index >= 0 && v.lastSources[index] >= source; index-- {
+				if run := v.runs[index]; run.sources.last >= source && run.keys.Contains(position) {
+					candidates = append(candidates, candidate{run, index, run.versionBounds[sourceClass&1]})
+				}
 			}
 		}
 	}
-	return candidates
+	if len(candidates) < 2 {
+		return candidates
+	}
+	slices.Reverse(candidates) // The entries mostly ascend.
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.runIndex, a.runIndex), cmp.Compare(b.versionBound, a.versionBound))
+	})
+	return slices.CompactFunc(candidates, func(a, b candidate) bool { return a.run == b.run })
 }
 
-// findLastRun returns the index of the last run whose firstSource is at most source, or -1. It tries prediction first.
+// findLastRun returns the index of the last run whose first source is at most source, or -1. It tries prediction first.
 func (v *runView) findLastRun(source sourceID, prediction int) int {
 	if sources := v.firstSources[min(prediction, len(v.firstSources)):]; len(sources) > 1 && sources[0] <= source && source < sources[1] {
 		return prediction
@@ -82,7 +82,7 @@ func (v *runView) findLastRun(source sourceID, prediction int) int {
 	return index - 1
 }
 
-// getCanonicalSource returns the lowest source that this view and every later one resolve like source.
+// getCanonicalSource returns the lowest source that this view and every later one resolve to all runs that hold source.
 func (v *runView) getCanonicalSource(source sourceClass) sourceClass {
 	if index := v.findLastRun(source.getSource(), 0); index >= 0 && source.getSource() < v.nextSource {
 		return newSourceClass(v.firstSources[index], int(source&1))
@@ -100,18 +100,17 @@ func (v *runView) selectRuns(start, end []byte) []*run {
 		return v.runs
 	}
 	var runs []*run
-	for _, next := range v.appendCandidates(nil, position, getIdentity(position, 0), fingerprintBits) {
-		if !slices.Contains(runs, next.run) {
-			runs = append(runs, next.run)
-		}
+	for _, next := range v.findCandidates(nil, position, getIdentity(position, 0), fingerprintBits) {
+		runs = append(runs, next.run)
 	}
 	return runs
 }
 
-func listFirstSources(runs []*run) []sourceID {
-	sources := make([]sourceID, len(runs))
-	for index, run := range runs {
-		sources[index] = run.firstSource
+func (v *runView) attachIndex(index *keyIndex, nextSource sourceID) {
+	v.index, v.nextSource = index, nextSource
+	var last sourceID
+	for _, run := range v.runs {
+		last = max(last, run.sources.last)
+		v.firstSources, v.lastSources = append(v.firstSources, run.sources.first), append(v.lastSources, last)
 	}
-	return sources
 }
