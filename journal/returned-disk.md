@@ -22,3 +22,7 @@ S27 excludes a second plan because every member must ask the survivor, and nobod
 
 `RemovedReplicaDoesNotReplaceADamagedMember` required the old refusal, even with `--accept-loss`. `RemovedReplicaSurvivesOnlyWithEveryCommit` and
 `MemberWithAStorePrecedesARemovedReplica` replace it.
+
+`ReturnedDiskKeepsEveryWriteThroughRandomRestarts` restarts or isolates a node just after each step of the recovery. Seeds 1 to 1,000 pass.
+
+**Not covered.** If the shard still has a leader when the disk returns, its replica is deleted as before, even if that leader's store has unnoticed damage.
