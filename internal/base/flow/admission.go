@@ -121,7 +121,7 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 }
 
 func (id queueID) refuse(now time.Duration, refused entry, state State) {
-	if id.priority == PriorityHigh && state == StateFull && now >= id.window.rejectsUntil {
+	if id.priority == PriorityHigh && (state == StateFull || state == StateOpen) && now >= id.window.rejectsUntil {
 		id.window.isOverloaded = true
 	}
 	refused.Refuse(state)

@@ -279,3 +279,18 @@ func TestBacklogQueuesNoLongerThanTheLimitsOfItsWindows(t *testing.T) {
 		require.Equal(t, 1, queued.refusedCount, "refusals after over %v", limit)
 	}
 }
+
+func TestQueueTimeoutOverloadsAWindowThatHasJustOpened(t *testing.T) {
+	var now time.Duration
+	admission, window := Admission{Timeout: TransactionTimeout}, &Window{Floor: 8}
+	submitted := &request{window: window, now: &now}
+	for range window.Floor + 1 {
+		admission.Submit(now, submitted, 1, PriorityHigh)
+	}
+	now += 2 * burstTimeout
+	window.Release(now, false)
+	admission.Poll(now)
+	require.Equal(t, 1, submitted.refusedCount)
+	window.Acquire()
+	require.Equal(t, StateOverloaded, window.GetState(now, PriorityHigh))
+}
