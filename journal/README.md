@@ -79,6 +79,8 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 
 - [The baseline](baseline.md)
 - [Measuring a whole sale](sale-workloads.md)
+- [Where the time goes in a whole sale](where-the-time-goes.md)
+- [The batch path](batch-path.md)
 - [The CPU cost of an order](cache-misses.md)
 - [The waits that are not the protocol's](round-trips.md)
 - [What the slowest 1% waits for](tail-latency.md)

@@ -15,12 +15,13 @@ var testKey = []byte("\x01hashkey")
 var testCommands = []Command{
 	{ID: 1 << 40, Op: OpPrewrite, Lock: Lock{
 		Mutation: Mutation{Kind: CompareAndPut, Key: testKey, Value: []byte("new"), Expected: []byte("old")},
-		StartTS:  9, Priority: 7, RetryCount: 2, Primary: []byte("\x02primary"),
+		Attempt:  Attempt{StartTS: 9, Priority: 7, RetryCount: 2}, Primary: []byte("\x02primary"),
 	}},
 	{Op: OpPrewriteFirst, Lock: Lock{Mutation: Mutation{Kind: Add, Key: testKey, Delta: -3, Bound: -1 << 63}, Primary: testKey}},
-	{Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 12},
+	{Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte{}}, Attempt: Attempt{StartTS: 9}}, CommitTS: 12},
 	{Op: OpPrewriteFast, Lock: Lock{
-		Mutation: Mutation{Kind: Insert, Key: testKey, Value: []byte("new"), Expected: []byte{}}, StartTS: 9, Priority: 9, Primary: []byte{}, BatchID: 9,
+		Mutation: Mutation{Kind: Insert, Key: testKey, Value: []byte("new")}, Primary: []byte{},
+		Attempt: Attempt{StartTS: 9, Priority: 9, BatchID: 9},
 	}},
 	{Op: OpCheck, Lock: Lock{Mutation: Mutation{Kind: Add, MayExhaust: true, Key: testKey, Delta: -1}, Primary: testKey}, AwaitsYoungerLocks: true},
 	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
@@ -30,19 +31,19 @@ var invalidCommands = []Command{
 	{ID: 1, Op: OpScan, Lock: Lock{Mutation: Mutation{Key: make([]byte, MaxKeySize+1)}}},
 	{ID: 2, Op: OpRead},
 	{ID: 3, Op: OpRestore, Lock: Lock{Mutation: Mutation{Key: testKey, Value: make([]byte, MaxValueSize+1)}}},
-	{ID: 4, Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, StartTS: 9}, CommitTS: 9},
+	{ID: 4, Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, Attempt: Attempt{StartTS: 9}}, CommitTS: 9},
 	{ID: 5, Op: OpPrewrite, Lock: Lock{Mutation: Mutation{Kind: SetGate + 1, Key: testKey}}},
 	{ID: 6, Op: 0, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
 	{ID: 7, Op: opCount, Lock: Lock{Mutation: Mutation{Key: testKey}}},
 	{ID: 8, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
-	{ID: 9, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}, Primary: testKey, MinCommitTS: 1}},
+	{ID: 9, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}, Primary: testKey, Attempt: Attempt{BatchID: 1}}},
 }
 
 func decodeCommand(encoded []byte) (Command, error) {
 	var command Command
 	reader := wire.NewReader(encoded)
 	err := command.Decode(&reader)
-	command.EncodedLock = nil
+	command.Encoded = nil
 	return command, err
 }
 
@@ -66,7 +67,19 @@ func TestInvalidCommandLeavesTheNextReadable(t *testing.T) {
 		require.ErrorIs(t, actual.Decode(&reader), ErrInvalidCommand, "command %d", invalid.ID)
 		require.Equal(t, invalid.ID, actual.ID)
 		require.NoError(t, actual.Decode(&reader))
+		actual.Encoded = nil
 		require.Equal(t, testCommands[2], actual)
+	}
+}
+
+func TestReplyRoundTrip(t *testing.T) {
+	for _, expected := range []Reply{{Status: StatusReserved}, {Status: StatusOK, CommitTS: 5, HasWaited: true}, {Status: StatusExists, Value: testKey}} {
+		var actual Reply
+		reader := wire.NewReader(expected.Append(nil, WaitNotice|7))
+		id, err := actual.Decode(&reader)
+		require.NoError(t, err)
+		require.Equal(t, WaitNotice|7, id)
+		require.Equal(t, expected, actual)
 	}
 }
 

@@ -1,10 +1,7 @@
 package kv
 
 import (
-	"errors"
-
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
 
 // Op is the operation of a command. Repeating any of them is safe.
@@ -51,7 +48,8 @@ const (
 	// OpPrewriteFast is OpPrewrite for a fast attempt. The reply's CommitTS is the
 	// lock's MinCommitTS, which is zero if the leader has made it classic (S19).
 	OpPrewriteFast
-	// OpCommitAnswered is an OpCommitPrimary for which no caller waits.
+	// OpCommitAnswered commits the primaries in the CommitList in Value, for which no caller waits. The
+	// reply's Value has the index of each whose lock is not there, as a uvarint. Key is their highest position.
 	OpCommitAnswered
 	// OpAbort is an OpRollbackPrimary that also removes a fast lock. Only the
 	// attempt's coordinator (S22) and its recovery (S24) may use it.
@@ -69,6 +67,8 @@ const (
 	OpWithdraw
 	// OpCommitAwaited is an OpCommitSecondary for which a caller waits.
 	OpCommitAwaited
+	// OpCommitSecondaries is an OpCommitSecondary for each lock in the CommitList in Value. Key is their highest position.
+	OpCommitSecondaries
 	opCount
 )
 
@@ -80,8 +80,11 @@ func (o Op) HasMutation() bool { return o.IsPrewrite() || o == OpCheck }
 
 // IsCommit reports whether the operation carries a CommitTS.
 func (o Op) IsCommit() bool {
-	return o == OpCommitPrimary || o == OpCommitSecondary || o == OpCommitAnswered || o == OpCommitAwaited
+	return o == OpCommitPrimary || o == OpCommitSecondary || o == OpCommitAwaited
 }
+
+// IsCommitList reports whether the operation carries a CommitList.
+func (o Op) IsCommitList() bool { return o == OpCommitAnswered || o == OpCommitSecondaries }
 
 // IsRollback reports whether the operation rolls back a primary or a secondary.
 func (o Op) IsRollback() bool {
@@ -95,7 +98,7 @@ func (o Op) IsSecondary() bool {
 
 // IsBackground reports whether the operation follows its transaction's answer.
 func (o Op) IsBackground() bool {
-	return o.IsSecondary() && o != OpCommitAwaited || o == OpCommitAnswered
+	return o.IsSecondary() && o != OpCommitAwaited || o.IsCommitList()
 }
 
 // IsRead reports whether the operation returns rows of a snapshot.
@@ -122,73 +125,10 @@ type Command struct {
 	HasWaited bool
 	// AwaitsYoungerLocks keeps the locks of younger transactions from causing StatusReserved.
 	AwaitsYoungerLocks bool
-	// QueuedAtSequence is set by the leader to the sequence of its last lock when the command began to wait.
-	QueuedAtSequence uint64
+	// QueuedAtSlot is set by the leader to the slot of its last lock when the command began to wait.
+	QueuedAtSlot LockSlot
 	// IsPushed is set by the leader once its commit floor is from after the command's arrival.
 	IsPushed bool
-	// EncodedLock is set by Decode for a prewrite.
-	EncodedLock []byte
-}
-
-// Flags in the byte of an Op or a Status.
-const (
-	flagHasWaited = 0x40
-	// flagHasPayload marks a status that is followed by CommitTS and Value.
-	flagHasPayload = 0x80
-	// These two belong to an Op.
-	flagAwaitsYounger = 0x20
-	flagMayExhaust    = 0x80
-	opMask            = flagAwaitsYounger - 1
-)
-
-func encodeFlag(flag byte, isSet bool) byte {
-	if isSet {
-		return flag
-	}
-	return 0
-}
-
-// Append appends the command's encoding.
-func (c *Command) Append(buffer []byte) []byte {
-	buffer = append(wire.AppendUvarint(buffer, c.ID), byte(c.Op)|encodeFlag(flagHasWaited, c.HasWaited))
-	if c.Op.HasMutation() {
-		buffer[len(buffer)-1] |= encodeFlag(flagAwaitsYounger, c.AwaitsYoungerLocks) | encodeFlag(flagMayExhaust, c.MayExhaust)
-		buffer, start := wire.BeginSection(buffer)
-		return wire.EndSection(c.Lock.Append(buffer), start)
-	}
-	buffer = wire.AppendUint64(wire.AppendBytes(buffer, c.Key), c.StartTS)
-	if c.Op.IsCommit() {
-		return wire.AppendUvarint(buffer, c.CommitTS-c.StartTS)
-	}
-	return wire.AppendBytes(buffer, c.Value)
-}
-
-// ErrInvalidCommand reports a complete command with a field outside its limits.
-// Its ID is valid, and so are the commands after it.
-var ErrInvalidCommand = errors.New("a command has a field outside its limits")
-
-// Decode replaces the command with the next one in reader, whose input it aliases.
-// The error is ErrInvalidCommand, or wire.ErrMalformed if the command's end is unknown.
-func (c *Command) Decode(reader *wire.Reader) error {
-	id, op := RequestID(reader.Uvarint()), reader.Byte()
-	*c = Command{ID: id, Op: Op(op & opMask), HasWaited: op&flagHasWaited != 0}
-	isValid := OpPrewrite <= c.Op && c.Op < opCount
-	switch {
-	case c.Op.HasMutation():
-		c.EncodedLock = reader.Section()
-		c.AwaitsYoungerLocks, c.MayExhaust = op&flagAwaitsYounger != 0, op&flagMayExhaust != 0
-		isValid = isValid && c.Lock.Decode(c.EncodedLock) == nil && c.MinCommitTS == 0 &&
-			(c.BatchID != 0) == (c.Op == OpPrewriteFast && len(c.Primary) == 0)
-	case c.Op.IsCommit():
-		c.Key, c.StartTS = reader.Bytes(), keyspace.Timestamp(reader.Uint64())
-		c.CommitTS = c.StartTS + keyspace.Timestamp(reader.Uvarint())
-		isValid = IsValidKey(c.Key) && c.CommitTS > c.StartTS
-	default:
-		c.Key, c.StartTS, c.Value = reader.Bytes(), keyspace.Timestamp(reader.Uint64()), reader.Bytes()
-		isValid = isValid && IsValidKey(c.Key) && len(c.Value) <= MaxValueSize
-	}
-	if err := reader.Err(); err != nil || isValid {
-		return err
-	}
-	return ErrInvalidCommand
+	// Encoded is set by Decode.
+	Encoded EncodedMutation
 }

@@ -31,21 +31,23 @@ func (k MutationKind) IsCounter() bool { return k >= CreateCounter }
 // IsEscrow reports whether the kind takes a shared escrow lock.
 func (k MutationKind) IsEscrow() bool { return k == Add || k == AddOrCreate }
 
+func (k MutationKind) hasExpected() bool { return k == CompareAndPut || k == SetGate }
+
 // Mutation is one key's part of a transaction.
 type Mutation struct {
 	Kind MutationKind
 	// MayExhaust marks a counter that stays at its bound for many transactions.
 	// After its condition fails, the coordinator checks it before any prewrite,
-	// so a rejected transaction locks nothing. A command carries it; a stored lock does not.
+	// so a rejected transaction locks nothing.
 	MayExhaust bool
-	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34). It is not encoded.
+	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34).
 	IsAwaited bool
-	Key       []byte
-	Value     []byte
-	Expected  []byte
 	Delta     int64
 	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
-	Bound int64
+	Bound    int64
+	Value    []byte
+	Key      []byte
+	Expected []byte
 }
 
 // IsIncrement reports a restock or a refund, which a counter's waiters need.

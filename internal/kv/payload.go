@@ -141,3 +141,11 @@ func DecodeShardStatistics(encoded []byte) (ShardStatistics, error) {
 	statistics := ShardStatistics{LockCount: int(reader.Uvarint()), OldestLockAge: time.Duration(reader.Varint())}
 	return statistics, reader.Err()
 }
+
+func readKey(reader *wire.Reader) []byte {
+	key := reader.Bytes()
+	if !IsValidKey(key) {
+		reader.Fail()
+	}
+	return key
+}

@@ -40,7 +40,7 @@ var fastCommitRules = []weakenedRule{
 	{"S17 an order joins a batch that was sent", arrivalTest, []edit{
 		{"kv/txn/fast_commit.go", "type batch struct {", "type batch struct { isSent bool"},
 		{"kv/txn/fast_commit.go", "w.openBatch = nil", "if closed.isSent { return }; closed.isSent = true"},
-		{"kv/txn/fast_commit.go", "closed.waiting = nil", "closed.waiting, w.openBatch = nil, nil"},
+		{"kv/txn/fast_commit.go", "closed.waiting...), nil", "closed.waiting...), nil; w.openBatch = nil"},
 	}},
 	{"S17 batch records are not replicated", "internal/cluster/tso/TestBatchHasOneTimestampOfItsOwnThroughFaults", []edit{
 		{"cluster/tso/batch_oracle.go", "o.config.Group.Propose(encodeRecordsEntry(firstTS, newIDs))", "newIDs = nil"},
@@ -67,7 +67,7 @@ var fastCommitRules = []weakenedRule{
 		{"kv/mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(lastCommitTS, f.commitFloor)"},
 	}},
 	{"S19 a repeated prewrite recomputes its reply", "internal/kv/mvcc/TestLockKeepsItsKindAndMinCommitTS", []edit{
-		{"kv/mvcc/prewrite.go", "CommitTS: lock.MinCommitTS}", "CommitTS: e.Floors.chooseMinCommitTS(row, &command.Lock)}"},
+		{"kv/mvcc/prewrite.go", "kv.StatusOK, lock.MinCommitTS,", "kv.StatusOK, e.Floors.chooseMinCommitTS(row, &command.Lock),"},
 	}},
 
 	{"S20 a new leader restores only the commit floor", leaderCoverTest, []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.commitFloor = max(f.commitFloor, timestamp)"}}},
@@ -106,7 +106,7 @@ var fastCommitRules = []weakenedRule{
 	}},
 	{"S22 a fence takes the own commit for another's", failedPrewriteTest, []edit{{"kv/mvcc/fence.go", "reply.Status == kv.StatusCommitted", "reply.Status == 0"}}},
 	{"S22 a prewrite takes the own commit for another's", "internal/kv/txn/TestRepeatedPrewriteAfterARecoveryReportsTheCommit", []edit{
-		{"kv/mvcc/prewrite.go", "reply.Status != kv.StatusCommitted && ", ""},
+		{"kv/mvcc/prewrite.go", "case own.commitTS != 0:", "case own.commitTS != 0 && request.Kind != kv.Insert:"},
 	}},
 
 	{"S23 a status request rolls back a fast primary lock", answeredOrderTest, []edit{
@@ -132,7 +132,7 @@ var fastCommitRules = []weakenedRule{
 		{"kv/mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusOK} }; " + closeAttempt},
 	}},
 	{"S24 one lock answers for all keys in its shard", "internal/kv/mvcc/TestCheckAnswersForItsOwnKeyAndClosesTheShard", []edit{
-		{"kv/mvcc/fast_lock.go", closeAttempt, closeAttempt + "; for l := e.OldestLock(); l != nil; l = l.NextInShard() { if l.StartTS == startTS { row = l.row } }"},
+		{"kv/mvcc/fast_lock.go", closeAttempt, closeAttempt + "; for _, l := range e.GetLocks() { if l.StartTS == startTS { row = l.row } }"},
 	}},
 	{"S24 a split's parent checks a moved key", "internal/kv/shard/TestParentOfASplitRefusesTheCheckOfAMovedKey", []edit{
 		{"kv/shard/leader.go", "case !l.machine.keys.Contains(", "case r.Op != kv.OpCloseAttempt && !l.machine.keys.Contains("},

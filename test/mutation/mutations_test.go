@@ -58,10 +58,10 @@ var mutations = []mutation{
 		{"kv/mvcc/recent_commits.go", "max(c.floor, expired.maxCommitTS)", "c.floor"},
 	}},
 	{"S10 deltas at one commit_ts overwrite", []edit{
-		{"kv/mvcc/cell.go", "d.amount += other.amount", "d.amount = other.amount"},
+		{"kv/mvcc/apply.go", "pending.amount += ", "pending.amount = "},
 	}},
 	{"S11 reads ignore locks", []edit{
-		{"kv/shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpRead && lock.StartTS <= r.StartTS &&"},
+		{"kv/shard/read.go", "return lock.StartTS <= r.StartTS &&", "return r.Op != kv.OpRead && lock.StartTS <= r.StartTS &&"},
 	}},
 	{"S11 reads ignore the safe point", []edit{
 		{"kv/shard/read.go", "r.StartTS < l.machine.SafePoint()", "false"},
@@ -73,7 +73,7 @@ var mutations = []mutation{
 		{"cluster/tso/oracle.go", "o.config.Group.Confirm(func() {", "o.config.Group.Loop().Post(func() {"},
 	}},
 	{"S13 collection without settling locks", []edit{
-		{"kv/shard/read.go", "if lock.StartTS <= r.StartTS &&", "if r.Op != kv.OpSetSafePoint && lock.StartTS <= r.StartTS &&"},
+		{"kv/shard/read.go", "return lock.StartTS <= r.StartTS &&", "return r.Op != kv.OpSetSafePoint && lock.StartTS <= r.StartTS &&"},
 	}},
 	{"S13 prewrites below the safe point", []edit{
 		{"kv/mvcc/prewrite.go", "request.StartTS < e.safePoint", "false"},

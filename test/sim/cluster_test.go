@@ -170,7 +170,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		FastLayout: schema.FastLayout, AbandonRate: c.scenario.abandonRate,
-		GetExpiry: schema.GetExpiry,
+		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
 		},

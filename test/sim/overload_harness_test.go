@@ -27,6 +27,8 @@ const (
 	catalogSize = 200
 	// scanCost is the service time of a scan, in commands.
 	scanCost = 200
+	// placementTime covers the leadership transfers with which a new cluster balances itself.
+	placementTime = 3500 * time.Millisecond
 )
 
 // overload is a cluster without faults whose servers need a service time for each command.
@@ -104,6 +106,8 @@ func countCommands(message simenv.Message) (count int) {
 		for reader := wire.NewReader(commands); reader.Len() > 0 && command.Decode(&reader) == nil; count++ {
 			if command.Op == kv.OpScan {
 				count += scanCost
+			} else if command.Op.IsCommitList() {
+				count += kv.CommitList(command.Value).Len() - 1 // Each listed commit costs as much as a command.
 			}
 		}
 	})
@@ -124,7 +128,7 @@ func (o *overload) loadCatalog() {
 		items = append(items, &jorvikv1.Item{ItemId: formatID("item", index), Stock: ample})
 		accounts = append(accounts, &jorvikv1.Account{ShopperId: formatID("shopper", index), Balance: ample})
 	}
-	o.RunFor(time.Second)
+	o.RunFor(placementTime)
 	callService(o, (*order.Service).CreateItems, &jorvikv1.CreateItemsRequest{Items: items})
 	callService(o, (*order.Service).CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: accounts})
 }

@@ -90,11 +90,11 @@ func recordLocks(descriptor keyspace.Descriptor, writerID keyspace.ShardID, reco
 	view.Retain()
 	state := requireValue(mvcc.OpenState(descriptor.Range, record, view))
 	defer state.Close()
-	switch lock := mvcc.NewEvaluator(state, 1, 0).OldestLock(); {
-	case lock == nil:
+	switch evaluator := mvcc.NewEvaluator(state, 0); {
+	case evaluator.LockCount() == 0:
 	case writerID != descriptor.ID:
 		pathSplitWithLocks.Record()
-		for ; lock != nil; lock = lock.NextInShard() {
+		for _, lock := range evaluator.GetLocks() {
 			if lock.IsFastPrimary() {
 				pathSplitWithFastPrimary.Record()
 			} else if lock.MinCommitTS != 0 {

@@ -30,6 +30,7 @@ var (
 const coverageSeedCount = 100
 
 var requiredPaths = []string{
+	"resident_rows_adopted",
 	"roll_forward", "rollback_before_prewrite", "prewrite_after_rollback", "commit_after_rollback", "fence_race",
 	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "check_failed", "exhausted_key_checked", "guarded_keys_checked", "lock_swept",
 	"stock_reserved_while_selling", "stock_reserved_after_wait",

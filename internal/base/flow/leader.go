@@ -5,9 +5,9 @@ const (
 	MaxUnappliedBytes = 64 << 20
 	// MaxQueuedLoads bounds it while its disk does not read.
 	MaxQueuedLoads = 1 << 18
-	// MaxReplyBytes bounds a message of replies, apart from values of up to maxSmallValueSize.
+	// MaxReplyBytes bounds a message of replies, apart from values of up to MaxSmallValueSize.
 	MaxReplyBytes     = 8 << 20
-	maxSmallValueSize = 512
+	MaxSmallValueSize = 512
 )
 
 // ShouldDropPrewrite reports whether a leader has no room for another prewrite. The
@@ -19,5 +19,5 @@ func ShouldDropPrewrite(unappliedBytes, queuedLoadCount int) bool {
 // ShouldDropReply reports whether a message has no room for a reply's value. The router
 // sends the command again. The transport would drop an oversized message every time.
 func ShouldDropReply(messageSize, valueSize int) bool {
-	return valueSize > maxSmallValueSize && messageSize > MaxReplyBytes
+	return valueSize > MaxSmallValueSize && messageSize > MaxReplyBytes
 }

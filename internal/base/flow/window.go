@@ -97,13 +97,19 @@ type Window struct {
 // Acquire adds a unit of open work, whatever the state.
 func (w *Window) Acquire() { w.openCount++ }
 
+// AcquireUnits is count calls of Acquire.
+func (w *Window) AcquireUnits(count int) { w.openCount += count }
+
 // Release removes a unit. Only an answered one raises the limit.
-func (w *Window) Release(now time.Duration, isAnswered bool) {
+func (w *Window) Release(now time.Duration, isAnswered bool) { w.ReleaseUnits(now, 1, isAnswered) }
+
+// ReleaseUnits is count calls of Release.
+func (w *Window) ReleaseUnits(now time.Duration, count int, isAnswered bool) {
 	limit := w.getLimit(now)
 	if isAnswered {
-		w.answeredCount++
+		w.answeredCount += count
 	}
-	w.openCount--
+	w.openCount -= count
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
 }
 

@@ -34,8 +34,11 @@ func GetPosition(key []byte) Position {
 func (p Position) Table() Table { return Table(p >> 32) }
 
 // Key returns the smallest key at the position.
-func (p Position) Key() []byte {
-	return binary.BigEndian.AppendUint32([]byte{byte(p.Table())}, uint32(p))
+func (p Position) Key() []byte { return p.AppendKey(make([]byte, 0, PrefixSize)) }
+
+// AppendKey appends the result of Key.
+func (p Position) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, byte(p.Table())), uint32(p))
 }
 
 // Range is the half-open interval of positions [Start, End).

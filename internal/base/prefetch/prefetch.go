@@ -17,14 +17,24 @@ const MaxBytes = 256
 // Object prefetches *pointer, which may be nil.
 func Object[T any](pointer *T) {
 	if pointer != nil {
-		prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+		prefetchRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+	}
+}
+
+// Range prefetches size bytes at address, which need not be valid.
+func Range(address uintptr, size int) { prefetchRange(address, uintptr(size)) }
+
+// Prefix prefetches the first size bytes of *pointer, which may be nil.
+func Prefix[T any](pointer *T, size int) {
+	if pointer != nil {
+		prefetchRange(uintptr(unsafe.Pointer(pointer)), uintptr(size))
 	}
 }
 
 // Bytes prefetches the first MaxBytes of data.
 func Bytes(data []byte) {
 	if len(data) > 0 {
-		prefetchRange(unsafe.Pointer(&data[0]), uintptr(min(len(data), MaxBytes)))
+		prefetchRange(uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), MaxBytes)))
 	}
 }
 

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetchRange(address unsafe.Pointer, size uintptr)
+// func prefetchRange(address, size uintptr)
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ size+8(FP), BX

@@ -144,6 +144,15 @@ func (r *Reader) Take(size uint64) []byte {
 	return r.data[start:r.offset:r.offset]
 }
 
+// Peek returns the next size bytes without reading them, or fails and returns nil.
+func (r *Reader) Peek(size int) []byte {
+	if size > r.Len() {
+		r.Fail()
+		return nil
+	}
+	return r.data[r.offset : r.offset+size]
+}
+
 // Rest reads all remaining bytes. The result aliases the input.
 func (r *Reader) Rest() []byte {
 	rest := r.data[r.offset:]

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,7 +49,7 @@ func computeSortKey(position keyspace.Position) uint64 { return uint64(position)
 type records struct {
 	chunks   [][]byte
 	locators []locator
-	// previous links each indexed record to the previous record of its key.
+	// previous links each indexed record to the previous one whose key has the same 32-bit hash.
 	previous []recordNumber
 	// commitBounds[i] is the highest commit time of the first (i+1) * commitBoundSpacing records.
 	commitBounds []uint64
@@ -74,11 +75,10 @@ func (r *records) getCell(location locator) storage.Cell {
 	return storage.Cell{Key: key, Version: version, Value: value}
 }
 
-// visitChain visits a key's records from head back, and reports whether visit
-// accepted them all.
-func (r *records) visitChain(head recordNumber, visit func(storage.Cell) bool) bool {
+// visitChain visits the records of key from head back, and reports whether visit accepted them all.
+func (r *records) visitChain(head recordNumber, key []byte, visit func(storage.Cell) bool) bool {
 	for ; head != 0; head = r.previous[head-1] {
-		if !visit(r.getCell(r.locators[head-1])) {
+		if cell := r.getCell(r.locators[head-1]); bytes.Equal(cell.Key, key) && !visit(cell) {
 			return false
 		}
 	}
@@ -89,15 +89,18 @@ func (r *records) visitChain(head recordNumber, visit func(storage.Cell) bool) b
 // brought up to date only on request, so followers never build it.
 type writeBuffer struct {
 	records
-	chunkUsed int
+	// free is the unused end of the last chunk, which has chunkSize bytes.
+	free      []byte
+	chunkSize int
 	size      int
 	// maxCommitTime is the next entry of commitBounds.
 	maxCommitTime uint64
 	// entryCount is the number of log entries that have been applied to the buffer.
 	entryCount int
 	// index is an open-addressing table of key hash (high half) and newest record.
-	index    []uint64
-	keyCount int
+	index     []uint64
+	keyCount  int
+	positions positionIndex
 }
 
 // newWriteBuffer returns a buffer with room for expectedCount records.
@@ -106,29 +109,46 @@ func newWriteBuffer(expectedCount int) *writeBuffer {
 }
 
 func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
-	size := recordHeaderSize + len(key) + len(value)
-	if len(b.chunks) == 0 || b.chunkUsed+size > len(b.chunks[len(b.chunks)-1]) {
-		if len(b.chunks) == maxChunkCount {
-			// A further chunk would lose cells. The log still holds them after a restart.
-			panic(fmt.Sprintf("write buffer of %d bytes has reached its limit of %d chunks", b.size, maxChunkCount))
-		}
-		b.chunks = append(b.chunks, make([]byte, min(max(b.size, size, minChunkSize), 1<<chunkBits)))
-		b.chunkUsed = 0
+	b.finishRecord(append(b.beginRecord(key, version, len(value)), value...))
+}
+
+// beginRecord returns a record without its value. The caller appends up to maxValueSize bytes, and calls finishRecord.
+func (b *writeBuffer) beginRecord(key []byte, version uint64, maxValueSize int) (record []byte) {
+	size := recordHeaderSize + len(key) + maxValueSize
+	if len(b.free) < size {
+		b.addChunk(size)
 	}
-	record := b.chunks[len(b.chunks)-1][b.chunkUsed:]
+	record = b.free[: recordHeaderSize+len(key) : size]
 	binary.LittleEndian.PutUint16(record, uint16(len(key)))
-	binary.LittleEndian.PutUint32(record[2:], uint32(len(value)))
 	binary.LittleEndian.PutUint64(record[6:], version)
 	copy(record[recordHeaderSize:], key)
-	copy(record[recordHeaderSize+len(key):size], value)
-	address := locator(len(b.chunks)-1)<<chunkBits | locator(b.chunkUsed)
+
+	address := locator(len(b.chunks)-1)<<chunkBits | locator(b.chunkSize-len(b.free))
 	b.locators = append(b.locators, locator(computeSortKey(keyspace.GetPosition(key)))<<addressBits|address)
-	b.chunkUsed += size
-	b.size += size + recordOverhead
 	b.maxCommitTime = max(b.maxCommitTime, storage.GetCommitTime(version))
 	if len(b.locators)%commitBoundSpacing == 0 {
 		b.commitBounds = append(b.commitBounds, b.maxCommitTime)
 	}
+	return record
+}
+
+// finishRecord returns the record's value.
+func (b *writeBuffer) finishRecord(record []byte) (value []byte) {
+	value = record[recordHeaderSize+int(binary.LittleEndian.Uint16(record)):]
+	binary.LittleEndian.PutUint32(record[2:], uint32(len(value)))
+	b.free = b.free[len(record):]
+	b.size += len(record) + recordOverhead
+	return value
+}
+
+func (b *writeBuffer) addChunk(minSize int) {
+	if len(b.chunks) == maxChunkCount {
+		// A further chunk would lose cells. The log still holds them after a restart.
+		panic(fmt.Sprintf("write buffer of %d bytes has reached its limit of %d chunks", b.size, maxChunkCount))
+	}
+	b.chunkSize = min(max(b.size, minSize, minChunkSize), 1<<chunkBits)
+	b.free = make([]byte, b.chunkSize)
+	b.chunks = append(b.chunks, b.free)
 }
 
 // dropUnchanged drops leading records whose commit times are at most afterTS. The log has
@@ -138,33 +158,38 @@ func (r *records) dropUnchanged(afterTS keyspace.Timestamp) {
 	r.locators = r.locators[boundCount*commitBoundSpacing:]
 }
 
-// findHeads returns the newest record of each key.
-func (b *writeBuffer) findHeads(keys [][]byte, hashes []uint32) []recordNumber {
-	b.updateIndex()
-	heads := make([]recordNumber, len(keys))
+// findHead returns the newest indexed record whose key has the low half of hash, or zero.
+func (b *writeBuffer) findHead(hash uint64) recordNumber {
 	if b.keyCount == 0 {
-		return heads
+		return 0
 	}
-	b.prefetchSlots(hashes)
-	for i, key := range keys {
-		heads[i] = recordNumber(*b.findSlot(key, hashes[i]))
+	return recordNumber(*b.findSlot(uint32(hash)))
+}
+
+func (b *writeBuffer) prefetchHead(hash uint64) {
+	if b.keyCount > 0 {
+		prefetch.Object(&b.index[uint32(hash)&uint32(len(b.index)-1)])
 	}
-	return heads
 }
 
 func (b *writeBuffer) updateIndex() {
-	var batch [prefetch.GroupSize]uint32
-	for len(b.previous) < len(b.locators) {
-		pending := b.locators[len(b.previous):]
-		pending = pending[:min(len(pending), len(batch))]
+	if len(b.previous) < len(b.locators) {
+		b.indexNewRecords()
+	}
+}
+
+func (b *writeBuffer) indexNewRecords() {
+	b.previous = slices.Grow(b.previous, cap(b.locators)-len(b.previous))
+	var hashes [groupSize]uint32
+	for pending := range slices.Chunk(b.locators[len(b.previous):], groupSize) {
 		b.reserveIndex(b.keyCount + len(pending))
-		hashes := batch[:len(pending)]
 		for i, location := range pending {
-			hashes[i] = uint32(hashKey(b.getCell(location).Key))
+			key, _, _ := b.getFields(location)
+			hashes[i] = uint32(hashKey(key))
+			prefetch.Object(&b.index[hashes[i]&uint32(len(b.index)-1)])
 		}
-		b.prefetchSlots(hashes)
-		for i, location := range pending {
-			slot := b.findSlot(b.getCell(location).Key, hashes[i])
+		for i := range pending {
+			slot := b.findSlot(hashes[i])
 			if *slot == 0 {
 				b.keyCount++
 			}
@@ -174,19 +199,12 @@ func (b *writeBuffer) updateIndex() {
 	}
 }
 
-// findSlot returns the key's index slot, or the empty slot where it belongs.
-func (b *writeBuffer) findSlot(key []byte, hash uint32) *uint64 {
+// findSlot returns the index slot of hash, or the empty slot where it belongs.
+func (b *writeBuffer) findSlot(hash uint32) *uint64 {
 	for i, mask := hash, uint32(len(b.index)-1); ; i++ {
-		slot := &b.index[i&mask]
-		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(b.getCell(b.locators[uint32(*slot)-1]).Key, key) {
+		if slot := &b.index[i&mask]; *slot == 0 || uint32(*slot>>32) == hash {
 			return slot
 		}
-	}
-}
-
-func (b *writeBuffer) prefetchSlots(hashes []uint32) {
-	for _, hash := range hashes {
-		prefetch.Object(&b.index[hash&uint32(len(b.index)-1)])
 	}
 }
 

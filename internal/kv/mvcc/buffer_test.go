@@ -39,7 +39,7 @@ func TestWriteBufferBeyondFourGiBKeepsItsCells(t *testing.T) {
 			buffer.add(firstKey, 5, appendVersion(nil, 4, 5, []byte("first value")))
 			// One shared chunk stands for the records in between.
 			for filler := make([]byte, chunkSize); int64(len(buffer.chunks))*chunkSize < size; {
-				buffer.chunks, buffer.chunkUsed = append(buffer.chunks, filler), len(filler)
+				buffer.chunks, buffer.free = append(buffer.chunks, filler), nil
 			}
 			buffer.add(lastKey, 7, appendVersion(nil, 6, 7, []byte("last value")))
 

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -24,6 +25,12 @@ const (
 
 // cellHasGate is set in the kind of a counter that has ever had a gate.
 const cellHasGate byte = 0x80
+
+// These bound a version's bytes before its value, and a counter's cell with one delta.
+const (
+	maxVersionHeaderSize   = 1 + binary.MaxVarintLen64
+	maxOneDeltaCounterSize = 1 + 8 + 3*binary.MaxVarintLen64 + 2*(1+kv.MaxGateSize)
+)
 
 // undatedFenceVersion is that of every fence of format version 1.
 const undatedFenceVersion = math.MaxUint64
@@ -81,16 +88,6 @@ type delta struct {
 	creates bool
 	// formerGate is set if the gate has changed at commitTS.
 	formerGate []byte
-}
-
-// merge adds other to the delta if they share a commit_ts.
-func (d *delta) merge(other delta) bool {
-	if d.commitTS != other.commitTS || d.formerGate != nil || other.formerGate != nil {
-		return false
-	}
-	d.amount += other.amount
-	d.creates = d.creates || other.creates
-	return true
 }
 
 func (c counterState) appendHeader(buffer []byte) []byte {

@@ -43,7 +43,7 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 		if value := row.counter.value; lock.Delta < 0 && value < lock.Bound || lock.Delta > 0 && value > lock.Bound {
 			panic(fmt.Sprintf("delta %d moved counter %q to %d, past its bound %d", lock.Delta, row.key, value, lock.Bound))
 		}
-		e.commits.add(row, lock.StartTS, commitTS, now)
+		e.commits.add(lock.StartTS, commitTS, now)
 		e.sales.addCommit(lock, now)
 	}
 	if lock.Kind == kv.SetGate {
@@ -51,6 +51,6 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 	} else {
 		e.effects.addCommit(lock, commitTS, &row.counter)
 	}
-	e.pinUntilApplied(row)
+	e.recordWrite(row)
 	e.removeLock(lock)
 }

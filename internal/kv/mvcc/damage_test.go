@@ -33,7 +33,7 @@ var cellReads = map[string]func(*State, keyspace.Timestamp) error{
 		return err
 	},
 	"scan": func(state *State, snapshotTS keyspace.Timestamp) error {
-		_, err := state.NewScanner().Scan(state.keys.Start.Key(), kv.ScanBounds{End: state.keys.End.Key(), Limit: 10}, snapshotTS)
+		_, err := state.NewScanner(state.keys.Start.Key(), kv.ScanBounds{End: state.keys.End.Key(), Limit: 10}).Scan(snapshotTS)
 		return err
 	},
 }
@@ -133,26 +133,35 @@ func FuzzEffect(f *testing.F) {
 	seed.evaluate(commit(1, 2))
 	seed.evaluator.SetSafePoint(5)
 	seed.evaluator.CollectGarbage(5)
-	entry := effects(seed.evaluator.TakeEntry())
+	entry := seed.evaluator.effects
 	entry.addUnlock(3)
-	entry.addCommit(&Lock{slot: 4}, 9, &counterState{})
+	entry.addCommit(&Lock{Slot: 4}, 9, &counterState{})
 	entry.addCell(ruleKey, undatedFenceVersion, []byte{cellFence})
-	f.Add([]byte(entry))
+	f.Add(entry.data)
+	f.Add(entry.locks[1:])
 	f.Add([]byte{0})
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		for len(entry) > 0 {
-			var decoded effect
-			reader := wire.NewReader(entry)
-			if decoded.decode(&reader); reader.Err() != nil {
-				require.Zero(t, reader.Len())
-				return
-			}
-			size := len(entry) - reader.Len()
-			require.Positive(t, size)
-			truncated := wire.NewReader(entry[:size-1])
-			decoded.decode(&truncated)
-			require.Error(t, truncated.Err())
-			entry = entry[size:]
+		checkEffects(t, entry, func(reader *wire.Reader) { new(effect).decode(reader, new(effectContext)) })
+		checkEffects(t, entry, func(reader *wire.Reader) { new(storedLock).decode(reader, new(lockContext)) })
+		checkEffects(t, entry, func(reader *wire.Reader) { new(effect).decodeVersion3(reader) })
+		if locks, others := splitEntry(entry); locks.Err() == nil {
+			require.Len(t, entry, locks.Len()+others.Len()+4)
 		}
 	})
+}
+
+func checkEffects(t *testing.T, entry []byte, decode func(*wire.Reader)) {
+	for len(entry) > 0 {
+		reader := wire.NewReader(entry)
+		if decode(&reader); reader.Err() != nil {
+			require.Zero(t, reader.Len())
+			return
+		}
+		size := len(entry) - reader.Len()
+		require.Positive(t, size)
+		truncated := wire.NewReader(entry[:size-1])
+		decode(&truncated)
+		require.Error(t, truncated.Err())
+		entry = entry[size:]
+	}
 }

@@ -1,47 +1,126 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
-	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// A log entry is a list of effects, each a kind byte and its fields. A commit
-// names its lock by slot, so that the key and value are logged only once.
+// A log entry has two lists: the locks that it grants, and then its other effects, in order. A commit names its
+// lock by slot, so that the key and value are logged only once. Slots and timestamps are differences from the
+// previous ones in the list, and so take one byte within a batch. docs/format.md has the layouts.
 const (
-	effectLock            byte = iota + 1 // slot, encoded lock
-	effectUnlock                          // slot
-	effectCommitValue                     // slot, commit_ts - start_ts
-	effectCommitCounter                   // slot, commit_ts - start_ts, value, max commit_ts - commit_ts
-	effectWriteCell                       // key, version, value
-	effectSetSafePoint                    // timestamp
-	effectCollect                         // timestamp
-	effectCommitGated                     // as effectCommitCounter, then the gate before the commit
-	effectSetExpiryCursor                 // timestamp
+	effectLock byte = iota + 1 // Only in formats 1 to 3.
+	effectUnlock
+	effectCommitValue
+	effectCommitCounter
+	effectWriteCell
+	effectSetSafePoint
+	effectCollect
+	effectCommitGated
+	effectSetExpiryCursor
 )
 
-// slotIndex is a lock's index in State.locks. The leader chooses it.
-type slotIndex uint32
+// The flags of a logged lock.
+const (
+	// A fast lock's MinCommitTS is its StartTS, or follows.
+	lockIsFastAtStart byte = 1 << iota
+	lockHasMinCommit
+	lockHasBatch
+	// lockHasPriority is set unless Priority is StartTS and RetryCount is zero.
+	lockHasPriority
+)
 
-// effects builds one log entry.
-type effects []byte
-
-// addLock logs the lock as the prewrite encoded it, and the leader's choice of its kind.
-func (e *effects) addLock(lock *Lock, requested []byte) {
-	var buffer [binary.MaxVarintLen64]byte
-	choice := lock.AppendMinCommitTS(buffer[:0])
-	*e = wire.AppendUvarint(wire.AppendUvarint(append(*e, effectLock), lock.slot), len(requested)+len(choice))
-	*e = append(append(*e, requested...), choice...)
+// storedLock is a lock as every replica holds it. It fills one cache line.
+type storedLock struct {
+	kv.Attempt
+	mutation kv.EncodedMutation
 }
 
-func (e *effects) addUnlock(slot slotIndex) {
-	*e = wire.AppendUvarint(append(*e, effectUnlock), slot)
+// decodeLock reports whether the lock is valid.
+func (l *storedLock) decodeLock(lock *kv.Lock) (isValid bool) {
+	lock.Attempt = l.Attempt
+	return lock.SetMutation(l.mutation)
+}
+
+// lockContext holds the last value of each field of a lock that is stored as a difference.
+type lockContext struct {
+	slot                          kv.LockSlot
+	startTS, minCommitTS, batchID keyspace.Timestamp
+}
+
+// effectContext does the same for the other effects.
+type effectContext struct {
+	slot     kv.LockSlot
+	commitTS keyspace.Timestamp
+}
+
+func appendDifference[T ~uint64](buffer []byte, value T, previous *T) []byte {
+	difference := int64(value - *previous)
+	*previous = value
+	return wire.AppendVarint(buffer, difference)
+}
+
+func readDifference[T ~uint64](reader *wire.Reader, previous *T) T {
+	*previous += T(reader.Varint())
+	return *previous
+}
+
+// effects builds one log entry.
+type effects struct {
+	locks        []byte
+	previousLock lockContext
+	data         []byte
+	previous     effectContext
+}
+
+func (e *effects) getSize() int { return len(e.locks) + len(e.data) }
+
+// take returns the entry, which is valid until the next effect, and starts another. The size of
+// the locks ends the entry, so that they need not be copied.
+func (e *effects) take() []byte {
+	entry := binary.LittleEndian.AppendUint32(append(e.locks, e.data...), uint32(len(e.locks)))
+	*e = effects{locks: entry[:0], data: e.data[:0]}
+	return entry
+}
+
+// splitEntry returns the two lists of an entry.
+func splitEntry(entry []byte) (locks, others wire.Reader) {
+	const trailerSize = 4
+	if end := len(entry) - trailerSize; end >= 0 {
+		if locksSize := int(binary.LittleEndian.Uint32(entry[end:])); locksSize <= end {
+			return wire.NewReader(entry[:locksSize]), wire.NewReader(entry[locksSize:end])
+		}
+	}
+	locks.Fail()
+	return locks, others
+}
+
+func (e *effects) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.EncodedMutation) {
+	data := append(appendDifference(e.locks, slot, &e.previousLock.slot), 0)
+	flagsOffset, flags := len(data)-1, byte(0)
+	data = appendDifference(data, attempt.StartTS, &e.previousLock.startTS)
+	switch attempt.MinCommitTS {
+	case 0:
+	case attempt.StartTS:
+		flags |= lockIsFastAtStart
+	default:
+		flags, data = flags|lockHasMinCommit, appendDifference(data, attempt.MinCommitTS, &e.previousLock.minCommitTS)
+	}
+	if attempt.BatchID != 0 {
+		flags, data = flags|lockHasBatch, appendDifference(data, attempt.BatchID, &e.previousLock.batchID)
+	}
+	if attempt.Priority != attempt.StartTS || attempt.RetryCount != 0 {
+		flags, data = flags|lockHasPriority, wire.AppendVarint(append(data, attempt.RetryCount), int64(attempt.Priority-attempt.StartTS))
+	}
+	data[flagsOffset] = flags
+	e.locks = append(data, mutation...)
+}
+
+func (e *effects) addUnlock(slot kv.LockSlot) {
+	e.data = appendDifference(append(e.data, effectUnlock), slot, &e.previous.slot)
 }
 
 // addCommit takes the counter after the commit, except that it has its former gate.
@@ -52,49 +131,68 @@ func (e *effects) addCommit(lock *Lock, commitTS keyspace.Timestamp, after *coun
 	} else if lock.Kind.IsCounter() {
 		kind = effectCommitCounter
 	}
-	*e = wire.AppendUvarint(wire.AppendUvarint(append(*e, kind), lock.slot), commitTS-lock.StartTS)
+	data := appendDifference(append(e.data, kind), lock.Slot, &e.previous.slot)
+	data = appendDifference(data, commitTS, &e.previous.commitTS)
 	if kind != effectCommitValue {
-		*e = wire.AppendUvarint(wire.AppendVarint(*e, after.value), after.maxCommitTS-commitTS)
+		data = wire.AppendUvarint(wire.AppendVarint(data, after.value), after.maxCommitTS-commitTS)
 	}
 	if kind == effectCommitGated {
-		*e = wire.AppendBytes(*e, after.gate)
+		data = wire.AppendBytes(data, after.gate)
 	}
+	e.data = data
 }
 
 func (e *effects) addCell(key []byte, version uint64, value []byte) {
-	*e = wire.AppendBytes(wire.AppendUint64(wire.AppendBytes(append(*e, effectWriteCell), key), version), value)
+	e.data = wire.AppendBytes(wire.AppendUint64(wire.AppendBytes(append(e.data, effectWriteCell), key), version), value)
 }
 
 func (e *effects) addTimestamp(kind byte, timestamp keyspace.Timestamp) {
-	*e = wire.AppendUint64(append(*e, kind), timestamp)
+	e.data = wire.AppendUint64(append(e.data, kind), timestamp)
 }
 
 // effect is one decoded effect. Its kind says which fields are set.
 type effect struct {
-	kind       byte
-	slot       slotIndex
+	kind byte
+	slot kv.LockSlot
+	// key and value are a cell's. value is also the gate before a commit.
 	key, value []byte
-	// number is a version, a timestamp, or commit_ts - start_ts.
+	// number is a version or a timestamp.
 	number uint64
 	// counterValue and commitAge are the counter after a commit.
 	counterValue int64
 	commitAge    uint64
 }
 
-func (e *effect) decode(reader *wire.Reader) {
+func (e *effect) isCommit() bool {
+	return e.kind == effectCommitValue || e.kind == effectCommitCounter || e.kind == effectCommitGated
+}
+
+// decode reads the effect that follows those in previous.
+func (e *effect) decode(reader *wire.Reader, previous *effectContext) {
 	switch e.kind = reader.Byte(); e.kind {
-	case effectLock:
-		e.slot, e.value = slotIndex(reader.Uvarint()), reader.Bytes()
 	case effectUnlock:
-		e.slot = slotIndex(reader.Uvarint())
-	case effectCommitValue:
-		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
-	case effectCommitCounter, effectCommitGated:
-		e.slot, e.number = slotIndex(reader.Uvarint()), reader.Uvarint()
-		e.counterValue, e.commitAge, e.value = reader.Varint(), reader.Uvarint(), nil
-		if e.kind == effectCommitGated {
-			e.value = reader.Bytes()
-		}
+		e.slot = readDifference(reader, &previous.slot)
+	case effectCommitValue, effectCommitCounter, effectCommitGated:
+		e.slot, e.number = readDifference(reader, &previous.slot), uint64(readDifference(reader, &previous.commitTS))
+		e.decodeCounter(reader)
+	default:
+		e.decodeWithoutLock(reader)
+	}
+}
+
+// decodeCounter reads the fields of a commit that follow its timestamp.
+func (e *effect) decodeCounter(reader *wire.Reader) {
+	if e.kind == effectCommitValue {
+		return
+	}
+	if e.counterValue, e.commitAge, e.value = reader.Varint(), reader.Uvarint(), nil; e.kind == effectCommitGated {
+		e.value = reader.Bytes()
+	}
+}
+
+// decodeWithoutLock reads the fields of an effect that names no slot.
+func (e *effect) decodeWithoutLock(reader *wire.Reader) {
+	switch e.kind {
 	case effectWriteCell:
 		e.key, e.number, e.value = reader.Bytes(), reader.Uint64(), reader.Bytes()
 	case effectSetSafePoint, effectCollect, effectSetExpiryCursor:
@@ -104,101 +202,20 @@ func (e *effect) decode(reader *wire.Reader) {
 	}
 }
 
-// Apply applies one entry made by an Evaluator, and keeps slices of it.
-func (s *State) Apply(entry []byte) {
-	var group [2 * prefetch.GroupSize]effect
-	for reader := wire.NewReader(entry); reader.Len() > 0; {
-		count := 0
-		for ; count < len(group) && reader.Len() > 0; count++ {
-			group[count].decode(&reader)
-		}
-		if err := reader.Err(); err != nil {
-			panic(fmt.Sprintf("log entry of %d bytes for range %v: %v", len(entry), s.keys, err))
-		}
-		s.prefetchLocks(group[:count])
-		for i := range count {
-			s.applyEffect(&group[i])
-		}
+// decode reads the fields of a lock that follow its slot.
+func (l *storedLock) decode(reader *wire.Reader, previous *lockContext) {
+	flags, startTS := reader.Byte(), readDifference(reader, &previous.startTS)
+	l.StartTS, l.Priority, l.BatchID, l.MinCommitTS, l.RetryCount = startTS, startTS, 0, 0, 0
+	if flags&lockIsFastAtStart != 0 {
+		l.MinCommitTS = startTS
+	} else if flags&lockHasMinCommit != 0 {
+		l.MinCommitTS = readDifference(reader, &previous.minCommitTS)
 	}
-	s.flushDelta()
-	s.active.entryCount++
-}
-
-func (s *State) prefetchLocks(group []effect) {
-	for i := range group {
-		if slot := int(group[i].slot); slot < len(s.locks) {
-			prefetch.Object(&s.locks[slot])
-		}
+	if flags&lockHasBatch != 0 {
+		l.BatchID = readDifference(reader, &previous.batchID)
 	}
-	for i := range group {
-		if slot := int(group[i].slot); slot < len(s.locks) && group[i].kind != effectLock {
-			prefetch.Bytes(s.locks[slot])
-		}
+	if flags&lockHasPriority != 0 {
+		l.RetryCount, l.Priority = reader.Byte(), startTS+keyspace.Timestamp(reader.Varint())
 	}
-}
-
-func (s *State) applyEffect(e *effect) {
-	switch e.kind {
-	case effectLock:
-		s.setLock(e.slot, e.value)
-	case effectUnlock:
-		s.takeLock(e.slot)
-	case effectCommitValue, effectCommitCounter, effectCommitGated:
-		s.applyCommit(e)
-	case effectWriteCell:
-		s.flushDelta()
-		s.active.add(e.key, e.number, e.value)
-		s.observeCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
-	case effectSetSafePoint:
-		s.safePoint = keyspace.Timestamp(e.number)
-	case effectCollect:
-		s.collectPoint = keyspace.Timestamp(e.number)
-	case effectSetExpiryCursor:
-		s.expiryCursor = max(s.expiryCursor, keyspace.Timestamp(e.number))
-	}
-}
-
-func (s *State) applyCommit(e *effect) {
-	var lock kv.Lock
-	mustDecodeLock(&lock, s.takeLock(e.slot))
-	commitTS := lock.StartTS + keyspace.Timestamp(e.number)
-	s.maxCommitTS = max(s.maxCommitTS, commitTS)
-	if !lock.Kind.IsCounter() {
-		s.scratch = appendVersion(s.scratch[:0], lock.StartTS, commitTS, lock.Value)
-		s.active.add(lock.Key, uint64(commitTS), s.scratch)
-		s.observeVersion(lock.Key, lock.Value, commitTS)
-		return
-	}
-	change := delta{commitTS: commitTS, amount: lock.Delta, creates: lock.Kind == kv.CreateCounter}
-	gate := e.value
-	if lock.Kind == kv.SetGate {
-		change.formerGate, gate = gate, lock.Value
-	}
-	if !bytes.Equal(s.pending.key, lock.Key) || !s.pending.merge(change) {
-		s.flushDelta()
-		s.pending.key, s.pending.delta = lock.Key, change
-	}
-	s.pending.after = counterState{value: e.counterValue, maxCommitTS: commitTS + keyspace.Timestamp(e.commitAge), gate: gate}
-}
-
-// pendingDelta sums consecutive commits on one counter at one commit_ts, so that
-// a hot counter adds one record per batch and not one per order.
-type pendingDelta struct {
-	key []byte
-	delta
-	after counterState
-}
-
-func (s *State) flushDelta() {
-	if pending := &s.pending; pending.key != nil {
-		s.scratch = pending.after.appendDelta(pending.after.appendHeader(s.scratch[:0]), pending.delta)
-		s.active.add(pending.key, 0, s.scratch)
-		pending.key = nil
-	}
-}
-
-func mustDecodeLock(lock *kv.Lock, encoded []byte) {
-	if err := lock.Decode(encoded); err != nil {
-		panic(fmt.Sprintf("stored lock %x: %v", encoded, err))
-	}
+	l.mutation = kv.ReadMutation(reader)
 }

@@ -1,10 +1,12 @@
 package mvcc
 
 import (
+	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -12,147 +14,102 @@ import (
 // entries that it has produced, so it is valid only while exactly those entries
 // apply to State, in order. It is not safe for concurrent use.
 type Evaluator struct {
-	rows     rowTable
-	counters counterCache
-	commits  recentCommits
-	sales    recentSales
-	Floors   Floors
+	state   *State
+	rows    rowTable
+	commits recentCommits
+	sales   recentSales
+	Floors  Floors
 
-	locks        lockList
-	sharedLocks  lockTable
-	freeLocks    []*Lock
-	slotCount    slotIndex
-	lockCount    int
-	lockSequence uint64
+	locks       slotTable[Lock]
+	sharedLocks lockTable
+	lockCount   int
+	lastSlot    kv.LockSlot
 
 	safePoint, collectPoint keyspace.Timestamp
 
 	effects effects
 	scratch []byte
-	// writtenRows stay pinned until their writes apply. entryRowCounts splits
-	// them by entry, and the last openRowCount belong to effects.
-	writtenRows    []*Row
-	entryRowCounts []int
-	openRowCount   int
+	// entryWriteCounts has the number of writes in each unapplied entry, and openWriteCount that of effects.
+	entryWriteCounts []int
+	openWriteCount   int
 }
 
-// NewEvaluator returns an Evaluator whose view is state. It caches up to
-// counterCacheSize counters, and dates the existing locks at now.
-func NewEvaluator(state *State, counterCacheSize int, now time.Duration) *Evaluator {
+// NewEvaluator returns an Evaluator whose view is state. It dates the existing locks at now.
+func NewEvaluator(state *State, now time.Duration) *Evaluator {
 	e := &Evaluator{
-		rows:         rowTable{buckets: make([]*Row, 16)},
-		counters:     newCounterCache(counterCacheSize),
+		state:        state,
+		rows:         newRowTable(),
 		commits:      recentCommits{floor: state.maxCommitTS, rotatedAt: now},
 		sales:        recentSales{},
-		slotCount:    slotIndex(len(state.locks)),
 		safePoint:    state.safePoint,
 		collectPoint: state.collectPoint,
 	}
 	var request kv.Lock
-	for slot, encoded := range state.locks {
-		lock := &Lock{slot: slotIndex(slot)}
-		if encoded == nil {
-			e.freeLocks = append(e.freeLocks, lock)
-			continue
+	for slot, stored := range state.locks.all() {
+		if !stored.decodeLock(&request) {
+			panic(fmt.Sprintf("lock slot %d of range %v has the malformed mutation %x", slot, state.keys, stored.mutation))
 		}
-		mustDecodeLock(&request, encoded)
 		row := e.Pin(request.Key)
-		e.addLock(row, lock, &request, now)
+		e.addLock(row, &request, slot, now)
 		e.Unpin(row)
 	}
 	return e
 }
 
-// Pin returns the key's row, which stays valid until Unpin.
-func (e *Evaluator) Pin(key []byte) *Row {
-	hash := hashKey(key)
+// Pin returns the key's row, which stays valid until Unpin. The row may keep key.
+func (e *Evaluator) Pin(key []byte) *Row { return e.PinHashed(key, 0) }
+
+// PinHashed is Pin with the hash that Prefetch has set, or zero.
+func (e *Evaluator) PinHashed(key []byte, hash uint64) *Row {
+	if hash == 0 {
+		hash = hashKey(key)
+	}
 	row := e.rows.find(key, hash)
 	if row == nil {
 		row = e.rows.add(key, hash)
 	}
-	row.pinCount++
+	e.pinRow(row)
 	return row
 }
 
-// Prefetch loads what the evaluation of commands will touch into the CPU cache.
-// It takes up to prefetch.GroupSize of them.
-func (e *Evaluator) Prefetch(commands []*kv.Command) {
-	var buckets [prefetch.GroupSize]**Row
-	for i, command := range commands {
-		hash := hashKey(command.Key)
-		buckets[i] = e.rows.getBucket(hash)
-		prefetch.Object(buckets[i])
-		if command.Kind.IsCounter() {
-			prefetch.Object(e.counters.findSet(hash))
-		}
-	}
-	for _, bucket := range buckets[:len(commands)] {
-		prefetch.Object(*bucket)
-	}
-	var locks [prefetch.GroupSize]**Lock
-	for i, command := range commands {
-		row := *buckets[i]
-		if row == nil {
-			continue
-		}
-		prefetch.Object(row.next)
-		if row.counter.maxCommitTS != 0 {
-			e.commits.prefetchSlot(row, command.StartTS)
-		}
-		if row.inlineStartTS == command.StartTS {
-			prefetch.Object(row.inlineLock)
-		} else if row.sharedCount > 0 {
-			locks[i] = e.sharedLocks.getBucket(row, command.StartTS)
-			prefetch.Object(locks[i])
-		}
-	}
-	for _, bucket := range locks {
-		if bucket != nil {
-			prefetch.Object(*bucket)
-		}
+func (e *Evaluator) pinRow(row *Row) {
+	if row.pinCount++; row.pinCount == 1 {
+		e.rows.pinnedCount++
 	}
 }
 
 // Unpin releases a row.
 func (e *Evaluator) Unpin(row *Row) {
-	if row.pinCount--; row.pinCount > 0 {
-		return
+	if row.pinCount--; row.pinCount == 0 {
+		e.rows.pinnedCount--
 	}
-	if row.counter.maxCommitTS != 0 {
-		e.counters.put(row.key, row.hash, row.counter)
-	}
-	e.rows.remove(row)
 }
 
-// NeedsHistory reports whether row must be loaded before command is evaluated.
-func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
-	if row.isLoaded || command.Op == kv.OpCloseAttempt {
-		return false
+// HasRows reports whether the Evaluator holds any row, which it does while there is a lock.
+func (e *Evaluator) HasRows() bool { return len(e.rows.rows.pages) > 0 }
+
+// ReleaseIdleMemory drops the rows and the spare locks if none is in use. They keep the messages of their keys.
+func (e *Evaluator) ReleaseIdleMemory() {
+	if e.rows.pinnedCount+e.rows.unappliedWriteCount+len(e.entryWriteCounts) == 0 {
+		e.rows, e.locks, e.sharedLocks = newRowTable(), slotTable[Lock]{}, lockTable{}
 	}
-	kind := command.Kind
-	if command.Op.IsSecondary() {
-		lock := e.FindLock(row, command.StartTS)
-		if lock == nil {
-			return false
-		}
-		kind = lock.Kind
-	}
-	if kind.IsCounter() {
-		row.counter, row.isLoaded = e.counters.get(row.key, row.hash)
-		return !row.isLoaded
-	}
-	return kind != kv.InsertDependent
 }
 
-// Evaluate applies the rule of a command that concerns one key. The row must be
-// pinned, and loaded if NeedsHistory says so.
-func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration) kv.Reply {
+// Evaluate applies the rule of a command that concerns one key, and replaces reply. The row
+// must be pinned, and loaded if NeedsHistory says so.
+func (e *Evaluator) Evaluate(row *Row, command *kv.Command, now time.Duration, reply *kv.Reply) {
+	if command.Op.IsPrewrite() {
+		e.prewrite(row, command, now, reply)
+	} else {
+		*reply = e.evaluateWithoutLocking(row, command, now)
+	}
+}
+
+func (e *Evaluator) evaluateWithoutLocking(row *Row, command *kv.Command, now time.Duration) kv.Reply {
 	switch command.Op {
-	case kv.OpPrewrite, kv.OpPrewriteFirst, kv.OpPrewriteFast:
-		return e.prewrite(row, command, now)
 	case kv.OpCheck:
 		return e.checkCondition(row, command, now)
-	case kv.OpCommitPrimary, kv.OpCommitAnswered:
+	case kv.OpCommitPrimary:
 		return e.commitPrimary(row, command.StartTS, command.CommitTS, now)
 	case kv.OpCommitSecondary, kv.OpCommitAwaited:
 		return e.commitSecondary(row, command.StartTS, command.CommitTS, now)
@@ -189,14 +146,28 @@ func (e *Evaluator) FindOldestLock(key []byte) *Lock {
 	return nil
 }
 
-// OldestLock returns the shard's first lock, or nil. Lock.NextInShard continues.
-func (e *Evaluator) OldestLock() *Lock { return e.locks.first }
+// OldestLock returns the shard's first lock, or nil.
+func (e *Evaluator) OldestLock() *Lock {
+	for _, lock := range e.locks.all() {
+		return lock
+	}
+	return nil
+}
+
+// GetLocks returns the shard's locks, oldest first. No lock may be granted or settled meanwhile.
+func (e *Evaluator) GetLocks() iter.Seq2[kv.LockSlot, *Lock] { return e.locks.all() }
+
+// GetLocksNear is GetLocks without most of the locks outside the keys from start, which is in the shard, to end.
+func (e *Evaluator) GetLocksNear(start, end []byte) iter.Seq2[kv.LockSlot, *Lock] {
+	lastPosition := min(keyspace.GetPosition(end), e.state.keys.End-1)
+	return e.locks.selectByTag(uint32(keyspace.GetPosition(start)), uint32(lastPosition))
+}
 
 // LockCount returns the number of locks.
 func (e *Evaluator) LockCount() int { return e.lockCount }
 
-// LockSequence returns the Sequence of the last lock granted.
-func (e *Evaluator) LockSequence() uint64 { return e.lockSequence }
+// GetLastSlot returns the slot of the last lock granted.
+func (e *Evaluator) GetLastSlot() kv.LockSlot { return e.lastSlot }
 
 // SetSafePoint refuses prewrites and reads below safePoint from now on (S13).
 func (e *Evaluator) SetSafePoint(safePoint keyspace.Timestamp) {
@@ -215,35 +186,26 @@ func (e *Evaluator) CollectGarbage(safePoint keyspace.Timestamp) {
 	}
 }
 
-// pinUntilApplied keeps a written row in the view until State has the write.
-func (e *Evaluator) pinUntilApplied(row *Row) {
-	row.pinCount++
-	e.writtenRows = append(e.writtenRows, row)
-	e.openRowCount++
+// recordWrite keeps a written row in the view until State has the write.
+func (e *Evaluator) recordWrite(row *Row) {
+	row.lastEntryNumber = e.rows.appliedEntryCount + uint64(len(e.entryWriteCounts)) + 1
+	e.rows.unappliedWriteCount++
+	e.openWriteCount++
 }
 
 // EntrySize returns the size of the entry that TakeEntry would return.
-func (e *Evaluator) EntrySize() int { return len(e.effects) }
+func (e *Evaluator) EntrySize() int { return e.effects.getSize() }
 
 // TakeEntry returns the effects since the last call as a log entry, which is
 // valid until the next effect. EntrySize must not be zero.
 func (e *Evaluator) TakeEntry() []byte {
-	entry := e.effects
-	e.entryRowCounts = append(e.entryRowCounts, e.openRowCount)
-	e.effects, e.openRowCount = e.effects[:0], 0
-	return entry
+	e.entryWriteCounts, e.openWriteCount = append(e.entryWriteCounts, e.openWriteCount), 0
+	return e.effects.take()
 }
 
 // FinishEntry tells the Evaluator that State has applied its oldest entry.
 func (e *Evaluator) FinishEntry() {
-	count := e.entryRowCounts[0]
-	for i, row := range e.writtenRows[:count] {
-		prefetch.Element(e.writtenRows, i+prefetch.GroupSize)
-		if ahead := i + prefetch.GroupSize/2; ahead < count && e.writtenRows[ahead].counter.maxCommitTS != 0 {
-			prefetch.Object(e.counters.findSet(e.writtenRows[ahead].hash))
-		}
-		e.Unpin(row)
-	}
-	e.writtenRows = append(e.writtenRows[:0], e.writtenRows[count:]...)
-	e.entryRowCounts = append(e.entryRowCounts[:0], e.entryRowCounts[1:]...)
+	e.rows.appliedEntryCount++
+	e.rows.unappliedWriteCount -= e.entryWriteCounts[0]
+	e.entryWriteCounts = slices.Delete(e.entryWriteCounts, 0, 1)
 }

@@ -107,7 +107,7 @@ func TestDeltasNeverTakeTheIndexOfThePreviousCheckpoint(t *testing.T) {
 		}
 		h.apply()
 		var actual []uint64
-		for cell := range h.state.BeginCheckpoint(10 + h.index).Cells {
+		for cell := range h.state.BeginCheckpoint(10+h.index, 0).Cells {
 			actual = append(actual, cell.Version)
 		}
 		require.Equal(t, expected, actual)

@@ -80,7 +80,7 @@ func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time
 	e.effects.addCommit(lock, commitTS, counter)
 	counter.gate = bytes.Clone(lock.Value)
 	// A repeated prewrite could otherwise undo a later change (S9).
-	e.commits.add(lock.row, lock.StartTS, commitTS, now)
+	e.commits.add(lock.StartTS, commitTS, now)
 }
 
 // isBehindGateChange reports whether an older SetGate waits for the row. It would starve if it

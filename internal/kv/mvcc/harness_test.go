@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 )
 
 const testTable keyspace.Table = 1
@@ -22,13 +23,17 @@ func makeKey(identifier string) []byte {
 
 // harness is one shard: a leader's Evaluator and the State that it feeds.
 type harness struct {
-	t         require.TestingT
-	store     storage.Store
-	state     *State
-	evaluator *Evaluator
-	unapplied [][]byte
-	index     uint64
-	now       time.Duration
+	// lastSlot is the Slot of the last reply, which evaluate leaves out.
+	lastSlot kv.LockSlot
+	// residentBudget is nil unless the next open keeps rows resident.
+	residentBudget *resident.Budget
+	t              require.TestingT
+	store          storage.Store
+	state          *State
+	evaluator      *Evaluator
+	unapplied      [][]byte
+	index          uint64
+	now            time.Duration
 }
 
 func newHarness(t require.TestingT) *harness {
@@ -53,8 +58,14 @@ func (h *harness) open() {
 	require.NoError(h.t, err)
 	h.state, err = OpenState(testTable.Range(), record, view)
 	require.NoError(h.t, err)
-	h.evaluator = NewEvaluator(h.state, 0, h.now)
+	if h.residentBudget != nil {
+		h.state.KeepResident(isResidentInTests, h.residentBudget)
+	}
+	h.evaluator = NewEvaluator(h.state, h.now)
 }
+
+// isResidentInTests selects every counter, and some of the values of a key.
+func isResidentInTests(_, value []byte) bool { return !bytes.HasSuffix(value, []byte("4")) }
 
 // evaluate sends command through its encoding and leaves its effects unapplied.
 func (h *harness) evaluate(command kv.Command) kv.Reply {
@@ -63,11 +74,14 @@ func (h *harness) evaluate(command kv.Command) kv.Reply {
 	row := h.evaluator.Pin(command.Key)
 	defer h.evaluator.Unpin(row)
 	if h.evaluator.NeedsHistory(row, &command) {
-		histories, err := h.state.NewReader([][]byte{command.Key}).Load()
+		histories, err := h.state.NewReader([][]byte{row.Key()}).Load()
 		require.NoError(h.t, err)
 		row.SetHistory(&histories[0])
 	}
-	return h.evaluator.Evaluate(row, &command, h.now)
+	var reply kv.Reply
+	h.evaluator.Evaluate(row, &command, h.now, &reply)
+	h.lastSlot, reply.Slot = reply.Slot, 0
+	return reply
 }
 
 func (h *harness) propose() {
@@ -88,7 +102,7 @@ func (h *harness) apply() {
 
 // beginCheckpoint returns the function that finishes the checkpoint.
 func (h *harness) beginCheckpoint() (finish func()) {
-	checkpoint := h.state.BeginCheckpoint(h.index)
+	checkpoint := h.state.BeginCheckpoint(h.index, CheckpointID(h.index+1))
 	return func() {
 		view, err := h.store.Commit(checkpoint)
 		require.NoError(h.t, err)
@@ -103,7 +117,7 @@ func (h *harness) checkpoint() {
 
 func (h *harness) changeLeader() {
 	h.apply()
-	h.evaluator = NewEvaluator(h.state, 0, h.now)
+	h.evaluator = NewEvaluator(h.state, h.now)
 }
 
 func (h *harness) restart() {
@@ -116,6 +130,9 @@ func (h *harness) read(key []byte, snapshotTS keyspace.Timestamp) kv.Row {
 	h.apply()
 	rows, err := h.state.NewReader([][]byte{key}).Read([]keyspace.Timestamp{snapshotTS})
 	require.NoError(h.t, err)
+	if inMemory, isKnown := h.state.ReadInMemory(key, snapshotTS); isKnown {
+		require.Equal(h.t, rows[0], inMemory)
+	}
 	return rows[0]
 }
 
@@ -124,7 +141,7 @@ func (h *harness) scan(snapshotTS keyspace.Timestamp, limit int) []kv.Row {
 	var rows []kv.Row
 	end := testTable.Range().End.Key()
 	for start := testTable.Range().Start.Key(); string(start) < string(end); {
-		page, err := h.state.NewScanner().Scan(start, kv.ScanBounds{End: end, Limit: limit}, snapshotTS)
+		page, err := h.state.NewScanner(start, kv.ScanBounds{End: end, Limit: limit}).Scan(snapshotTS)
 		require.NoError(h.t, err)
 		require.LessOrEqual(h.t, len(page.Rows), limit)
 		rows, start = append(rows, page.Rows...), page.Resume
@@ -146,7 +163,7 @@ func runBetweenSteps(t *testing.T, test func(t *testing.T, between func(*harness
 }
 
 func newCommand(op kv.Op, key []byte, startTS keyspace.Timestamp) kv.Command {
-	return kv.Command{Op: op, Lock: kv.Lock{Mutation: kv.Mutation{Key: key}, StartTS: startTS, Priority: startTS}}
+	return kv.Command{Op: op, Lock: kv.Lock{Mutation: kv.Mutation{Key: key}, Attempt: kv.Attempt{StartTS: startTS, Priority: startTS}}}
 }
 
 func newPrewrite(startTS keyspace.Timestamp, mutation kv.Mutation) kv.Command {

@@ -14,10 +14,10 @@ type History struct {
 	// latest is the newest version. Its commitTS is zero if there is none.
 	latest decision
 	// value is that of the newest version, or the fence if isFenced.
-	value    []byte
-	isFenced bool
+	value []byte
 	// earlier holds the other versions and the rollback records.
-	earlier []decision
+	earlier  []decision
+	isFenced bool
 }
 
 // decision is the outcome of one attempt. A zero commitTS is a rollback.
@@ -63,17 +63,26 @@ func (h *History) addVersion(version decision, value []byte) {
 
 func (h *History) hasVersion() bool { return h.latest.commitTS != 0 }
 
-// findDecision returns the recorded outcome of the attempt startTS (S2). A fence
-// stands for the rollback of every attempt.
-func (h *History) findDecision(startTS keyspace.Timestamp) (reply kv.Reply, isDecided bool) {
-	found := h.latest
+// findAttempt returns the version or the rollback record of the attempt startTS, or zero.
+func (h *History) findAttempt(startTS keyspace.Timestamp) (found decision, isFound bool) {
+	found = h.latest
 	for i := 0; found.startTS != startTS && i < len(h.earlier); i++ {
 		found = h.earlier[i]
 	}
-	if found.startTS == startTS && found.commitTS != 0 {
+	if found.startTS != startTS {
+		return decision{}, false
+	}
+	return found, true
+}
+
+// findDecision returns the recorded outcome of the attempt startTS (S2). A fence
+// stands for the rollback of every attempt.
+func (h *History) findDecision(startTS keyspace.Timestamp) (reply kv.Reply, isDecided bool) {
+	found, isFound := h.findAttempt(startTS)
+	if found.commitTS != 0 {
 		return kv.Reply{Status: kv.StatusCommitted, CommitTS: found.commitTS}, true
 	}
-	return kv.Reply{Status: kv.StatusRolledBack}, found.startTS == startTS || h.isFenced
+	return kv.Reply{Status: kv.StatusRolledBack}, isFound || h.isFenced
 }
 
 // inspect returns the key's latest version or its fence.

@@ -2,66 +2,58 @@ package mvcc
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // Lock is a granted lock in the leader's view. It is reused once it settles, so
-// a caller must not keep it across calls of the Evaluator.
+// a caller must not keep it across calls of the Evaluator. The fields that a commit reads come first, and fill two cache lines.
 type Lock struct {
-	kv.Lock
+	row *Row
+	// previous and next link the locks of row, in the order of their slots.
+	previous, next *Lock
 	// GrantedAt is the time that the caller gave when the lock was granted.
 	GrantedAt time.Duration
-	// Sequence numbers the locks of an Evaluator in the order of their grants.
-	Sequence uint64
+	// Slot ascends with the grants of an Evaluator.
+	Slot kv.LockSlot
+	kv.Lock
+	nextInBucket *Lock
 	// IsSettling belongs to the caller, which asks the primary once per lock.
 	IsSettling bool
-
-	row          *Row
-	nextInBucket *Lock
-	slot         slotIndex
-	links        [listCount]struct{ previous, next *Lock }
+	_          [32]byte // Aligns the locks of a page with the cache lines.
 }
 
-// Each lock is in two lists, both ordered by Sequence.
-const (
-	inRow = iota
-	inShard
-	listCount
-)
+// committedLockSize is the part of a Lock that its commit reads.
+const committedLockSize = int(unsafe.Offsetof(Lock{}.Lock) + unsafe.Offsetof(kv.Lock{}.Mutation) + unsafe.Offsetof(kv.Mutation{}.Key))
 
 // NextInRow returns the next younger lock on the same key, or nil.
-func (l *Lock) NextInRow() *Lock { return l.links[inRow].next }
-
-// NextInShard returns the next younger lock on any key, or nil.
-func (l *Lock) NextInShard() *Lock { return l.links[inShard].next }
+func (l *Lock) NextInRow() *Lock { return l.next }
 
 type lockList struct {
 	first, last *Lock
 }
 
-func (l *lockList) add(lock *Lock, list int) {
-	lock.links[list].previous = l.last
-	if l.last == nil {
+func (l *lockList) add(lock *Lock) {
+	if lock.previous, lock.next = l.last, nil; l.last == nil {
 		l.first = lock
 	} else {
-		l.last.links[list].next = lock
+		l.last.next = lock
 	}
 	l.last = lock
 }
 
-func (l *lockList) remove(lock *Lock, list int) {
-	link := lock.links[list]
-	if link.previous == nil {
-		l.first = link.next
+func (l *lockList) remove(lock *Lock) {
+	if lock.previous == nil {
+		l.first = lock.next
 	} else {
-		link.previous.links[list].next = link.next
+		lock.previous.next = lock.next
 	}
-	if link.next == nil {
-		l.last = link.previous
+	if lock.next == nil {
+		l.last = lock.previous
 	} else {
-		link.next.links[list].previous = link.previous
+		lock.next.previous = lock.previous
 	}
 }
 
@@ -77,32 +69,26 @@ func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
 }
 
 // addLock enters a lock into the view, without an effect.
-func (e *Evaluator) addLock(row *Row, lock *Lock, request *kv.Lock, now time.Duration) {
-	e.lockSequence++
+func (e *Evaluator) addLock(row *Row, request *kv.Lock, slot kv.LockSlot, now time.Duration) *Lock {
+	lock := e.locks.add(slot)
+	e.locks.setTag(slot, uint32(keyspace.GetPosition(request.Key)))
+	e.lastSlot = slot
 	e.lockCount++
-	lock.Lock, lock.row, lock.GrantedAt, lock.Sequence = *request, row, now, e.lockSequence
+	lock.Lock, lock.row, lock.GrantedAt, lock.Slot, lock.IsSettling = *request, row, now, slot, false
+	row.key = lock.Key // A hot row would otherwise keep its first message in memory.
 	if row.inlineLock == nil {
 		row.inlineLock, row.inlineStartTS = lock, lock.StartTS
 	} else {
 		e.sharedLocks.add(lock)
 		row.sharedCount++
 	}
-	row.pinCount++
-	row.locks.add(lock, inRow)
-	e.locks.add(lock, inShard)
+	e.pinRow(row)
+	row.locks.add(lock)
 	if lock.Kind.IsEscrow() {
 		row.reserve.add(&lock.Mutation)
 		row.addPrimaryUnits(lock, lock.getDecrement())
 	}
-}
-
-// allocateLock returns an unused lock with a free slot.
-func (e *Evaluator) allocateLock() *Lock {
-	if lock := popFree(&e.freeLocks); lock != nil {
-		return lock
-	}
-	e.slotCount++
-	return &Lock{slot: e.slotCount - 1}
+	return lock
 }
 
 // removeLock takes a lock out of the view, without an effect.
@@ -118,10 +104,8 @@ func (e *Evaluator) removeLock(lock *Lock) {
 		row.reserve.remove(&lock.Mutation)
 		row.addPrimaryUnits(lock, -lock.getDecrement())
 	}
-	row.locks.remove(lock, inRow)
-	e.locks.remove(lock, inShard)
+	row.locks.remove(lock)
+	e.locks.remove(lock.Slot)
 	e.lockCount--
-	*lock = Lock{slot: lock.slot}
-	e.freeLocks = append(e.freeLocks, lock)
 	e.Unpin(row)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 )
 
 func countCells(h *harness) (count int) {
@@ -51,11 +54,15 @@ func TestSnapshotsMatchModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			run := modelRun{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0)), clock: 1}
+			if seed%2 == 1 {
+				run.residentBudget = resident.NewBudget(1 << 20)
+				run.restart()
+			}
 			for i := range 8 {
 				run.keys = append(run.keys, append(makeKey(fmt.Sprint(i/2)), byte(i)))
 			}
 			slices.SortFunc(run.keys, bytes.Compare)
-			for range 600 {
+			for range 1000 {
 				run.takeStep()
 			}
 			require.Greater(t, len(run.committed), 20)
@@ -64,6 +71,7 @@ func TestSnapshotsMatchModel(t *testing.T) {
 }
 
 type modelRun struct {
+	residentLoad *ResidentLoad
 	*harness
 	random           *rand.Rand
 	keys             [][]byte
@@ -91,8 +99,23 @@ func (r *modelRun) takeStep() {
 		r.finishCheckpoint = nil
 	case choice < 92:
 		r.changeLeader()
+	case choice < 93 && r.finishCheckpoint == nil:
+		r.restart()
+		r.residentLoad = nil
+	case choice < 96:
+		r.advanceResidentLoad()
 	default:
 		r.compareSnapshot()
+	}
+}
+
+// advanceResidentLoad reads the resident rows, or adds those that it has read some steps earlier.
+func (r *modelRun) advanceResidentLoad() {
+	if r.residentLoad != nil {
+		r.state.FinishResidentLoad(r.residentLoad)
+		r.residentLoad = nil
+	} else if r.residentLoad = r.state.NewResidentLoad(); r.residentLoad != nil {
+		require.NoError(r.t, r.residentLoad.Read())
 	}
 }
 
@@ -136,11 +159,21 @@ func (r *modelRun) compareSnapshot() {
 		}
 	}
 	require.Equal(r.t, expectedRows, r.scan(snapshotTS, 1+r.random.IntN(4)))
+	r.comparePosition(expectedRows, snapshotTS)
 	if r.random.IntN(8) == 0 && (len(r.locked) == 0 || r.locked[0].StartTS > snapshotTS) {
 		r.safePoint = snapshotTS
 		r.evaluator.SetSafePoint(snapshotTS)
 		r.evaluator.CollectGarbage(snapshotTS)
 	}
+}
+
+// comparePosition scans the keys of one identifier, which takes the index of positions.
+func (r *modelRun) comparePosition(allRows []kv.Row, snapshotTS ts) {
+	start := r.keys[r.random.IntN(len(r.keys))][:keyspace.PrefixSize]
+	page, err := r.state.NewScanner(start, kv.ScanBounds{End: append(bytes.Clone(start), 0xff), Limit: len(r.keys)}).Scan(snapshotTS)
+	require.NoError(r.t, err)
+	expected := slices.DeleteFunc(allRows, func(row kv.Row) bool { return !bytes.HasPrefix(row.Key, start) })
+	require.ElementsMatch(r.t, expected, page.Rows)
 }
 
 func TestGarbageCollectionLeavesOneCellPerKey(t *testing.T) {
@@ -163,7 +196,7 @@ func TestGarbageCollectionLeavesOneCellPerKey(t *testing.T) {
 	require.Equal(t, counterRow(981), h.read(ruleKey, 500))
 }
 
-// TestManyKeys grows the buffer's index, the row table and the counter cache past
+// TestManyKeys grows the buffer's index and the row table past
 // their first sizes, and scans in several windows.
 func TestManyKeys(t *testing.T) {
 	const keyCount = 20_000
@@ -205,6 +238,6 @@ func FuzzOpenState(f *testing.F) {
 		}
 		reopened := &State{keys: testTable.Range()}
 		require.NoError(t, reopened.decodeRecord(state.encodeRecord()))
-		require.Equal(t, state.locks, reopened.locks)
+		require.Equal(t, maps.Collect(state.locks.all()), maps.Collect(reopened.locks.all()))
 	})
 }

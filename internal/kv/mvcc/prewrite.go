@@ -22,81 +22,92 @@ var (
 )
 
 // prewrite checks the command's condition and, if it holds, takes the lock.
-func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration) kv.Reply {
-	if lock := e.FindLock(row, command.StartTS); lock != nil {
-		return kv.Reply{Status: kv.StatusOK, CommitTS: lock.MinCommitTS}
-	}
-	reply := e.checkCommand(row, command, &command.Lock, now)
-	if reply.Status == kv.StatusOK {
-		lock := e.allocateLock()
-		e.addLock(row, lock, &command.Lock, now)
-		if command.Op == kv.OpPrewriteFast {
+func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, reply *kv.Reply) {
+	lock := e.FindLock(row, command.StartTS)
+	if lock == nil {
+		status := e.checkCommand(row, command, &command.Lock, now)
+		if status == MustWait && command.Op != kv.OpPrewriteFirst && mustYield(row, command) {
+			pathBlockedByOlder.Record()
+			status = kv.StatusBlocked
+		}
+		if status != kv.StatusOK {
+			*reply = row.describeFailure(status, &command.Lock)
+			return
+		}
+		if lock = e.addLock(row, &command.Lock, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
 			lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
 		}
-		e.effects.addLock(lock, command.EncodedLock)
-		reply.CommitTS = lock.MinCommitTS
-	} else if reply.Status == MustWait && command.Op != kv.OpPrewriteFirst && mustYield(row, command) {
-		pathBlockedByOlder.Record()
-		reply.Status = kv.StatusBlocked
+		e.effects.addLock(lock.Slot, &lock.Attempt, command.Encoded)
 	}
-	return reply
+	*reply = kv.Reply{}
+	reply.Status, reply.CommitTS, reply.Slot = kv.StatusOK, lock.MinCommitTS, lock.Slot
+}
+
+// describeFailure adds to status the record, the fence or the commit_ts that it refers to.
+func (r *Row) describeFailure(status kv.Status, request *kv.Lock) kv.Reply {
+	switch {
+	case status == kv.StatusCommitted:
+		reply, _ := r.findDecision(request.StartTS)
+		return reply
+	case !request.Kind.IsCounter() && (status == kv.StatusExists || status == kv.StatusFenced):
+		return r.inspect()
+	default:
+		return kv.Reply{Status: status}
+	}
 }
 
 // checkCondition evaluates command for an attempt that is newer than all others.
 func (e *Evaluator) checkCondition(row *Row, command *kv.Command, now time.Duration) kv.Reply {
 	request := command.Lock
 	request.StartTS = math.MaxUint64
-	if reply := e.checkCommand(row, command, &request, now); reply.Status != MustWait {
-		return reply
+	if status := e.checkCommand(row, command, &request, now); status != MustWait {
+		return row.describeFailure(status, &request)
 	}
 	return kv.Reply{Status: kv.StatusBlocked}
 }
 
 // checkCommand applies the condition of request, then the gate, and then the alternative to a wait.
-func (e *Evaluator) checkCommand(row *Row, command *kv.Command, request *kv.Lock, now time.Duration) kv.Reply {
-	reply := e.checkLock(row, request)
-	reply.Status = e.applyGate(row, command, reply.Status)
-	if reply.Status == MustWait && e.failsAsReserved(row, command, now) {
-		reply.Status = kv.StatusReserved
+func (e *Evaluator) checkCommand(row *Row, command *kv.Command, request *kv.Lock, now time.Duration) kv.Status {
+	status := e.applyGate(row, command, e.checkLock(row, request))
+	if status == MustWait && e.failsAsReserved(row, command, now) {
+		return kv.StatusReserved
 	}
-	return reply
+	return status
 }
 
-func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Reply {
+func (e *Evaluator) checkLock(row *Row, request *kv.Lock) kv.Status {
 	switch {
 	case request.StartTS < e.safePoint:
-		return kv.Reply{Status: kv.StatusConflict}
+		return kv.StatusConflict
 	case request.Kind.IsCounter():
-		return kv.Reply{Status: e.checkCounter(row, request)}
+		return e.checkCounter(row, request)
 	default:
 		return checkValue(row, request)
 	}
 }
 
-func checkValue(row *Row, request *kv.Lock) kv.Reply {
-	// The attempt's own commit comes first, so StatusExists proves that it has none (S22).
-	reply, isDecided := row.findDecision(request.StartTS)
-	if reply.Status != kv.StatusCommitted && (row.isFenced || request.Kind == kv.Insert && row.hasVersion()) {
-		return row.inspect()
-	}
-	if isDecided {
-		if reply.Status == kv.StatusRolledBack {
-			pathPrewriteAfterRollback.Record()
-		}
-		return reply
-	}
-	status := kv.StatusOK
-	switch {
+func checkValue(row *Row, request *kv.Lock) kv.Status {
+	switch own, isDecided := row.findAttempt(request.StartTS); {
+	case own.commitTS != 0: // The attempt's own commit comes first, so StatusExists proves that it has none (S22).
+		return kv.StatusCommitted
+	case row.isFenced:
+		return kv.StatusFenced
+	case request.Kind == kv.Insert && row.hasVersion():
+		return kv.StatusExists
+	case isDecided:
+		pathPrewriteAfterRollback.Record()
+		return kv.StatusRolledBack
 	case request.Kind == kv.Put && row.latest.commitTS > request.StartTS:
-		status = kv.StatusConflict
+		return kv.StatusConflict
 	case row.locks.first != nil:
-		status = MustWait
+		return MustWait
 	case request.Kind == kv.CompareAndPut && !row.hasVersion():
-		status = kv.StatusNotFound
+		return kv.StatusNotFound
 	case request.Kind == kv.CompareAndPut && !bytes.Equal(row.value, request.Expected):
-		status = kv.StatusMismatch
+		return kv.StatusMismatch
+	default:
+		return kv.StatusOK
 	}
-	return kv.Reply{Status: status}
 }
 
 func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {

@@ -20,14 +20,17 @@ type Reader struct {
 
 // NewReader returns a Reader of keys.
 func (s *State) NewReader(keys [][]byte) *Reader {
-	hashes := make([]uint32, len(keys))
-	for i, key := range keys {
-		hashes[i] = uint32(hashKey(key))
-	}
 	r := &Reader{keys: keys, view: s.view}
+	hashes := make([]uint64, len(keys))
+	for i, key := range keys {
+		hashes[i] = hashKey(key)
+	}
 	for i, buffer := range [...]*writeBuffer{s.active, s.frozen} {
-		r.heads[i] = buffer.findHeads(keys, hashes)
-		r.buffers[i] = buffer.records
+		buffer.updateIndex()
+		r.buffers[i], r.heads[i] = buffer.records, make([]recordNumber, len(keys))
+		for j := range keys {
+			r.heads[i][j] = buffer.findHead(hashes[j])
+		}
 	}
 	r.view.Retain()
 	return r
@@ -47,7 +50,7 @@ func (r *Reader) visitCells(visit func(keyIndex int, cell storage.Cell) (needsMo
 	storedKeys, keyIndexes := make([][]byte, 0, len(r.keys)), make([]int, 0, len(r.keys))
 	for i, key := range r.keys {
 		visitKey := func(cell storage.Cell) bool { return visitCell(i, cell) }
-		if r.buffers[0].visitChain(r.heads[0][i], visitKey) && r.buffers[1].visitChain(r.heads[1][i], visitKey) {
+		if r.buffers[0].visitChain(r.heads[0][i], key, visitKey) && r.buffers[1].visitChain(r.heads[1][i], key, visitKey) {
 			storedKeys, keyIndexes = append(storedKeys, key), append(keyIndexes, i)
 		}
 	}
@@ -67,13 +70,16 @@ func (r *Reader) Load() ([]History, error) {
 // Read returns each key's row at its snapshot. Fences are invisible.
 func (r *Reader) Read(snapshots []keyspace.Timestamp) ([]kv.Row, error) {
 	rows := make([]kv.Row, len(r.keys))
-	err := r.visitCells(func(i int, cell storage.Cell) (bool, error) {
-		if getCellKind(cell) == cellFence {
-			return false, nil
-		}
-		return addCellAt(&rows[i], cell, snapshots[i])
-	})
+	err := r.visitCells(func(i int, cell storage.Cell) (bool, error) { return addVisibleCell(&rows[i], cell, snapshots[i]) })
 	return rows, err
+}
+
+// addVisibleCell is addCellAt for a read, which sees no fence.
+func addVisibleCell(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
+	if getCellKind(cell) == cellFence {
+		return false, nil
+	}
+	return addCellAt(row, cell, snapshotTS)
 }
 
 // addCellAt folds a key's next cell into its row at snapshotTS, and reports

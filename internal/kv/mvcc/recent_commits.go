@@ -5,7 +5,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 )
 
 const (
@@ -21,8 +20,8 @@ var (
 )
 
 // recentCommits stops a duplicated prewrite from applying a delta twice (S9).
-// It is one set for the whole shard, so evicting a row forgets nothing. A hash
-// collision costs a retry, never a second delta.
+// It is one set of attempts for the whole shard, so evicting a row forgets nothing. An attempt
+// has all its locks before any commits, so its later prewrites on every key are duplicates.
 type recentCommits struct {
 	// floor is at least the commit_ts of every delta that is in no generation.
 	floor       keyspace.Timestamp
@@ -30,14 +29,14 @@ type recentCommits struct {
 	rotatedAt   time.Duration
 }
 
-// commitGeneration is an open-addressing table. Unlike a map, it can be prefetched.
+// commitGeneration is an open-addressing table.
 type commitGeneration struct {
 	slots       []commitSlot
 	usedCount   int
 	maxCommitTS keyspace.Timestamp
 }
 
-// commitSlot holds 64 consecutive start_ts of one key, because a coordinator draws
+// commitSlot holds 64 consecutive start_ts, because a coordinator draws
 // consecutive ones. It is empty if bitmap is zero.
 type commitSlot struct{ entry, bitmap uint64 }
 
@@ -76,11 +75,11 @@ func (g *commitGeneration) grow() {
 	}
 }
 
-func locateCommit(row *Row, startTS keyspace.Timestamp) (entry, bit uint64) {
-	return row.hash + uint64(startTS/64)*oddMultiplier, 1 << (startTS % 64)
+func locateCommit(startTS keyspace.Timestamp) (entry, bit uint64) {
+	return uint64(startTS/64) * oddMultiplier, 1 << (startTS % 64)
 }
 
-func (c *recentCommits) add(row *Row, startTS, commitTS keyspace.Timestamp, now time.Duration) {
+func (c *recentCommits) add(startTS, commitTS keyspace.Timestamp, now time.Duration) {
 	current := &c.generations[0]
 	if now-c.rotatedAt >= generationDuration || current.usedCount >= generationSize {
 		expired := c.generations[1]
@@ -88,15 +87,8 @@ func (c *recentCommits) add(row *Row, startTS, commitTS keyspace.Timestamp, now 
 		c.floor, c.rotatedAt = max(c.floor, expired.maxCommitTS), now
 		c.generations = [2]commitGeneration{{slots: expired.slots}, *current}
 	}
-	current.setBits(locateCommit(row, startTS))
+	current.setBits(locateCommit(startTS))
 	current.maxCommitTS = max(current.maxCommitTS, commitTS)
-}
-
-func (c *recentCommits) prefetchSlot(row *Row, startTS keyspace.Timestamp) {
-	if current := &c.generations[0]; len(current.slots) > 0 {
-		entry, _ := locateCommit(row, startTS)
-		prefetch.Object(current.getHomeSlot(entry))
-	}
 }
 
 // mayContain reports whether the attempt startTS may have committed on row.
@@ -108,7 +100,7 @@ func (c *recentCommits) mayContain(row *Row, startTS keyspace.Timestamp) bool {
 		pathCounterFloor.Record()
 		return true
 	}
-	entry, bit := locateCommit(row, startTS)
+	entry, bit := locateCommit(startTS)
 	for i := range c.generations {
 		if generation := &c.generations[i]; startTS <= generation.maxCommitTS && generation.findSlot(entry).bitmap&bit != 0 {
 			pathDuplicateCounter.Record()

@@ -232,7 +232,7 @@ func requireSnapshots(t *testing.T, h *harness, snapshots map[ts]kv.Row) {
 	for snapshotTS, expected := range snapshots {
 		require.Equal(t, expected, h.read(ruleKey, snapshotTS), "snapshot %d", snapshotTS)
 	}
-	require.Zero(t, h.evaluator.rows.count, "rows stay pinned")
+	require.Zero(t, h.evaluator.rows.pinnedCount+h.evaluator.rows.unappliedWriteCount, "rows stay pinned")
 }
 
 func TestDuplicateIsRefusedAfterItsGenerationExpires(t *testing.T) {

@@ -24,22 +24,36 @@ type Scanner struct {
 	buffers [2]records
 	view    storage.View
 	expiryState
+	start  []byte
+	bounds kv.ScanBounds
+	// chains is set if the scan stays within one position.
+	chains *[2]positionChain
 }
 
-// NewScanner returns a Scanner.
-func (s *State) NewScanner() *Scanner {
+// NewScanner returns a Scanner of the first rows from start on.
+func (s *State) NewScanner(start []byte, bounds kv.ScanBounds) *Scanner {
 	s.view.Retain()
-	return &Scanner{keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view, expiryState: s.expiryState}
+	scanner := &Scanner{
+		keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view, expiryState: s.expiryState,
+		start: start, bounds: bounds,
+	}
+	if position := keyspace.GetPosition(start); position == keyspace.GetPosition(bounds.End) {
+		scanner.chains = &[2]positionChain{s.active.findPosition(position), s.frozen.findPosition(position)}
+	}
+	return scanner
 }
 
-// Scan returns the first rows from start on that exist at snapshotTS.
-func (s *Scanner) Scan(start []byte, bounds kv.ScanBounds, snapshotTS keyspace.Timestamp) (kv.Page, error) {
+// Scan returns the rows that exist at snapshotTS.
+func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (kv.Page, error) {
 	defer s.view.Release()
+	start, bounds := s.start, s.bounds
 	bounds.Filter.ExpiresAfter = max(bounds.Filter.ExpiresAfter, s.expiryCursor)
-	changedAfter := bounds.Filter.ChangedAfter
-	if changedAfter != 0 {
-		s.buffers[0].dropUnchanged(changedAfter)
-		s.buffers[1].dropUnchanged(changedAfter)
+	for i := range s.buffers {
+		if buffer := &s.buffers[i]; s.chains != nil {
+			buffer.locators = s.chains[i].selectLocators(buffer.locators)
+		} else if bounds.Filter.ChangedAfter != 0 {
+			buffer.dropUnchanged(bounds.Filter.ChangedAfter)
+		}
 	}
 	end := s.chooseEnd(start, bounds)
 	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS, getExpiry: s.GetExpiry}

@@ -9,17 +9,17 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// stateFormat versions the state record, the cells and the log entries. Format 1, which is only read, lacks expiryState.
-const stateFormat = 2
-
-// maxSlotIndex rejects a state record that would allocate without bound.
-const maxSlotIndex = 1 << 24
+// The formats of the state record. The first two are those of directory formats 1 to 3.
+const (
+	stateFormatWithoutExpiry = 1
+	stateFormatWithExpiry    = 2
+	stateFormat              = 3
+)
 
 // State is a shard's applied state. It is not safe for concurrent use.
 type State struct {
-	keys keyspace.Range
-	// locks holds the encoded lock of each slot, or nil.
-	locks [][]byte
+	keys  keyspace.Range
+	locks slotTable[storedLock]
 	// safePoint is the lowest start_ts and snapshot that the shard accepts.
 	safePoint keyspace.Timestamp
 	// collectPoint, at most safePoint, is where history may be dropped (S13).
@@ -31,8 +31,11 @@ type State struct {
 	// Cells are in active, frozen and view, from newest to oldest.
 	active, frozen *writeBuffer
 	view           storage.View
+	residentRows
 
 	pending pendingDelta
+	// decoded is scratch space for the effects that are being applied.
+	decoded [groupSize]effect
 	scratch []byte
 }
 
@@ -54,60 +57,57 @@ func (s *State) decodeRecord(record []byte) error {
 	reader := wire.NewReader(record)
 	format := reader.Byte()
 	if format > stateFormat {
-		return fmt.Errorf("format is %d, expected %d", format, stateFormat)
-	} else if format == 0 {
+		return fmt.Errorf("format is %d, expected at most %d", format, stateFormat)
+	} else if format < stateFormatWithoutExpiry {
 		reader.Fail()
 	}
 	s.safePoint = keyspace.Timestamp(reader.Uint64())
 	s.collectPoint = keyspace.Timestamp(reader.Uint64())
 	s.maxCommitTS = keyspace.Timestamp(reader.Uint64())
-	if format == stateFormat {
+	if format >= stateFormatWithExpiry {
 		s.expiryCursor, s.maxExpiry = keyspace.Timestamp(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 	}
-	var lock kv.Lock
-	for reader.Len() > 0 {
-		slot, encoded := reader.Uvarint(), reader.Bytes()
-		if lock.Decode(encoded) != nil || slot < uint64(len(s.locks)) || slot > maxSlotIndex {
-			reader.Fail()
-		} else if s.keys.Contains(keyspace.GetPosition(lock.Key)) {
-			s.setLock(slotIndex(slot), encoded)
-		}
+	if format == stateFormat {
+		s.checkpointID = CheckpointID(reader.Uint64())
 	}
+	s.decodeLocks(&reader, format)
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	return nil
 }
 
-func (s *State) encodeRecord() []byte {
-	record := wire.AppendUint64([]byte{stateFormat}, s.safePoint)
-	record = wire.AppendUint64(wire.AppendUint64(record, s.collectPoint), s.maxCommitTS)
-	record = wire.AppendUint64(wire.AppendUint64(record, s.expiryCursor), s.maxExpiry)
-	for slot, encoded := range s.locks {
-		if encoded != nil {
-			record = wire.AppendBytes(wire.AppendUvarint(record, slot), encoded)
+// decodeLocks adds the locks that lie in the state's range. After a split, the record has the others too.
+func (s *State) decodeLocks(reader *wire.Reader, format byte) {
+	var previous lockContext
+	for reader.Len() > 0 {
+		var slot kv.LockSlot
+		var stored storedLock
+		if format == stateFormat {
+			slot = readDifference(reader, &previous.slot)
+			stored.decode(reader, &previous)
+		} else {
+			slot, stored = decodeVersion3Lock(reader)
+		}
+		var lock kv.Lock
+		if reader.Err() != nil || !stored.decodeLock(&lock) || s.locks.find(slot) != nil {
+			reader.Fail()
+		} else if s.keys.Contains(keyspace.GetPosition(lock.Key)) {
+			*s.locks.add(slot) = stored
 		}
 	}
-	return record
 }
 
-func (s *State) setLock(slot slotIndex, encoded []byte) {
-	for int(slot) >= len(s.locks) {
-		s.locks = append(s.locks, nil)
+func (s *State) encodeRecord() []byte {
+	record := effects{locks: []byte{stateFormat}}
+	for _, timestamp := range [...]keyspace.Timestamp{s.safePoint, s.collectPoint, s.maxCommitTS, s.expiryCursor, s.maxExpiry} {
+		record.locks = wire.AppendUint64(record.locks, timestamp)
 	}
-	if s.locks[slot] != nil {
-		panic(fmt.Sprintf("lock slot %d of range %v is already in use", slot, s.keys))
+	record.locks = wire.AppendUint64(record.locks, s.checkpointID)
+	for slot, lock := range s.locks.all() {
+		record.addLock(slot, &lock.Attempt, lock.mutation)
 	}
-	s.locks[slot] = encoded
-}
-
-func (s *State) takeLock(slot slotIndex) []byte {
-	encoded := s.locks[slot]
-	if encoded == nil {
-		panic(fmt.Sprintf("lock slot %d of range %v is empty", slot, s.keys))
-	}
-	s.locks[slot] = nil
-	return encoded
+	return record.locks
 }
 
 // SafePoint returns the lowest snapshot that may be read.
@@ -121,9 +121,10 @@ func (s *State) BufferedBytes() int { return s.active.size }
 func (s *State) UpdateIndex() { s.active.updateIndex() }
 
 // BeginCheckpoint freezes the write buffer as of the applied index, which grows with every Apply.
-func (s *State) BeginCheckpoint(index uint64) storage.Checkpoint {
+// No other checkpoint may have id.
+func (s *State) BeginCheckpoint(index uint64, id CheckpointID) storage.Checkpoint {
 	count := len(s.active.locators)
-	s.frozen, s.active = s.active, newWriteBuffer(count+count/8)
+	s.frozen, s.active, s.checkpointID = s.active, newWriteBuffer(count+count/8), id
 	checkpoint := storage.Checkpoint{State: s.encodeRecord(), Cells: s.frozen.sortCells(index), CellCount: count}
 	if collectPoint := s.collectPoint; collectPoint != 0 {
 		checkpoint.NewFilter = func() storage.Filter { return newGarbageFilter(collectPoint) }
@@ -136,7 +137,12 @@ func (s *State) BeginCheckpoint(index uint64) storage.Checkpoint {
 func (s *State) FinishCheckpoint(view storage.View) {
 	s.view.Release()
 	s.frozen, s.view = newWriteBuffer(0), view
+	s.finishedCheckpointCount++
+	s.locks.dropSparePages()
 }
 
-// Close releases the state's view.
-func (s *State) Close() { s.view.Release() }
+// Close releases the state's view and its resident rows.
+func (s *State) Close() {
+	s.view.Release()
+	s.releaseResident()
+}

@@ -22,7 +22,7 @@ func (e *Evaluator) failsAsReserved(row *Row, command *kv.Command, now time.Dura
 		return false
 	}
 	// Overlapping increments that roll back would otherwise keep a waiter until its timeout.
-	hasOutlivedLocks := command.QueuedAtSequence != 0 && first.Sequence > command.QueuedAtSequence
+	hasOutlivedLocks := command.QueuedAtSlot != 0 && first.Slot > command.QueuedAtSlot
 	if hasOutlivedLocks && !row.fitsBeside(0, &command.Mutation) {
 		pathReservedAfterWait.Record()
 		return true

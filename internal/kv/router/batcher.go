@@ -9,7 +9,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
@@ -23,7 +22,8 @@ type batcher struct {
 	// now is the time given to SetTime.
 	now     time.Duration
 	message []byte
-	group   [prefetch.GroupSize]kv.Command
+	// removedQueuedCount counts the requests that have ended while they were queued.
+	removedQueuedCount uint64
 	// flushedNodeCount is the number of destinations of the last Flush.
 	flushedNodeCount int
 	// replyLatency is a moving average over all shards.
@@ -57,6 +57,9 @@ func (r *Router) Flush() {
 			r.markSuspect(target)
 			continue
 		}
+		if len(r.message) >= targetMessageSize {
+			r.sendMessage(target.leader)
+		}
 		r.appendBatches(target)
 		if i+1 == len(r.pendingShards) || r.pendingShards[i+1].leader != target.leader {
 			r.sendMessage(target.leader)
@@ -71,44 +74,60 @@ func (r *Router) appendBatches(target *shard) {
 	if target.sentCount == 0 && !target.window.IsSuspect() {
 		target.heardAt = r.now
 	}
+	if len(target.encodedIDs) > 0 && target.removedQueuedCount != r.removedQueuedCount {
+		target.unencodedIDs = target.takeRequests()
+	}
 	start := r.beginBatch(target.route.ID)
-	for ids := range slices.Chunk(target.queue, len(r.group)) {
-		if len(r.message) >= targetMessageSize {
-			wire.EndSection(r.message, start)
-			r.sendMessage(target.leader)
-			start = r.beginBatch(target.route.ID)
+	for ids := range slices.Chunk(target.unencodedIDs, replyGroupSize) {
+		r.requests.prefetch(ids)
+		for _, id := range ids {
+			if queued := r.requests.find(id); queued != nil {
+				start = r.reserveMessageSpace(target, start, 0)
+				r.message = r.appendCommand(r.message, queued)
+				r.markSent(target, queued)
+			}
 		}
-		r.appendCommands(target, ids)
+	}
+	if len(target.encodedIDs) > 0 {
+		start = r.reserveMessageSpace(target, start, len(target.encoded))
+		r.message = append(r.message, target.encoded...)
+	}
+	for ids := range slices.Chunk(target.encodedIDs, replyGroupSize) {
+		r.requests.prefetchSlots(ids)
+		for _, id := range ids {
+			r.markSent(target, r.requests.find(id))
+		}
 	}
 	wire.EndSection(r.message, start)
-	target.queue = target.queue[:0]
+	target.clear()
 }
 
-func (r *Router) appendCommands(target *shard, ids []kv.RequestID) {
-	r.requests.prefetch(ids)
-	count := 0
-	for _, id := range ids {
-		if queued := r.requests.find(id); queued != nil {
-			command := &r.group[count]
-			queued.handler.FillCommand(int(queued.tag), command)
-			command.ID = id
-			if list, isList := queued.handler.(*commitList); isList {
-				r.message = append(r.message, list.others...)
-			}
-			if queued.isSampled = command.Op.IsPrewrite() && r.sampler.Sample(); queued.isSampled {
-				flushWait.Observe((r.now - queued.sentAt).Seconds())
-			}
-			queued.decidesAnswer = queued.window != nil && !command.Op.IsBackground() || command.Op == kv.OpFence
-			queued.sentTo, queued.sentAt, queued.wasSent, queued.wasResent = target, r.now, true, queued.wasSent
-			prefetch.Bytes(command.Key)
-			prefetch.Bytes(command.Primary)
-			count++
-		}
+// reserveMessageSpace starts a new message if size more bytes would fill this one, and returns the start of the open batch.
+func (r *Router) reserveMessageSpace(target *shard, start, size int) (newStart int) {
+	if len(r.message)+size < targetMessageSize {
+		return start
 	}
-	target.sentCount += count
-	for i := range count {
-		r.message = r.group[i].Append(r.message)
+	if len(r.message) == start { // An empty batch would be a probe.
+		return start
 	}
+	wire.EndSection(r.message, start)
+	r.sendMessage(target.leader)
+	return r.beginBatch(target.route.ID)
+}
+
+func (r *Router) appendCommand(buffer []byte, queued *request) []byte {
+	start := len(buffer)
+	buffer = queued.handler.AppendCommand(buffer, queued.id, int(queued.tag))
+	queued.op = kv.GetEncodedOp(buffer[start:])
+	return buffer
+}
+
+func (r *Router) markSent(target *shard, sent *request) {
+	if sent.isSampled = sent.op.IsPrewrite() && r.sampler.Sample(); sent.isSampled {
+		flushWait.Observe((r.now - sent.sentAt).Seconds())
+	}
+	sent.sentTo, sent.sentAt, sent.wasSent, sent.wasResent = target, r.now, true, sent.wasSent
+	target.sentCount++
 }
 
 func (r *Router) beginBatch(id keyspace.ShardID) (start int) {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
@@ -9,79 +10,149 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// maxCommitListSize keeps a message near targetMessageSize.
-const maxCommitListSize = 16 << 10
+// maxCommitListSize is below kv.MaxValueSize.
+const maxCommitListSize = 32 << 10
 
 var pathListDivided = coverage.NewPath("router_commit_list_divided")
 
-// commitList sends the commits of secondaries on one shard as one request. Only the commit with
-// the highest position has an ID. A split moves a shard's highest positions, so a reply to that
-// commit shows that the shard has held the others too.
+// commitList sends the commits of one flush and one shard as one command. Its key is the highest
+// position. A split moves a shard's highest positions, so a reply shows that the shard has held the others too.
 type commitList struct {
 	router *Router
+	op     kv.Op
 	// origin is the shard of the first commit, or nil if it had no route.
-	origin *shard
-	id     kv.RequestID
-	last   kv.Command
-	// others holds the encoded commands that precede last.
-	others          []byte
+	origin    *shard
+	id        kv.RequestID
+	commits   kv.CommitList
+	positions []keyspace.Position
+	// handlers has one element for each commit of a primary.
+	handlers        []Handler
 	lowest, highest keyspace.Position
 	deadline        time.Duration
 }
 
-// SendCommit delivers an OpCommitSecondary, whose reply no one needs, like SendWrite.
-func (r *Router) SendCommit(position keyspace.Position, commit *kv.Command, deadline time.Duration) {
-	commit.ID = kv.NoReply
-	target := r.findShard(position)
-	if target != nil && target.commits != nil && len(target.commits.others) < maxCommitListSize {
-		target.commits.add(position, commit)
-		return
-	}
-	list := &commitList{router: r, origin: target, last: *commit, lowest: position, highest: position, deadline: deadline}
-	if target != nil {
-		target.commits, list.others = list, make([]byte, 0, target.commitListSize*5/4)
-	}
-	list.id = r.SendWrite(position, list, 0, deadline)
+// openCommitLists are a shard's lists that have not been sent.
+type openCommitLists struct {
+	primaries, secondaries *commitList
 }
 
-func (l *commitList) add(position keyspace.Position, commit *kv.Command) {
-	queued := l.router.requests.find(l.id)
-	queued.listedCount++
-	queued.window.Acquire()
-	if position > l.highest {
-		l.others = l.last.Append(l.others)
-		l.last, l.highest, queued.position = *commit, position, position
-	} else {
-		l.others, l.lowest = commit.Append(l.others), min(l.lowest, position)
+func (o *openCommitLists) get(op kv.Op) **commitList {
+	if op == kv.OpCommitAnswered {
+		return &o.primaries
 	}
+	return &o.secondaries
+}
+
+// SendSecondaryCommit delivers the commit of a secondary, whose reply no one needs, like SendWrite.
+func (r *Router) SendSecondaryCommit(position keyspace.Position, commit kv.ListedCommit, deadline time.Duration) {
+	r.addCommit(kv.OpCommitSecondaries, position, commit, deadline)
+}
+
+// SendAnsweredCommit delivers the commit of a primary for which no caller waits. handler gets the tag kv.OpCommitAnswered,
+// and StatusCommitted, StatusTimeout, or StatusNotFound if the shard has no such lock and so must be asked by key.
+func (r *Router) SendAnsweredCommit(position keyspace.Position, commit kv.ListedCommit, handler Handler, deadline time.Duration) {
+	list := r.addCommit(kv.OpCommitAnswered, position, commit, deadline)
+	list.handlers = append(list.handlers, handler)
+}
+
+func (r *Router) addCommit(op kv.Op, position keyspace.Position, commit kv.ListedCommit, deadline time.Duration) *commitList {
+	target := r.findShard(position)
+	var list *commitList
+	if target != nil {
+		list = *target.commitLists.get(op)
+	}
+	if list == nil || len(list.commits) >= maxCommitListSize {
+		list = r.startCommitList(op, target, position, deadline)
+	} else {
+		queued := r.requests.find(list.id)
+		queued.listedCount++
+		queued.window.Acquire()
+		list.lowest, list.highest = min(list.lowest, position), max(list.highest, position)
+		queued.position = list.highest
+	}
+	list.commits, list.positions = list.commits.Append(commit), append(list.positions, position)
+	return list
+}
+
+func (r *Router) startCommitList(op kv.Op, target *shard, position keyspace.Position, deadline time.Duration) *commitList {
+	var list *commitList
+	if last := len(r.spareLists) - 1; last >= 0 {
+		list, r.spareLists = r.spareLists[last], r.spareLists[:last]
+	} else {
+		list = &commitList{router: r}
+	}
+	list.op, list.origin, list.lowest, list.highest, list.deadline = op, target, position, position, deadline
+	if target != nil {
+		*target.commitLists.get(op) = list
+	}
+	list.id = r.SendWrite(position, list, 0, deadline, ChangesUntilFlush)
+	return list
 }
 
 // close makes the shard's next commit start a new list.
 func (l *commitList) close() {
-	if l.origin != nil && l.origin.commits == l {
-		l.origin.commits, l.origin.commitListSize = nil, len(l.others)
+	if l.origin == nil {
+		return
+	}
+	if open := l.origin.commitLists.get(l.op); *open == l {
+		*open = nil
 	}
 }
 
-// FillCommand implements Handler. The batcher puts others before the command.
-func (l *commitList) FillCommand(_ int, command *kv.Command) {
+// AppendCommand implements Handler.
+func (l *commitList) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
 	l.close()
-	*command = l.last
+	var key [keyspace.PrefixSize]byte
+	return kv.AppendCall(buffer, id, l.op, 0, l.highest.AppendKey(key[:0]), l.commits)
 }
 
 // Prefetch implements Handler.
 func (l *commitList) Prefetch(int) {}
 
-// HandleReply implements Handler. It sends the others again if the list has followed a split.
-func (l *commitList) HandleReply(_ int, reply kv.Reply) {
+// HandleReply implements Handler.
+func (l *commitList) HandleReply(_ int, reply *kv.Reply) {
 	l.close()
-	source := l.router.findShard(l.highest)
-	if reply.Status == kv.StatusTimeout || source != nil && source.route.Range.Contains(l.lowest) {
-		return
+	if l.op == kv.OpCommitAnswered {
+		l.reportPrimaries(reply)
+	} else if source := l.router.findShard(l.highest); reply.Status != kv.StatusTimeout && (source == nil || !source.route.Range.Contains(l.lowest)) {
+		pathListDivided.Record() // The list has followed a split.
+		for index, position := range l.positions {
+			l.router.SendSecondaryCommit(position, l.commits.Get(index), l.deadline)
+		}
 	}
-	pathListDivided.Record()
-	var commit kv.Command
-	for reader := wire.NewReader(l.others); reader.Len() > 0 && commit.Decode(&reader) == nil; {
-		l.router.SendCommit(keyspace.GetPosition(commit.Key), &commit, l.deadline)
+	clear(l.handlers)
+	l.commits, l.positions, l.handlers = l.commits[:0], l.positions[:0], l.handlers[:0]
+	if len(l.router.spareLists) < maxSpareListCount {
+		l.router.spareLists = append(l.router.spareLists, l)
+	}
+}
+
+// maxSpareListCount bounds the memory that a router keeps after a burst.
+const maxSpareListCount = 128
+
+// reportPrimaries takes a reply whose Value lists the indexes of the commits that found no lock.
+func (l *commitList) reportPrimaries(reply *kv.Reply) {
+	missing := wire.NewReader(reply.Value)
+	nextMissing := func() int {
+		if missing.Len() == 0 {
+			return len(l.handlers)
+		}
+		return int(missing.Uvarint())
+	}
+	index, missingIndex := 0, nextMissing()
+	for group := range slices.Chunk(l.handlers, replyGroupSize) {
+		for _, handler := range group {
+			handler.Prefetch(int(l.op))
+		}
+		for _, handler := range group {
+			l.router.listedReply = kv.Reply{Status: reply.Status}
+			if result := &l.router.listedReply; index == missingIndex {
+				result.Status, missingIndex = kv.StatusNotFound, nextMissing()
+			} else if reply.Status == kv.StatusOK {
+				result.Status, result.CommitTS = kv.StatusCommitted, l.commits.Get(index).CommitTS
+			}
+			handler.HandleReply(int(l.op), &l.router.listedReply)
+			index++
+		}
 	}
 }

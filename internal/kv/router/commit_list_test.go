@@ -17,21 +17,24 @@ func (h *harness) sendCommits(positions ...int) {
 	h.runTask(func() {
 		for _, each := range positions {
 			position := keyspace.Position(each)
-			commit := kv.Command{Op: kv.OpCommitSecondary, CommitTS: 1000}
-			commit.Key, commit.StartTS = position.Key(), keyspace.Timestamp(each+1)
-			h.router.SendCommit(position, &commit, h.process.Now()+defaultTimeout)
+			commit := kv.ListedCommit{StartTS: keyspace.Timestamp(each + 1), CommitTS: 1000, Slot: 1}
+			h.router.SendSecondaryCommit(position, commit, h.process.Now()+defaultTimeout)
 		}
 	})
 }
 
 func TestCommitsOfOneFlushShareARequest(t *testing.T) {
 	h := newOneShardHarness(t)
+	var commitCounts []int
+	h.onCommand = func(_ keyspace.ShardID, command kv.Command) {
+		commitCounts = append(commitCounts, kv.CommitList(command.Value).Len())
+	}
 	h.sendCommits(5, 9, 1, 7)
 	h.sendCommits(3)
 	batches, _ := h.takeBatches()
 	require.Len(t, batches, 2)
-	require.Equal(t, []kv.RequestID{kv.NoReply, kv.NoReply, kv.NoReply}, batches[0].ids[:3])
-	require.NotEqual(t, kv.NoReply, batches[0].ids[3])
+	require.Len(t, batches[0].ids, 1)
+	require.Equal(t, []int{4, 1}, commitCounts)
 	require.Len(t, batches[1].ids, 1)
 }
 
@@ -48,9 +51,14 @@ func TestEveryCommitReachesTheShardThatHoldsItsKey(t *testing.T) {
 			index := slices.IndexFunc(routes, func(route keyspace.Route) bool { return route.ID == shard })
 			status := kv.StatusWrongShard
 			if !isLosing && routes[index].Range.Contains(keyspace.GetPosition(command.Key)) {
-				isCommitted[command.StartTS], status = true, kv.StatusOK
+				status = kv.StatusOK
+				for i := range kv.CommitList(command.Value).Len() {
+					if startTS := kv.CommitList(command.Value).Get(i).StartTS; routes[index].Range.Contains(keyspace.Position(startTS - 1)) {
+						isCommitted[startTS] = true
+					}
+				}
 			}
-			if !isLosing && command.ID != kv.NoReply {
+			if !isLosing {
 				h.After(time.Millisecond, func() { h.deliverReplies("a", kv.ReplyHeader{Shard: shard, Term: 1}, status, &request{id: command.ID}) })
 			}
 		}

@@ -70,15 +70,14 @@ func TestLeaderWithoutAnAcknowledgedWriteAnswersNothing(t *testing.T) {
 // secondaryCommit is a request that follows its transaction's answer.
 type secondaryCommit struct{ request }
 
-func (s *secondaryCommit) FillCommand(_ int, command *kv.Command) {
-	*command = kv.Command{Op: kv.OpCommitSecondary, CommitTS: 1}
-	command.Key = s.position.Key()
+func (c *secondaryCommit) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	return kv.AppendCommit(buffer, id, kv.OpCommitSecondary, 1, 2, false, c.position.Key())
 }
 
 // Its lock is settled through the primary, so its loss is no reason to stop a shard.
 func TestCommitOfASecondaryIsNotReported(t *testing.T) {
 	h, sent := newOneShardHarness(t), &secondaryCommit{}
-	h.runTask(func() { sent.id = h.router.SendWrite(0, sent, 0, defaultTimeout) })
+	h.runTask(func() { sent.id = h.router.SendWrite(0, sent, 0, defaultTimeout, 0) })
 	h.deliverReplies("a", kv.ReplyHeader{Shard: shardID, Term: 3, AppliedIndex: 9}, kv.StatusOK, &sent.request)
 	require.Len(t, sent.statuses, 1)
 	h.takeBatches()

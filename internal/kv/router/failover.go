@@ -82,7 +82,7 @@ func (r *Router) markSuspect(target *shard) {
 
 // requeue routes every unanswered command of the shard again.
 func (r *Router) requeue(target *shard) {
-	r.reroute(&target.queue)
+	r.reroute(target.takeRequests())
 	for i := 0; target.sentCount > 0; i++ {
 		if sent := &r.requests.slots[i]; sent.sentTo == target {
 			sent.clearSent()
@@ -91,9 +91,7 @@ func (r *Router) requeue(target *shard) {
 	}
 }
 
-func (r *Router) reroute(queue *[]kv.RequestID) {
-	ids := *queue
-	*queue = nil
+func (r *Router) reroute(ids []kv.RequestID) {
 	for _, id := range ids {
 		if queued := r.requests.find(id); queued != nil {
 			r.route(queued)
@@ -110,11 +108,13 @@ func (r *Router) startTicking() {
 
 func (r *Router) tick() {
 	r.isTicking = false
-	r.reroute(&r.unrouted)
+	unrouted := r.unrouted
+	r.unrouted = nil
+	r.reroute(unrouted)
 	silentCount := r.silentCount
 	r.silentCount = 0
 	for _, known := range r.shards {
-		if known.sentCount > 0 || len(known.queue) > 0 || known.window.IsSuspect() && r.now-known.neededAt < flow.ResendInterval {
+		if known.sentCount > 0 || known.hasRequests() || known.window.IsSuspect() && r.now-known.neededAt < flow.ResendInterval {
 			r.checkLeader(known, known.window.GetMinProbeInterval(r.now, silentCount))
 			r.startTicking()
 		}
@@ -165,7 +165,7 @@ func (r *Router) scanRequests() {
 		switch scanned := &r.requests.slots[i]; {
 		case scanned.handler == nil:
 		case r.hasExpired(scanned) || r.shouldShed(scanned, &budget):
-			r.finish(scanned, kv.Reply{Status: kv.StatusTimeout})
+			r.finish(scanned, &kv.Reply{Status: kv.StatusTimeout})
 		case scanned.sentTo != nil && !scanned.sentTo.window.IsSuspect() && scanned.sentTo.window.IsResendDue(r.now, scanned.sentAt):
 			pathResend.Record()
 			scanned.clearSent()
@@ -175,7 +175,7 @@ func (r *Router) scanRequests() {
 	// A shard without a leader would otherwise keep the IDs of expired requests.
 	for _, known := range r.shards {
 		if known.leader == "" {
-			known.queue = slices.DeleteFunc(known.queue, func(id kv.RequestID) bool { return r.requests.find(id) == nil })
+			known.unencodedIDs = slices.DeleteFunc(known.takeRequests(), func(id kv.RequestID) bool { return r.requests.find(id) == nil })
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -109,17 +110,18 @@ func (h *harness) requireBatches(expected ...batch) {
 type request struct {
 	id       kv.RequestID
 	position keyspace.Position
+	// op is kv.OpFence if zero.
+	op       kv.Op
 	value    []byte
 	statuses []kv.Status
 }
 
-func (r *request) FillCommand(_ int, command *kv.Command) {
-	*command = kv.Command{Op: kv.OpFence}
-	command.Key, command.Value = r.position.Key(), r.value
+func (r *request) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	return kv.AppendCall(buffer, id, cmp.Or(r.op, kv.OpFence), 0, r.position.Key(), r.value)
 }
 
-func (r *request) Prefetch(int)                      {}
-func (r *request) HandleReply(_ int, reply kv.Reply) { r.statuses = append(r.statuses, reply.Status) }
+func (r *request) Prefetch(int)                       {}
+func (r *request) HandleReply(_ int, reply *kv.Reply) { r.statuses = append(r.statuses, reply.Status) }
 
 func newBatch(to keyspace.Address, shard keyspace.ShardID, requests ...*request) batch {
 	expected := batch{to: to, shard: shard}
@@ -141,7 +143,7 @@ func newRequests(count int) []*request {
 func (h *harness) sendRequests(timeout time.Duration, requests ...*request) {
 	h.runTask(func() {
 		for _, each := range requests {
-			each.id = h.router.SendWrite(each.position, each, 0, h.process.Now()+timeout)
+			each.id = h.router.SendWrite(each.position, each, 0, h.process.Now()+timeout, 0)
 		}
 	})
 }

@@ -26,13 +26,21 @@ type request struct {
 	listedCount                   int32
 	wasSent, isWaiting, isSampled bool
 	wasResent                     bool
-	// decidesAnswer marks a sent write whose reply a client's answer depends on.
-	decidesAnswer bool
-	// expiresOnSilence is set by ExpireOnSilence.
-	expiresOnSilence bool
+	// op is set once the command has been encoded.
+	op      kv.Op
+	options WriteOptions
 	// sheddingGroup is set by AllowShedding.
 	sheddingGroup *SheddingGroup
 }
+
+// decidesAnswer reports a sent write whose reply a client's answer depends on.
+func (r *request) decidesAnswer() bool {
+	return r.wasSent && (r.window != nil && !r.op.IsBackground() || r.op == kv.OpFence)
+}
+
+// measuresRound reports whether a reply that has not waited for a lock shows how long a round takes. A scan's
+// includes its work, and a background command's round is deferred.
+func (r *request) measuresRound() bool { return r.op != kv.OpScan && !r.op.IsBackground() }
 
 func (r *request) clearSent() {
 	if r.sentTo != nil {
@@ -79,12 +87,17 @@ func (t *requestTable) remove(removed *request) {
 	t.freeSlots = append(t.freeSlots, uint32(removed.id%(1<<slotBits)))
 }
 
-func (t *requestTable) prefetch(ids []kv.RequestID) {
+func (t *requestTable) prefetchSlots(ids []kv.RequestID) {
 	for _, id := range ids {
 		if slot := int(id % (1 << slotBits)); slot < len(t.slots) {
 			prefetch.Object(&t.slots[slot])
 		}
 	}
+}
+
+// prefetch loads the requests of ids, and then what their handlers need.
+func (t *requestTable) prefetch(ids []kv.RequestID) {
+	t.prefetchSlots(ids)
 	for _, id := range ids {
 		if found := t.find(id); found != nil {
 			found.handler.Prefetch(int(found.tag))

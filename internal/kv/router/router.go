@@ -11,7 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
@@ -20,14 +19,17 @@ import (
 // Handler is the source of a command and the receiver of its reply. The tag
 // tells one handler's commands apart.
 type Handler interface {
-	// FillCommand sets every field of command but ID, each time that it is sent.
-	FillCommand(tag int, command *kv.Command)
+	// AppendCommand appends the command's encoding. The router may call it at once, and again for each resend.
+	AppendCommand(buffer []byte, id kv.RequestID, tag int) []byte
 	// Prefetch starts loading what the other methods will read for tag.
 	Prefetch(tag int)
 	// HandleReply is called once unless the request is cancelled. The status is
-	// never StatusWrongShard, and is StatusTimeout at the deadline.
-	HandleReply(tag int, reply kv.Reply)
+	// never StatusWrongShard, and is StatusTimeout at the deadline. reply is valid during the call.
+	HandleReply(tag int, reply *kv.Reply)
 }
+
+// replyGroupSize is how many replies overlap their cache misses.
+const replyGroupSize = 32
 
 // Config holds the dependencies of a Router.
 type Config struct {
@@ -52,6 +54,11 @@ type Router struct {
 	// unrouted are requests for which the directory has no usable entry yet.
 	unrouted []kv.RequestID
 	batcher
+	// replies is the scratch space of HandleReplies.
+	replies [replyGroupSize]kv.Reply
+	// listedReply is the scratch space of a commitList, and spareLists are those that may be reused.
+	listedReply kv.Reply
+	spareLists  []*commitList
 
 	isTicking bool
 	scannedAt time.Duration
@@ -74,33 +81,36 @@ func New(config Config) *Router {
 
 // Send queues a command for the shard that holds position until the next Flush.
 func (r *Router) Send(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
-	return r.send(position, handler, tag, deadline, nil)
+	return r.send(position, handler, tag, deadline, 0)
 }
 
 // SendWrite is Send for the command of a transaction, which counts against its
 // shard's window. Reads do not: fast ones would hide a backlog of writes.
-func (r *Router) SendWrite(position keyspace.Position, handler Handler, tag int, deadline time.Duration) kv.RequestID {
-	r.unroutedWindow.Acquire()
-	return r.send(position, handler, tag, deadline, &r.unroutedWindow)
+func (r *Router) SendWrite(position keyspace.Position, handler Handler, tag int, deadline time.Duration, options WriteOptions) kv.RequestID {
+	return r.send(position, handler, tag, deadline, options|isWrite)
 }
 
-func (r *Router) send(position keyspace.Position, handler Handler, tag int, deadline time.Duration, window *flow.Window) kv.RequestID {
+// WriteOptions is a set of flags.
+type WriteOptions uint8
+
+const (
+	// ExpiresOnSilence brings StatusTimeout forward to when the shard has been silent for longer than a backlog explains.
+	ExpiresOnSilence WriteOptions = 1 << iota
+	// ChangesUntilFlush makes the router encode the command no sooner than it sends it.
+	ChangesUntilFlush
+	isWrite
+)
+
+func (r *Router) send(position keyspace.Position, handler Handler, tag int, deadline time.Duration, options WriteOptions) kv.RequestID {
 	added := r.requests.add()
-	added.window = window
 	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), position, deadline
+	added.options, added.sentAt = options, r.now
 	r.route(added)
 	return added.id
 }
 
-// ExpireOnSilence brings a queued request's StatusTimeout forward to when its shard has
-// been silent for longer than a backlog explains.
-func (r *Router) ExpireOnSilence(id kv.RequestID) {
-	queued := r.requests.find(id)
-	queued.expiresOnSilence, queued.sentAt = true, r.now
-}
-
 func (r *Router) hasExpired(open *request) bool {
-	if open.expiresOnSilence && r.GetShardWindow(open.position).IsAbortDue(r.now, open.sentAt) {
+	if open.options&ExpiresOnSilence != 0 && r.GetShardWindow(open.position).IsAbortDue(r.now, open.sentAt) {
 		return true
 	}
 	return r.now >= open.deadline
@@ -120,31 +130,33 @@ func (r *Router) Cancel(id kv.RequestID) (wasSent bool) {
 func (r *Router) route(routed *request) {
 	target := r.findShard(routed.position)
 	if target == nil {
+		if routed.options&isWrite != 0 && routed.window == nil {
+			r.moveToWindow(routed, &r.unroutedWindow, false)
+		}
 		r.unrouted = append(r.unrouted, routed.id)
 		r.config.Directory.Refresh(routed.position)
 		r.startTicking()
 		return
 	}
-	if routed.window != nil && !routed.isWaiting {
+	if routed.options&isWrite != 0 && !routed.isWaiting {
 		r.moveToWindow(routed, &target.window, false)
 	}
 	routed.sentAt = r.now
-	target.queue = append(target.queue, routed.id)
-	if !target.isPending {
-		target.isPending = true
-		r.pendingShards = append(r.pendingShards, target)
-	}
+	r.enqueue(target, routed)
 }
 
 func (r *Router) remove(removed *request, isAnswered bool) {
 	if removed.window != nil {
 		removed.releaseWindow(r.now, isAnswered)
 	}
+	if removed.sentTo == nil {
+		r.removedQueuedCount++
+	}
 	removed.clearSent()
 	r.requests.remove(removed)
 }
 
-func (r *Router) finish(finished *request, reply kv.Reply) {
+func (r *Router) finish(finished *request, reply *kv.Reply) {
 	handler, tag := finished.handler, int(finished.tag)
 	if finished.isSampled {
 		prewriteDuration.Observe((r.now - finished.sentAt).Seconds())
@@ -163,8 +175,8 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 	}
 	r.observeLeader(source, from, header)
 	isSampled, hasWrite := false, false
-	var ids [prefetch.GroupSize]kv.RequestID
-	var group [prefetch.GroupSize]kv.Reply
+	var ids [replyGroupSize]kv.RequestID
+	group := &r.replies
 	for reader := wire.NewReader(replies); reader.Len() > 0; {
 		count := 0
 		for ; count < len(group) && reader.Len() > 0; count++ {
@@ -176,7 +188,7 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 		r.requests.prefetch(ids[:count])
 		for i, id := range ids[:count] {
 			answered := r.requests.find(id)
-			if answered != nil && answered.decidesAnswer && !hasWrite {
+			if answered != nil && !hasWrite && answered.decidesAnswer() {
 				hasWrite = true
 				r.recordCommit(header)
 			}
@@ -185,16 +197,16 @@ func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, rep
 				if answered.window == &source.window {
 					source.window.RecordLatency(r.now, latency)
 				}
-				if !isSampled {
+				if !isSampled && answered.measuresRound() {
 					r.replyLatency, isSampled = flow.UpdateReplyLatency(r.replyLatency, latency), true
 				}
 			}
-			r.handleReply(answered, id, group[i])
+			r.handleReply(answered, id, &group[i])
 		}
 	}
 }
 
-func (r *Router) handleReply(answered *request, id kv.RequestID, reply kv.Reply) {
+func (r *Router) handleReply(answered *request, id kv.RequestID, reply *kv.Reply) {
 	switch {
 	case id&kv.WaitNotice != 0:
 		r.handleWaitNotice(r.requests.find(id &^ kv.WaitNotice))

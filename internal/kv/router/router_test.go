@@ -232,6 +232,21 @@ func TestGatherTimeFollowsFanOutAndLatency(t *testing.T) {
 	}
 }
 
+func TestGatherTimeIgnoresRepliesThatTakeLongerThanARound(t *testing.T) {
+	for _, op := range []kv.Op{kv.OpScan, kv.OpRollbackSecondary} {
+		h, requests := newWideHarness(t, 96)
+		for _, each := range requests {
+			each.op = op
+		}
+		h.sendRequests(defaultTimeout, requests...)
+		h.RunFor(8 * time.Millisecond)
+		for i, route := range h.routes {
+			h.deliverReplies(route.Leader, kv.ReplyHeader{Shard: route.ID, Term: 1}, kv.StatusOK, requests[i])
+		}
+		require.Zero(t, h.router.GetGatherTime(), "op %d", op)
+	}
+}
+
 func TestProbeRateIsBoundedWhenEveryShardIsSilent(t *testing.T) {
 	h, requests := newWideHarness(t, 500)
 	h.sendRequests(defaultTimeout, requests...)

@@ -1,12 +1,11 @@
 package router
 
 import (
-	"slices"
+	"math/bits"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // shard is what the router knows of one shard.
@@ -18,13 +17,10 @@ type shard struct {
 	term             uint64
 	olderTermReplies olderTermReplies
 
-	queue     []kv.RequestID
-	isPending bool
-	sentCount int
-	// commits is the list that has not been sent, or nil. The last one had commitListSize bytes.
-	commits        *commitList
-	commitListSize int
-
+	commandQueue
+	isPending   bool
+	sentCount   int
+	commitLists openCommitLists
 	// heardAt is when the leader last answered, or when an answer became due.
 	heardAt       time.Duration
 	probedAt      time.Duration
@@ -38,18 +34,28 @@ type shard struct {
 // shardTable is the router's copy of the directory. It creates a shard's state
 // on first use, because a server's router uses few of a large cluster's shards.
 type shardTable struct {
-	routes    []keyspace.Route
-	version   uint64
-	ends      []keyspace.Position
-	byRoute   []*shard
-	shardByID map[keyspace.ShardID]*shard
+	routes  []keyspace.Route
+	version uint64
+	ends    []keyspace.Position
+	// firstIndexes has the first route that ends above position>>shift<<shift, so that routing needs no search.
+	firstIndexes []int32
+	shift        uint8
+	byRoute      []*shard
+	shardByID    map[keyspace.ShardID]*shard
 	// shards lists shardByID in a deterministic order.
 	shards []*shard
 }
 
 // findShard returns the shard that holds position, or nil if none is known.
 func (r *Router) findShard(position keyspace.Position) *shard {
-	index, _ := slices.BinarySearch(r.ends, position+1)
+	bucket := uint64(position) >> (r.shift % 64)
+	if bucket >= uint64(len(r.firstIndexes)) {
+		return nil
+	}
+	index := int(r.firstIndexes[bucket])
+	for index < len(r.ends) && r.ends[index] <= position {
+		index++
+	}
 	if index == len(r.ends) {
 		return nil
 	}
@@ -93,10 +99,29 @@ func (r *Router) updateRoutes() {
 			r.attachShard(i)
 		}
 	}
+	r.indexRoutes()
 	for _, known := range r.shards {
 		if !isListed[known.route.ID] {
 			// An accepted loss may have given up the shard, which must get no command if it returns.
 			r.requeue(known)
 		}
+	}
+}
+
+// indexRoutes divides the positions into several times as many equal buckets as there are routes.
+func (t *shardTable) indexRoutes() {
+	const bucketsPerRouteBits = 4
+	if t.firstIndexes = nil; len(t.ends) == 0 {
+		return
+	}
+	last := uint64(t.ends[len(t.ends)-1] - 1)
+	t.shift = uint8(max(bits.Len64(last)-bits.Len(uint(len(t.ends)))-bucketsPerRouteBits, 0))
+	t.firstIndexes = make([]int32, last>>t.shift+1)
+	index := 0
+	for bucket := range t.firstIndexes {
+		for t.ends[index] <= keyspace.Position(bucket)<<t.shift {
+			index++
+		}
+		t.firstIndexes[bucket] = int32(index)
 	}
 }

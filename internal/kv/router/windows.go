@@ -6,6 +6,8 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // contentionTimeout forgets a contended key. Each resend of a waiter renews it.
@@ -32,12 +34,13 @@ func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
 	return &target.window
 }
 
+// HasContendedKeys reports whether FindKeyWindow may find any key.
+func (r *Router) HasContendedKeys() bool { return len(r.contendedKeys) > 0 }
+
 // FindKeyWindow returns the window of key, or nil unless it is contended.
 func (r *Router) FindKeyWindow(key []byte) *flow.Window {
-	if len(r.contendedKeys) > 0 {
-		if contended := r.contendedKeys[string(key)]; contended != nil {
-			return &contended.window
-		}
+	if contended := r.contendedKeys[string(key)]; contended != nil {
+		return &contended.window
 	}
 	return nil
 }
@@ -55,8 +58,10 @@ func (r *Router) handleWaitNotice(waiter *request) {
 	if waiter == nil || waiter.window == nil {
 		return
 	}
-	command := &r.group[0]
-	waiter.handler.FillCommand(int(waiter.tag), command)
+	var command kv.Command
+	if reader := wire.NewReader(waiter.handler.AppendCommand(nil, waiter.id, int(waiter.tag))); command.Decode(&reader) != nil {
+		return
+	}
 	key := r.contendedKeys[string(command.Key)]
 	if key == nil {
 		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
@@ -68,19 +73,18 @@ func (r *Router) handleWaitNotice(waiter *request) {
 }
 
 func (r *Router) moveToWindow(moved *request, window *flow.Window, isAnswered bool) {
-	if moved.window != window {
-		moved.releaseWindow(r.now, isAnswered)
-		moved.window = window
-		for range 1 + moved.listedCount {
-			window.Acquire()
-		}
+	if moved.window == window {
+		return
 	}
+	if moved.window != nil {
+		moved.releaseWindow(r.now, isAnswered)
+	}
+	moved.window = window
+	window.AcquireUnits(1 + int(moved.listedCount))
 }
 
 func (r *request) releaseWindow(now time.Duration, isAnswered bool) {
-	for range 1 + r.listedCount {
-		r.window.Release(now, isAnswered)
-	}
+	r.window.ReleaseUnits(now, 1+int(r.listedCount), isAnswered)
 }
 
 func (r *Router) pruneContendedKeys() {

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 	// targetEntrySize starts a round at once.
 	targetEntrySize = 512 << 10
 	// maxEntrySize ends a round in the middle of a task, which may evaluate any number of commands.
-	// An entry exceeds it by at most one command's effects.
+	// An entry exceeds it by at most one command's effects, or one group of a list's.
 	maxEntrySize = 4 << 20
 )
 
@@ -35,8 +34,8 @@ type barrier struct {
 	inFlightCount  int
 	unappliedBytes int
 	flushedAt      time.Duration
-	// appliedLockSequence is the Sequence of the last lock that has applied.
-	appliedLockSequence uint64
+	// appliedSlot is that of the last lock that has applied.
+	appliedSlot kv.LockSlot
 	// nodeCommandRate is the result of the last Service.countCommands.
 	nodeCommandRate int
 	sampler         metrics.Sampler
@@ -52,15 +51,15 @@ type round struct {
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
-	// lockSequence is the Sequence of the last lock that was granted before the round ended.
-	lockSequence uint64
+	// lastSlot is that of the last lock that was granted before the round ended.
+	lastSlot kv.LockSlot
 	// loadDeadline is maxLoadWait after a caller began to wait for the round.
 	loadDeadline time.Duration
 	// isUrgent is set if a caller waits for one of the replies.
 	isUrgent bool
 }
 
-func (l *leader) reply(r *request, reply kv.Reply) {
+func (l *leader) reply(r *request, reply *kv.Reply) {
 	if r.Op.IsPrewrite() && l.sampler.Sample() {
 		l.sampledArrivals = append(l.sampledArrivals, r.receivedAt)
 	}
@@ -105,6 +104,12 @@ func (l *leader) scheduleUrgentFlush() {
 	})
 }
 
+func (l *leader) limitEntrySize() {
+	if l.evaluator.EntrySize() >= maxEntrySize {
+		l.flush()
+	}
+}
+
 func (l *leader) isRoundEmpty() bool {
 	return l.evaluator.EntrySize() == 0 && len(l.open.replies.messages) == 0 && len(l.open.reads) == 0
 }
@@ -117,7 +122,7 @@ func (l *leader) flush() {
 	}
 	l.sampledArrivals = l.sampledArrivals[:0]
 	closed := l.open
-	closed.startedAt, closed.lockSequence = l.now, l.evaluator.LockSequence()
+	closed.startedAt, closed.lastSlot = l.now, l.evaluator.GetLastSlot()
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
 	l.inFlightCount++
 	l.flushedAt = l.now
@@ -130,8 +135,7 @@ func (l *leader) flush() {
 	l.proposed = append(l.proposed, closed)
 	proposalCount.Inc()
 	proposedBytes.Add(float64(len(entry)))
-	// Compression halves the bytes that every replica receives and logs (journal/disk-bandwidth.md).
-	l.compressed = s2.Encode(l.compressed, entry)
+	l.compressed = mvcc.EncodeProposal(l.compressed, entry)
 	l.machine.group.Propose(l.compressed)
 }
 
@@ -141,16 +145,16 @@ func (l *leader) finishProposal(entrySize int) {
 	l.proposed[0] = round{}
 	l.proposed = l.proposed[1:]
 	l.unappliedBytes -= entrySize
-	l.appliedLockSequence = applied.lockSequence
-	l.release(applied)
+	l.appliedSlot = applied.lastSlot
 	l.evaluator.FinishEntry()
+	l.release(applied)
 }
 
 func (l *leader) release(confirmed round) {
 	l.run(func() {
 		l.inFlightCount--
 		roundDuration.Observe((l.now - confirmed.startedAt).Seconds())
+		l.executeReads(confirmed.reads, &confirmed.replies)
 		confirmed.replies.send(l)
-		l.executeReads(confirmed.reads)
 	})
 }

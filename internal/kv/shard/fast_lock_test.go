@@ -209,7 +209,7 @@ func TestRecoveryResultEndsWithTheLeadershipThatSawTheLock(t *testing.T) {
 
 func TestRecoveryThatLosesToTheCoordinatorChangesNothing(t *testing.T) {
 	flip := newCommit(couponKey, 10, 12)
-	flip.Op = kv.OpCommitAnswered
+	flip.Op = kv.OpCommitPrimary
 	for name, testCase := range map[string]struct {
 		coordinator kv.Command
 		recoveredTS keyspace.Timestamp

@@ -155,6 +155,9 @@ type countingView struct {
 	cellCount *int
 }
 
+// MayContain makes every key that is not in a write buffer need a lookup.
+func (v countingView) MayContain(keyspace.Position, uint64) bool { return true }
+
 func (v countingView) Lookup(keys [][]byte, visit func(int, storage.Cell) bool) error {
 	return v.View.Lookup(keys, func(keyIndex int, cell storage.Cell) bool {
 		*v.cellCount++
@@ -249,11 +252,11 @@ func (h *harness) countLocks() int {
 }
 
 func newCommand(op kv.Op, key []byte, startTS keyspace.Timestamp) kv.Command {
-	return kv.Command{Op: op, Lock: kv.Lock{Mutation: kv.Mutation{Key: key}, StartTS: startTS}}
+	return kv.Command{Op: op, Lock: kv.Lock{Mutation: kv.Mutation{Key: key}, Attempt: kv.Attempt{StartTS: startTS}}}
 }
 
 func newPrewrite(startTS keyspace.Timestamp, mutation kv.Mutation) kv.Command {
-	return kv.Command{Op: kv.OpPrewriteFirst, Lock: kv.Lock{Mutation: mutation, StartTS: startTS, Priority: startTS, Primary: primaryKey}}
+	return kv.Command{Op: kv.OpPrewriteFirst, Lock: kv.Lock{Mutation: mutation, Attempt: kv.Attempt{StartTS: startTS, Priority: startTS}, Primary: primaryKey}}
 }
 
 func newDecrement(startTS keyspace.Timestamp, quantity int64) kv.Command {

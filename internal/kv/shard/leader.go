@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
@@ -33,7 +32,7 @@ type leader struct {
 	// clients holds when each router was last heard, to redirect them at the end.
 	clients map[client]time.Duration
 	// group is the scratch space of handleGroup.
-	group [prefetch.GroupSize]request
+	group [mvcc.GroupSize]request
 
 	barrier
 	loader
@@ -56,9 +55,9 @@ func newLeader(m *machine) *leader {
 	l := &leader{machine: m, now: m.service.config.Runtime.Now(), clients: map[client]time.Duration{}}
 	_, l.term = m.group.Leader()
 	l.inherited = findInheritedEntry(m.group, l.term)
-	l.evaluator = mvcc.NewEvaluator(m.State, m.service.config.CounterCacheSize, l.now)
+	l.evaluator = mvcc.NewEvaluator(m.State, l.now)
 	l.unpushedCounts, l.runningRows = map[keyspace.Timestamp]int{}, map[rowID]runningRow{}
-	l.appliedLockSequence = l.evaluator.LockSequence()
+	l.appliedSlot = l.evaluator.GetLastSlot()
 	l.scheduleTimers()
 	l.requestStartFloor()
 	return l
@@ -123,7 +122,8 @@ func (l *leader) handleBatch(from client, commands []byte) {
 // handleGroup handles the next few commands, whose cache misses then overlap.
 // It returns the number that a caller waits for.
 func (l *leader) handleGroup(from client, reader *wire.Reader) (urgentCount int) {
-	var commands [prefetch.GroupSize]*kv.Command
+	var commands [mvcc.GroupSize]*kv.Command
+	var hashes [mvcc.GroupSize]uint64
 	count := 0
 	for count < len(commands) && reader.Len() > 0 {
 		next := &l.group[count]
@@ -138,12 +138,12 @@ func (l *leader) handleGroup(from client, reader *wire.Reader) (urgentCount int)
 			malformedRequests.Inc()
 		}
 	}
-	l.evaluator.Prefetch(commands[:count])
+	l.evaluator.Prefetch(commands[:count], &hashes)
 	for i := range count {
 		if !l.group[i].Op.IsBackground() {
 			urgentCount++
 		}
-		l.handleRequest(&l.group[i])
+		l.handleHashed(&l.group[i], hashes[i])
 	}
 	return urgentCount
 }
@@ -151,7 +151,7 @@ func (l *leader) handleGroup(from client, reader *wire.Reader) (urgentCount int)
 // refuseInvalid answers, so that the router does not repeat the command until its deadline.
 func (l *leader) refuseInvalid(r *request) {
 	malformedRequests.Inc()
-	l.reply(r, kv.Reply{Status: kv.StatusInvalid})
+	l.reply(r, &kv.Reply{Status: kv.StatusInvalid})
 }
 
 func (l *leader) addClient(from client) {
@@ -161,12 +161,17 @@ func (l *leader) addClient(from client) {
 	l.clients[from] = l.now
 }
 
-func (l *leader) handleRequest(r *request) {
+func (l *leader) handleRequest(r *request) { l.handleHashed(r, 0) }
+
+// handleHashed takes the keyHash of mvcc.Evaluator.PinHashed.
+func (l *leader) handleHashed(r *request, keyHash uint64) {
 	switch {
 	case !l.machine.keys.Contains(keyspace.GetPosition(r.Key)):
-		l.reply(r, kv.Reply{Status: kv.StatusWrongShard})
+		l.reply(r, &kv.Reply{Status: kv.StatusWrongShard})
 	case r.Op.IsPrewrite() && l.isBackedUp():
 		droppedPrewrites.Inc() // The router sends it again.
+	case r.Op.IsCommitList():
+		l.commitListed(r)
 	case r.Op.IsRead():
 		l.startRead(r)
 	case r.Op == kv.OpSetSafePoint:
@@ -182,9 +187,9 @@ func (l *leader) handleRequest(r *request) {
 		l.evaluator.SetExpiryCursor(r.StartTS)
 		l.replyWithRangeEnd(r)
 	case r.Op == kv.OpGetStatistics:
-		l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
+		l.reply(r, &kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
 	default:
-		row := l.evaluator.Pin(r.Key)
+		row := l.evaluator.PinHashed(r.Key, keyHash)
 		if mayOvertakePrewrite(row, r) || l.evaluator.NeedsHistory(row, &r.Command) {
 			l.queueLoad(row, r)
 			return
@@ -211,11 +216,11 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 	if r.Op.IsCommit() {
 		l.sampleLifetime(row, r)
 	}
-	reply := l.evaluator.Evaluate(row, &r.Command, l.now)
-	if reply.Status == mvcc.MustWait {
+	var reply kv.Reply
+	if l.evaluator.Evaluate(row, &r.Command, l.now, &reply); reply.Status == mvcc.MustWait {
 		return false
 	}
-	l.finishEvaluation(r, reply)
+	l.finishEvaluation(r, &reply)
 	if reply.Status == kv.StatusReserved {
 		l.getQueue(row) // Otherwise an orphaned lock would hold its units until the sweep.
 	}
@@ -242,5 +247,5 @@ func (l *leader) getStatistics() kv.ShardStatistics {
 }
 
 func (l *leader) replyWithRangeEnd(r *request) {
-	l.reply(r, kv.Reply{Status: kv.StatusOK, Value: l.machine.keys.End.Key()})
+	l.reply(r, &kv.Reply{Status: kv.StatusOK, HasWaited: r.HasWaited, Value: l.machine.keys.End.Key()})
 }

@@ -158,12 +158,15 @@ func TestWaiterOfASilentRouterIsDropped(t *testing.T) {
 func TestReadWaitsOnlyForEarlierLocksAtOrBelowItsSnapshot(t *testing.T) {
 	h := newHarness(t, 10)
 	h.send(newDecrement(10, 1), newDecrement(30, 2))
-	h.requireStock(10, h.send(newStockRead(9)))
+	unblocked := h.send(newStockRead(9))
+	h.requireStock(10, unblocked)
+	require.False(t, h.replies[unblocked].HasWaited)
 	blocked := h.send(newStockRead(20))
 	h.send(newDecrement(11, 4))
 	h.requireNoReply(blocked)
 	h.send(newCommit(stockKey, 10, 15))
 	h.requireStock(9, blocked)
+	require.True(t, h.replies[blocked].HasWaited, "the router would take the wait for the duration of a round")
 }
 
 func TestFreshReadOfAHotKeyDoesNotVisitItsHistory(t *testing.T) {
@@ -231,7 +234,7 @@ func TestSafePointIsAcknowledgedOnlyAfterOlderLocksSettle(t *testing.T) {
 	h.requireNoReply(safePoint)
 	settlement.done(15, nil)
 	h.RunFor(stepTime)
-	require.Equal(t, kv.Reply{Status: kv.StatusOK, Value: table.Range().End.Key()}, h.replies[safePoint])
+	require.Equal(t, kv.Reply{Status: kv.StatusOK, HasWaited: true, Value: table.Range().End.Key()}, h.replies[safePoint])
 	h.requireStatus(kv.StatusBelowSafePoint, h.send(newStockRead(19)))
 	h.requireStock(4, h.send(newStockRead(20)))
 }

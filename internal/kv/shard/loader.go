@@ -57,7 +57,7 @@ func (l *leader) startLoad() {
 	keys := make([][]byte, 0, len(batch))
 	for i := range batch {
 		if batch[i].readsRow {
-			keys = append(keys, batch[i].Key)
+			keys = append(keys, batch[i].row.Key())
 		}
 	}
 	loadedRows.Add(float64(len(keys)))
@@ -81,7 +81,7 @@ func (l *leader) finishLoad(batch []load, histories [][]mvcc.History) {
 	for index := range batch {
 		if ahead := index + prefetch.GroupSize/2; ahead < len(batch) {
 			prefetch.Object(batch[ahead].row)
-			prefetch.Bytes(batch[ahead].EncodedLock)
+			prefetch.Bytes(batch[ahead].Encoded)
 		}
 		loaded := &batch[index]
 		if loaded.readsRow {

@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"fmt"
-
-	"github.com/klauspost/compress/s2"
-
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -24,19 +21,27 @@ type machine struct {
 	leader *leader
 	// isExpiryPending is the last value passed to Config.OnPendingExpiry.
 	isExpiryPending bool
+	// isLoadingResident is set while resident rows are being read.
+	isLoadingResident bool
+	isClosed          bool
 }
 
 func (m *machine) Apply(proposal []byte) {
-	entry, err := s2.Decode(nil, proposal)
-	if err != nil {
-		panic(fmt.Sprintf("proposal of %d bytes for shard %d: %v", len(proposal), m.id, err))
-	}
-	m.State.Apply(entry)
+	entrySize := m.ApplyProposal(proposal)
 	if m.leader != nil {
-		m.leader.finishProposal(len(entry))
+		m.leader.finishProposal(entrySize)
 		m.UpdateIndex()
 		m.reportPendingExpiry()
 	}
+}
+
+func (m *machine) BeginCheckpoint(index uint64) storage.Checkpoint {
+	return m.State.BeginCheckpoint(index, mvcc.CheckpointID(m.service.config.Runtime.Uint64()))
+}
+
+func (m *machine) FinishCheckpoint(view storage.View) {
+	m.State.FinishCheckpoint(view)
+	m.loadResident() // It resumes a load that has found the budget spent.
 }
 
 func (m *machine) reportPendingExpiry() {
@@ -62,6 +67,8 @@ func (m *machine) StopLeading() {
 func (m *machine) Close() {
 	m.StopLeading()
 	m.service.removeMachine(m)
+	m.isClosed = true
+	m.service.offerResident(m.DetachResident())
 	m.State.Close()
 }
 

@@ -51,7 +51,7 @@ func findInheritedEntry(group replica.Group, term uint64) (inherited kv.CommitRe
 	return inherited
 }
 
-func (o *outbox) add(l *leader, r *request, reply kv.Reply) {
+func (o *outbox) add(l *leader, r *request, reply *kv.Reply) {
 	if r.client.address != "" && r.ID != kv.NoReply {
 		if message := o.getMessage(l, r.client); !flow.ShouldDropReply(len(message.data), len(reply.Value)) {
 			message.data = reply.Append(message.data, r.ID)

@@ -36,6 +36,7 @@ func TestLeaderWithoutQuorumDropsPrewritesAtItsLimit(t *testing.T) {
 
 func TestLeaderDropsPrewritesAtItsLimitOfLoads(t *testing.T) {
 	h := newHarness(t, 1)
+	h.writeCheckpoint()
 	droppedID := h.sendInserts(flow.MaxQueuedLoads+2, nil)
 	h.requireStatus(kv.StatusOK, droppedID-1)
 	h.requireNoReply(droppedID)

@@ -16,7 +16,7 @@ type pushQueue struct {
 }
 
 // finishEvaluation answers r, or queues it for a timestamp.
-func (l *leader) finishEvaluation(r *request, reply kv.Reply) {
+func (l *leader) finishEvaluation(r *request, reply *kv.Reply) {
 	if reply.Status == mvcc.NeedsPush {
 		l.unpushed = append(l.unpushed, *r)
 		if r.Op.IsPrewrite() {
@@ -25,9 +25,7 @@ func (l *leader) finishEvaluation(r *request, reply kv.Reply) {
 	} else {
 		l.reply(r, reply)
 	}
-	if l.evaluator.EntrySize() >= maxEntrySize {
-		l.flush()
-	}
+	l.limitEntrySize()
 }
 
 func (l *leader) startPush() {
@@ -55,7 +53,7 @@ func (l *leader) finishPush(r *request) {
 	if r.Op.IsPrewrite() {
 		switch l.unpushedCounts[r.StartTS] {
 		case 0:
-			l.reply(r, kv.Reply{Status: kv.StatusRolledBack})
+			l.reply(r, &kv.Reply{Status: kv.StatusRolledBack})
 			return
 		case 1:
 			delete(l.unpushedCounts, r.StartTS)

@@ -20,12 +20,12 @@ var (
 // later ones commit above its snapshot (S1, S11, S18).
 type read struct {
 	request
-	lockSequence uint64
-	bounds       kv.ScanBounds
+	lastSlot kv.LockSlot
+	bounds   kv.ScanBounds
 }
 
 func (l *leader) startRead(r *request) {
-	started := read{request: *r, lockSequence: l.evaluator.LockSequence()}
+	started := read{request: *r, lastSlot: l.evaluator.GetLastSlot()}
 	if r.Op.IsRead() {
 		bounds, pushTS, err := r.DecodeReadValue()
 		if err != nil {
@@ -36,6 +36,7 @@ func (l *leader) startRead(r *request) {
 		l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)
 	}
 	if !l.tryUnblock(&started) {
+		started.HasWaited = true
 		l.blockedReads = append(l.blockedReads, started)
 	}
 }
@@ -43,21 +44,34 @@ func (l *leader) startRead(r *request) {
 // getBlockers returns the locks that r must wait for, oldest first.
 func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 	return func(yield func(*mvcc.Lock) bool) {
-		lock, next := l.evaluator.OldestLock(), (*mvcc.Lock).NextInShard
 		if r.Op == kv.OpRead {
-			lock, next = l.evaluator.FindOldestLock(r.Key), (*mvcc.Lock).NextInRow
-		}
-		for ; lock != nil && lock.Sequence <= r.lockSequence; lock = next(lock) {
-			isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
-			isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
-			if r.Op == kv.OpScan && isInScan {
-				recordScannedLock(lock, r.StartTS)
+			for lock := l.evaluator.FindOldestLock(r.Key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
+				if r.isBlockedBy(lock) && !yield(lock) {
+					return
+				}
 			}
-			if lock.StartTS <= r.StartTS && !isAboveSnapshot && isInScan && !yield(lock) {
+			return
+		}
+		locks := l.evaluator.GetLocks()
+		if r.Op == kv.OpScan {
+			locks = l.evaluator.GetLocksNear(r.Key, r.bounds.End)
+		}
+		for slot, lock := range locks {
+			if slot > r.lastSlot || r.isBlockedBy(lock) && !yield(lock) {
 				return
 			}
 		}
 	}
+}
+
+// isBlockedBy takes a lock that was granted before the read arrived.
+func (r *read) isBlockedBy(lock *mvcc.Lock) bool {
+	isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
+	isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
+	if r.Op == kv.OpScan && isInScan {
+		recordScannedLock(lock, r.StartTS)
+	}
+	return lock.StartTS <= r.StartTS && !isAboveSnapshot && isInScan
 }
 
 func recordScannedLock(lock *mvcc.Lock, snapshotTS keyspace.Timestamp) {
@@ -96,10 +110,11 @@ func (l *leader) unblockReads() {
 }
 
 // addReadReply checks the safe point after the read (S11).
-func (l *leader) addReadReply(replies *outbox, r *read, reply kv.Reply) {
+func (l *leader) addReadReply(replies *outbox, r *read, reply *kv.Reply) {
 	reply.Status = kv.StatusOK
 	if r.StartTS < l.machine.SafePoint() {
-		reply = kv.Reply{Status: kv.StatusBelowSafePoint}
+		*reply = kv.Reply{Status: kv.StatusBelowSafePoint}
 	}
+	reply.HasWaited = r.HasWaited
 	replies.add(l, &r.request, reply)
 }

@@ -24,6 +24,8 @@ type readQueue struct {
 	runningScanCount int
 	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
 	runningRows map[rowID]runningRow
+	// encodedRow is scratch space.
+	encodedRow []byte
 }
 
 type rowID struct {
@@ -42,14 +44,17 @@ type rowReceiver struct {
 	rowIndex int
 }
 
-// executeReads takes over reads. The router repeats those that find their queue full.
-func (l *leader) executeReads(reads []read) {
+// executeReads takes over reads, and adds the rows that need no disk to replies. The router repeats those that find their queue full.
+func (l *leader) executeReads(reads []read, replies *outbox) {
 	keyReads := reads[:0]
 	for i := range reads {
-		if reads[i].Op != kv.OpScan {
-			keyReads = append(keyReads, reads[i])
-		} else if len(l.queuedScans) <= flow.MaxQueuedLoads {
-			l.queuedScans = append(l.queuedScans, reads[i])
+		switch r := &reads[i]; {
+		case r.Op == kv.OpScan:
+			if len(l.queuedScans) <= flow.MaxQueuedLoads {
+				l.queuedScans = append(l.queuedScans, *r)
+			}
+		case !l.answerFromMemory(r, replies):
+			keyReads = append(keyReads, *r)
 		}
 	}
 	if len(l.queuedReads) == 0 {
@@ -59,6 +64,23 @@ func (l *leader) executeReads(reads []read) {
 	}
 	l.startQueuedReads()
 }
+
+// answerFromMemory leaves expired reads and large rows to the queue, which drops the first and bounds the messages of the second.
+func (l *leader) answerFromMemory(r *read, replies *outbox) (isAnswered bool) {
+	if l.hasExpired(r) {
+		return false
+	}
+	row, isKnown := l.machine.ReadInMemory(r.Key, r.StartTS)
+	if !isKnown || len(row.Value) > flow.MaxSmallValueSize/2 {
+		return false
+	}
+	l.encodedRow = row.Append(l.encodedRow[:0])
+	l.addReadReply(replies, r, &kv.Reply{Value: l.encodedRow})
+	return true
+}
+
+// hasExpired reports a read that the router has sent again, if its caller still waits.
+func (l *leader) hasExpired(r *read) bool { return l.now-r.receivedAt > waiterTimeout }
 
 func (l *leader) startQueuedReads() {
 	for len(l.queuedReads) > 0 && l.runningKeyCount < maxRunningKeyCount {
@@ -76,8 +98,7 @@ func (l *leader) startQueuedReads() {
 // takeReads drops the expired reads at the head of queue, and removes and returns up to maxCount others.
 func (l *leader) takeReads(queue *[]read, maxCount int) []read {
 	reads := *queue
-	for len(reads) > 0 && l.now-reads[0].receivedAt > waiterTimeout {
-		// If its caller still waits, the router has sent it again.
+	for len(reads) > 0 && l.hasExpired(&reads[0]) {
 		reads[0], reads = read{}, reads[1:]
 	}
 	part := reads[:min(len(reads), maxCount)]
@@ -115,22 +136,22 @@ func (l *leader) executeKeyReads(reads []read) {
 		var encoded []byte
 		for _, receiver := range receivers {
 			encoded = rows[receiver.rowIndex].Append(encoded[:0])
-			l.addReadReply(replies, receiver.read, kv.Reply{Value: encoded})
+			l.addReadReply(replies, receiver.read, &kv.Reply{Value: encoded})
 		}
 		l.runningKeyCount -= len(receivers)
 	})
 }
 
 func (l *leader) executeScan(r *read) {
-	scanner := l.machine.NewScanner()
+	scanner := l.machine.NewScanner(r.Key, r.bounds)
 	var reply kv.Reply
 	l.runningScanCount++
 	l.runRead(func() error {
-		page, err := scanner.Scan(r.Key, r.bounds, r.StartTS)
+		page, err := scanner.Scan(r.StartTS)
 		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
 		return err
 	}, func(replies *outbox) {
-		l.addReadReply(replies, r, reply)
+		l.addReadReply(replies, r, &reply)
 		l.runningScanCount--
 	})
 }

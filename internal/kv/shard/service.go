@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -11,11 +10,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
-
-const defaultCounterCacheSize = 1 << 20
 
 // Resolver asks a primary for the outcome of an attempt, and rolls the attempt
 // back there if it has none (S2, S4).
@@ -38,8 +36,11 @@ type Config struct {
 	Network  transport.Network
 	Resolver Resolver
 	Oracle   Oracle
-	// CounterCacheSize is the most counters that each leader caches, at 64 bytes each.
-	CounterCacheSize int
+	// GetResidency, if set, selects the rows of a table that stay in memory, or returns nil for none. They take
+	// up to ResidentBytes on this node, and Loop runs the timers that outlive a replica.
+	GetResidency  func(keyspace.Table) kv.ResidencyFunc
+	ResidentBytes int64
+	Loop          loop.Loop
 	// GetExpiry is that of mvcc.State. If it is set, OnPendingExpiry is called when a shard starts or
 	// ceases to be led here while a key may still fall due. It must not block.
 	GetExpiry       kv.ExpiryFunc
@@ -53,14 +54,17 @@ type Service struct {
 	mutex    sync.RWMutex
 	machines map[keyspace.ShardID]*machine
 
+	residentBudget *resident.Budget
+	// offeredRows are those of recently closed replicas. mutex guards them.
+	offeredRows []*mvcc.ResidentSnapshot
+
 	commandsMutex sync.Mutex
 	commands      flow.RateMeter
 }
 
 // NewService returns a Service that handles transport.ChannelShardRequest.
 func NewService(config Config) *Service {
-	config.CounterCacheSize = cmp.Or(config.CounterCacheSize, defaultCounterCacheSize)
-	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}}
+	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}, residentBudget: resident.NewBudget(config.ResidentBytes)}
 	config.Network.Handle(transport.ChannelShardRequest, s.handleRequest)
 	return s
 }
@@ -75,8 +79,9 @@ func (s *Service) OpenMachine(group replica.Group, record []byte, view storage.V
 	state.GetExpiry = s.config.GetExpiry
 	m := &machine{State: state, service: s, group: group, loop: group.Loop(), id: descriptor.ID, keys: descriptor.Range}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.machines[m.id] = m
+	s.mutex.Unlock()
+	m.startResidency()
 	return m, nil
 }
 

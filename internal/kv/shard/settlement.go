@@ -13,8 +13,10 @@ const (
 	// blockerInterval is how often the locks that block a request are examined.
 	blockerInterval = 4 * time.Millisecond
 	// sweepInterval is how often all locks are compared with maxLockTimeout.
-	sweepInterval    = 250 * time.Millisecond
-	maxSettlingCount = 1 << 14
+	sweepInterval = 250 * time.Millisecond
+	// idleMemoryTimeout without a round makes a leader drop its cached rows.
+	idleMemoryTimeout = sweepInterval
+	maxSettlingCount  = 1 << 14
 	// minExpiredLockAge leaves an attempt with a very short expiry the time to commit by itself.
 	minExpiredLockAge = 500 * time.Millisecond
 )
@@ -41,7 +43,7 @@ func (l *leader) scheduleTimers() {
 	if len(l.queues) > 0 || len(l.blockedReads) > 0 {
 		l.setTimer(&l.isBlockerTimerSet, blockerInterval, (*leader).settleBlockers)
 	}
-	if l.evaluator.LockCount() > 0 {
+	if l.evaluator.HasRows() {
 		l.setTimer(&l.isSweepTimerSet, sweepInterval, (*leader).sweepLocks)
 	}
 }
@@ -84,7 +86,13 @@ func (l *leader) settleBlockers() {
 }
 
 func (l *leader) sweepLocks() {
-	for lock := l.evaluator.OldestLock(); lock != nil && l.now-lock.GrantedAt >= minExpiredLockAge; lock = lock.NextInShard() {
+	if l.now-l.flushedAt >= idleMemoryTimeout {
+		l.evaluator.ReleaseIdleMemory()
+	}
+	for _, lock := range l.evaluator.GetLocks() {
+		if l.now-lock.GrantedAt < minExpiredLockAge {
+			return
+		}
 		if l.now-lock.GrantedAt >= maxLockTimeout || l.hasExpiredValue(lock) {
 			pathSweep.Record()
 			l.settleLock(lock)
@@ -110,7 +118,7 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
 		return
 	}
-	if lock.IsFastPrimary() && lock.Sequence > l.appliedLockSequence {
+	if lock.IsFastPrimary() && lock.Slot > l.appliedSlot {
 		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
 	}
 	lock.IsSettling = true

@@ -47,17 +47,17 @@ func (l *leader) getQueue(row *mvcc.Row) *waitQueue {
 
 func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue := l.getQueue(row)
-	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, kv.Reply{Status: kv.StatusOK})
+	l.open.replies.add(l, &request{Command: kv.Command{ID: r.ID | kv.WaitNotice}, client: r.client}, &kv.Reply{Status: kv.StatusOK})
 	added := new(*r)
 	index, isRepeated := slices.BinarySearchFunc(queue.waiters, added, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.client.session, b.client.session), cmp.Compare(a.ID, b.ID))
 	})
 	if isRepeated {
-		added.QueuedAtSequence = queue.waiters[index].QueuedAtSequence
+		added.QueuedAtSlot = queue.waiters[index].QueuedAtSlot
 		queue.waiters[index] = added
 		return
 	}
-	added.QueuedAtSequence = l.evaluator.LockSequence()
+	added.QueuedAtSlot = l.evaluator.GetLastSlot()
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
@@ -128,13 +128,13 @@ func (l *leader) wakeWaiters() {
 func (l *leader) evaluateWaiters(queue *waitQueue) {
 	queue.removeWaiters(func(w *request) bool {
 		if w.Op.IsPrewrite() && queue.rolledBack[w.StartTS] {
-			l.reply(w, kv.Reply{Status: kv.StatusRolledBack})
+			l.reply(w, &kv.Reply{Status: kv.StatusRolledBack})
 			return true
 		}
-		reply := l.evaluator.Evaluate(queue.row, &w.Command, l.now)
-		if reply.Status != mvcc.MustWait {
+		var reply kv.Reply
+		if l.evaluator.Evaluate(queue.row, &w.Command, l.now, &reply); reply.Status != mvcc.MustWait {
 			reply.HasWaited = true
-			l.finishEvaluation(w, reply)
+			l.finishEvaluation(w, &reply)
 		}
 		return reply.Status != mvcc.MustWait
 	})

@@ -66,7 +66,7 @@ func (a *attempt) dropsCommand(op kv.Op, index int) bool {
 		a.beginAbandonment(op)
 	}
 	// One prewrite is certain, or the fault would leave nothing behind.
-	isCertain := current == stepPrewrite && index == int(uint64(a.startTS)%uint64(len(a.keys)))
+	isCertain := current == stepPrewrite && index == int(uint64(a.startTS)%uint64(len(a.states)))
 	return a.abandonment.hasBegun && (current != a.abandonment.step || !isCertain && a.worker.random.IntN(2) == 0)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -68,8 +69,12 @@ func (w *worker) submit(transactions []transaction) {
 		if t.Class.isBulk() {
 			priority = flow.PriorityLow
 		}
+		if ahead := i + prefetch.GroupSize/2; ahead < len(transactions) {
+			prefetch.Object(&transactions[ahead])
+			transactions[i+prefetch.GroupSize/4].prefetchBodies()
+		}
 		t.worker, t.submittedAt = w, w.now
-		w.queues.Submit(w.now, t, len(t.positions), priority)
+		w.queues.Submit(w.now, t, len(t.keys), priority)
 	}
 }
 
@@ -142,20 +147,27 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 	}
 	t.keyWindow = nil
 	if t.HasFailed() {
-		examineWindow(w.router.GetShardWindow(t.positions[0])) // Only the fence remains.
+		examineWindow(w.router.GetShardWindow(t.keys[0].position)) // Only the fence remains.
 		return closed
 	}
-	for i, position := range t.positions {
-		if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil && !t.Mutations[i].IsIncrement() && t.Mutations[i].Kind != kv.SetGate {
+	for i := range t.keys {
+		if window := t.findKeyWindow(i); window != nil && !new(t.getMutation(i)).IsIncrement() && t.keys[i].kind != kv.SetGate {
 			t.keyWindow = window
 			examineWindow(window)
 		}
-		examineWindow(w.router.GetShardWindow(position))
+		examineWindow(w.router.GetShardWindow(t.keys[i].position))
 	}
 	if closed != nil && closed.IsSuspect() {
 		pathStalled.Record()
 	}
 	return closed
+}
+
+func (t *transaction) findKeyWindow(index int) *flow.Window {
+	if !t.worker.router.HasContendedKeys() {
+		return nil
+	}
+	return t.worker.router.FindKeyWindow(t.getKey(index))
 }
 
 // IsSheddable implements flow.Transaction.
@@ -176,16 +188,16 @@ func (t *transaction) Start() {
 		if t.keyWindow.MayExhaust && !t.Class.isBulk() {
 			t.spentKeyWait = flow.GetSpentKeyWait(w.now - t.submittedAt)
 		}
-		for i := range t.Mutations {
-			if window := w.router.FindKeyWindow(t.Mutations[i].Key); window != nil {
+		for i := range t.keys {
+			if window := t.findKeyWindow(i); window != nil {
 				window.RecordStart(w.now)
 			}
 		}
 	}
 	t.start()
 	if t.hasReservations = t.first.state == stateAwaitingStartTS; t.hasReservations {
-		for _, position := range t.positions {
-			window := w.router.GetShardWindow(position)
+		for i := range t.keys {
+			window := w.router.GetShardWindow(t.keys[i].position)
 			window.Acquire()
 			w.reservations = append(w.reservations, window)
 		}
@@ -198,7 +210,7 @@ func (t *transaction) releaseReservations() {
 	if !t.hasReservations {
 		return
 	}
-	w, count := t.worker, len(t.positions)
+	w, count := t.worker, len(t.keys)
 	for _, window := range w.reservations[:count] {
 		window.Release(w.now, false)
 	}

@@ -2,16 +2,11 @@ package txn
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
-
-// inlineKeyCount is the size of a typical transaction, whose state then needs no
-// allocation of its own.
-const inlineKeyCount = 5
 
 // maxPriorityOffset is two seconds, less than the wait for a key. After that a cart of any size is older than every new order.
 const maxPriorityOffset = 2000 << keyspace.LogicalBits
@@ -19,39 +14,46 @@ const maxPriorityOffset = 2000 << keyspace.LogicalBits
 // noKey is an absent mutation index.
 const noKey = -1
 
-// transaction is a Transaction in a worker.
+// transaction is a Transaction in a worker. The fields that every reply needs come first.
 type transaction struct {
-	Transaction
 	worker      *worker
+	abandonment abandonment
+	isFinished  bool
+	// hasScarceKey is set if a MayExhaust mutation had recently lacked units when the transaction started.
+	hasScarceKey bool
+	// stockKeyCount counts the MayExhaust mutations.
+	stockKeyCount int32
+	first         attempt
+	mutations
+	options
 	submittedAt time.Duration
+	heldWindows
+	// priority is computed from the start_ts of the first attempt.
+	priority keyspace.Timestamp
 	// waitDeadline, unless zero, ends the wait for a first key. A retry within that wait keeps it.
 	waitDeadline time.Duration
 	// spentKeyWait is what the queue of a MayExhaust key has taken from the first such wait.
 	spentKeyWait time.Duration
-	heldWindows
-	// priority is computed from the start_ts of the first attempt.
-	priority keyspace.Timestamp
-	// stockKeyCount counts the MayExhaust mutations.
-	stockKeyCount int
-	// hasScarceKey is set if one of those had recently lacked units when the transaction started.
-	hasScarceKey bool
 	fence        []byte
-	isFinished   bool
-	abandonment  abandonment
-	// positions are those of the keys, so that routing does not read the keys.
-	positions       []keyspace.Position
-	inlinePositions [inlineKeyCount]keyspace.Position
-	first           attempt
 }
 
-func (t *transaction) initialize(request Transaction) {
-	t.Transaction, t.positions = request, t.inlinePositions[:0]
-	for i := range t.Mutations {
-		t.positions = append(t.positions, keyspace.GetPosition(t.Mutations[i].Key))
-		if t.Mutations[i].MayExhaust {
+// options holds the fields of a Transaction apart from its mutations.
+type options struct {
+	Handler                          Handler
+	CommitDeadline                   keyspace.Timestamp
+	MayCommitFast, LocksPrimaryFirst bool
+	Class                            Class
+}
+
+// initialize appends the encoded mutations of request to arena.
+func (t *transaction) initialize(arena []byte, request *Transaction) (extended []byte) {
+	t.options = options{request.Handler, request.CommitDeadline, request.MayCommitFast, request.LocksPrimaryFirst, request.Class}
+	for i := range request.Mutations {
+		if request.Mutations[i].MayExhaust {
 			t.stockKeyCount++
 		}
 	}
+	return t.encode(arena, request.Mutations)
 }
 
 func (t *transaction) getDeadline() time.Duration { return t.submittedAt + t.worker.config.Timeout }
@@ -81,6 +83,8 @@ const (
 	// stateLockingFirst has no lock, and waits in the queue of firstKey.
 	stateLockingFirst
 	stateLocking
+	// stateLocked has every lock, and continues at the end of its worker's task.
+	stateLocked
 	// stateAwaitingBatchTS has a fast lock on every key.
 	stateAwaitingBatchTS
 	stateAwaitingCommitTS
@@ -91,18 +95,21 @@ const (
 )
 
 // attempt is one run of the protocol at one start_ts. It outlives its
-// transaction's result while it commits or rolls back its other keys.
+// transaction's result while it commits or rolls back its other keys. The fields that a granted lock needs come first.
 type attempt struct {
 	*transaction
-	startTS, commitTS keyspace.Timestamp
-	state             attemptState
-	retryCount        uint8
-	hasWaited         bool
-	hasClassicLock    bool
-	// hasYielded is set once a prewrite has been answered StatusBlocked.
-	hasYielded bool
-	// awaitsRollback is set once an attempt that can withdraw has sent its primary an abort or a fence.
-	awaitsRollback bool
+	// states has one element per mutation.
+	states       []keyState
+	inlineStates [inlineKeyCount]keyState
+	commitTS     keyspace.Timestamp
+	// missingLocks counts the keys whose prewrite has not been acknowledged.
+	missingLocks   int32
+	state          attemptState
+	retryCount     uint8
+	hasWaited      bool
+	hasClassicLock bool
+
+	startTS keyspace.Timestamp
 	// batch is set while a recovery may commit the attempt, which is then fast.
 	batch *batch
 	// firstKey, unless noKey, is prewritten alone, so that the attempt may wait for
@@ -110,20 +117,30 @@ type attempt struct {
 	firstKey int
 	// No prewrite was sent before startedAt, and no unanswered check before checkedAt.
 	startedAt, checkedAt time.Duration
-	// missingLocks counts the keys whose prewrite has not been acknowledged.
-	missingLocks int
-	// missingChecks counts the unanswered checks.
-	missingChecks int
-	// missingCommits counts the unanswered commits of IsAwaited keys.
-	missingCommits int
+	// missingChecks counts the unanswered checks, and missingCommits the unanswered commits of IsAwaited keys.
+	missingChecks, missingCommits int32
+	// hasYielded is set once a prewrite has been answered StatusBlocked.
+	hasYielded bool
+	// awaitsRollback is set once a fast attempt has sent its primary an abort or a fence.
+	awaitsRollback bool
 	// hasCheckedAll is set once checkKeysExcept has run.
 	hasCheckedAll bool
-	// keys has, per mutation, its unanswered prewrite, keyLocked, or zero.
-	keys       []kv.RequestID
-	inlineKeys [inlineKeyCount]kv.RequestID
 }
 
-const keyLocked kv.RequestID = math.MaxUint64
+// keyState is the ID of a key's unanswered prewrite, or keyLocked plus the lock's slot if that is known, or zero.
+type keyState uint64
+
+// keyLocked marks a key that may hold a lock. No request ID has this bit.
+const keyLocked = keyState(kv.WaitNotice)
+
+func (s keyState) mayBeLocked() bool { return s&keyLocked != 0 }
+
+func (s keyState) getSlot() kv.LockSlot {
+	if !s.mayBeLocked() {
+		return 0
+	}
+	return kv.LockSlot(s &^ keyLocked)
+}
 
 // start begins the transaction's first attempt.
 func (t *transaction) start() {
@@ -138,11 +155,11 @@ func (t *transaction) start() {
 }
 
 func (a *attempt) initialize(t *transaction, retryCount uint8, firstKey int) {
-	a.transaction, a.retryCount, a.firstKey, a.missingLocks = t, retryCount, firstKey, len(t.Mutations)
-	if len(t.Mutations) <= inlineKeyCount {
-		a.keys = a.inlineKeys[:len(t.Mutations)]
+	a.transaction, a.retryCount, a.firstKey, a.missingLocks = t, retryCount, firstKey, int32(len(t.keys))
+	if len(t.keys) <= inlineKeyCount {
+		a.states = a.inlineStates[:len(t.keys)]
 	} else {
-		a.keys = make([]kv.RequestID, len(t.Mutations))
+		a.states = make([]keyState, len(t.keys))
 	}
 	t.drawAbandonment()
 }
@@ -173,7 +190,7 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 		return
 	}
 	a.state, a.waitDeadline, a.spentKeyWait = stateLockingFirst, cmp.Or(a.waitDeadline, a.getWaitDeadline()), 0
-	a.keys[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.waitDeadline)
+	a.states[a.firstKey] = a.send(kv.OpPrewriteFirst, a.firstKey, a.waitDeadline)
 	a.worker.watchAttempt(a)
 }
 
@@ -183,26 +200,26 @@ func (a *attempt) prewriteUnlockedKeys() {
 	if a.isFast() {
 		op = kv.OpPrewriteFast
 	}
-	for i := range a.keys {
-		if a.keys[i] != keyLocked {
-			a.keys[i] = a.send(op, i, a.getDeadline())
+	for i := range a.states {
+		if !a.states[i].mayBeLocked() {
+			a.states[i] = a.send(op, i, a.getDeadline())
 		}
 	}
 }
 
-func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
+func (a *attempt) handlePrewrite(index int, reply *kv.Reply) {
 	if reply.Status == kv.StatusOK {
 		a.handleLock(index, reply)
 		return
 	}
-	a.keys[index] = 0
+	a.states[index] = 0
 	if reply.WasResent && index > 0 {
 		// Without a rollback, a copy that has crossed this reply would wait, and become an orphaned lock.
-		a.keys[index] = keyLocked
+		a.states[index] = keyLocked
 	}
 	switch reply.Status {
 	case kv.StatusTimeout:
-		a.keys[index] = keyLocked
+		a.states[index] = keyLocked
 		a.handlePrewriteTimeout(index)
 	case kv.StatusBlocked:
 		a.hasYielded = true
@@ -210,7 +227,7 @@ func (a *attempt) handlePrewrite(index int, reply kv.Reply) {
 	case kv.StatusConflict, kv.StatusRolledBack, kv.StatusCommitted:
 		a.retry(a.firstKey)
 	case kv.StatusOutOfBounds:
-		a.worker.failures.add(&a.Mutations[index], a.startedAt)
+		a.recordBoundFailure(index, a.startedAt)
 		fallthrough
 	default:
 		a.handleFailedCondition(index, reply)
@@ -233,14 +250,14 @@ func (a *attempt) handlePrewriteTimeout(index int) {
 	}
 }
 
-func (a *attempt) handleLock(index int, reply kv.Reply) {
+func (a *attempt) handleLock(index int, reply *kv.Reply) {
 	// A wait for the first key lengthens the lifetime of no lock.
-	a.keys[index], a.hasWaited = keyLocked, a.hasWaited || reply.HasWaited && a.state != stateLockingFirst
+	a.states[index], a.hasWaited = keyLocked|keyState(reply.Slot), a.hasWaited || reply.HasWaited && a.state != stateLockingFirst
 	a.commitTS, a.hasClassicLock = max(a.commitTS, reply.CommitTS), a.hasClassicLock || reply.CommitTS == 0
 	a.missingLocks--
 	switch {
 	case a.missingLocks == 0:
-		a.chooseCommitPath()
+		a.state, a.worker.lockedAttempts = stateLocked, append(a.worker.lockedAttempts, a)
 	case a.state == stateLockingFirst:
 		a.prewriteUnlockedKeys()
 	}

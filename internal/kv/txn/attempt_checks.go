@@ -20,14 +20,14 @@ func (a *attempt) checkScarceKeys() bool {
 	if len(w.scarceKeys) == 0 {
 		return false
 	}
-	for i := range a.Mutations {
-		known := w.scarceKeys.find(&a.Mutations[i])
+	for i := range a.keys {
+		known := w.scarceKeys.find(&a.mutations, i)
 		if !known.isScarce(w.now) {
 			continue
 		}
 		a.hasScarceKey, isGuarded = true, isGuarded || known.isGuarded(w.now)
 		// The key's own check would only answer StatusBlocked.
-		if a.firstKey == noKey && (known.isExhausted || isGuarded) && w.router.HasRecentWaiter(a.Mutations[i].Key) {
+		if a.firstKey == noKey && (known.isExhausted || isGuarded) && w.router.HasRecentWaiter(a.getKey(i)) {
 			a.firstKey = i
 		}
 	}
@@ -45,8 +45,8 @@ func (a *attempt) checkScarceKeys() bool {
 }
 
 func (a *attempt) checkExhaustedKeys() {
-	for i := range a.Mutations {
-		if known := a.worker.scarceKeys.find(&a.Mutations[i]); known != nil && known.isExhausted {
+	for i := range a.keys {
+		if known := a.worker.scarceKeys.find(&a.mutations, i); known != nil && known.isExhausted {
 			pathExhaustedCheck.Record()
 			a.sendCheck(i)
 		}
@@ -65,8 +65,8 @@ func (a *attempt) checkOtherKeys() bool {
 
 func (a *attempt) checkKeysExcept(skippedIndex int) {
 	a.hasCheckedAll = true
-	for i := range a.Mutations {
-		if i != skippedIndex && a.Mutations[i].Kind != kv.InsertDependent {
+	for i := range a.keys {
+		if i != skippedIndex && a.keys[i].kind != kv.InsertDependent {
 			a.sendCheck(i)
 		}
 	}
@@ -80,12 +80,12 @@ func (a *attempt) sendCheck(index int) {
 	a.send(kv.OpCheck, index, a.getDeadline())
 }
 
-func (a *attempt) handleCheck(index int, reply kv.Reply) {
+func (a *attempt) handleCheck(index int, reply *kv.Reply) {
 	a.missingChecks--
 	switch reply.Status {
 	case kv.StatusOK, kv.StatusBlocked:
 		if reply.Status == kv.StatusOK {
-			a.worker.scarceKeys.markAvailable(&a.Mutations[index])
+			a.worker.scarceKeys.markAvailable(&a.mutations, index)
 		} else if a.firstKey == noKey { // Prewriting every key would only find the same lock.
 			a.firstKey = index
 		}
@@ -98,7 +98,7 @@ func (a *attempt) handleCheck(index int, reply kv.Reply) {
 	case kv.StatusTimeout:
 		a.abort(Result{Err: a.describeTimeout("check", index)})
 	case kv.StatusOutOfBounds:
-		a.worker.failures.add(&a.Mutations[index], a.checkedAt)
+		a.recordBoundFailure(index, a.checkedAt)
 		fallthrough
 	default:
 		pathCheckFailed.Record()

@@ -2,9 +2,11 @@ package txn
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/router"
 )
 
 // An attempt is the router.Handler of all its commands. A command's tag is the
@@ -18,61 +20,75 @@ func selectOp(index int, primaryOp, secondaryOp kv.Op) kv.Op {
 	return secondaryOp
 }
 
-func (a *attempt) send(op kv.Op, index int, deadline time.Duration) kv.RequestID {
+// send returns the state of a key whose prewrite this is.
+func (a *attempt) send(op kv.Op, index int, deadline time.Duration) keyState {
 	if a.abandonment.step != stepNone && a.dropsCommand(op, index) {
 		return 0
 	}
-	if op == kv.OpCommitSecondary {
-		commit := kv.Command{Op: op, CommitTS: a.commitTS, HasWaited: a.hasWaited}
-		commit.Key, commit.StartTS = a.Mutations[index].Key, a.startTS
-		a.worker.router.SendCommit(a.positions[index], &commit, deadline)
+	position := a.keys[index].position
+	commit := kv.ListedCommit{Slot: a.states[index].getSlot(), StartTS: a.startTS, CommitTS: a.commitTS, HasWaited: a.hasWaited}
+	switch {
+	case op == kv.OpCommitAnswered:
+		a.worker.router.SendAnsweredCommit(position, commit, a, deadline)
+		return 0
+	case op == kv.OpCommitSecondary && commit.Slot != 0:
+		a.worker.router.SendSecondaryCommit(position, commit, deadline)
 		return 0
 	}
-	id := a.worker.router.SendWrite(a.positions[index], a, index<<opBits|int(op), deadline)
+	var options router.WriteOptions
 	if a.expiresOnSilence(op, index) {
-		a.worker.router.ExpireOnSilence(id)
+		options = router.ExpiresOnSilence
 	}
-	return id
+	if op == kv.OpPrewriteFast && index == 0 {
+		options |= router.ChangesUntilFlush // The batch's ID is final only then.
+	}
+	return keyState(a.worker.router.SendWrite(position, a, index<<opBits|int(op), deadline, options))
 }
 
 // expiresOnSilence reports whether the silence of a prewrite's shard keeps others from settling the attempt's locks.
 func (a *attempt) expiresOnSilence(op kv.Op, index int) bool {
-	return op == kv.OpPrewriteFast || op == kv.OpPrewrite && index == 0 && len(a.keys) > 1
+	return op == kv.OpPrewriteFast || op == kv.OpPrewrite && index == 0 && len(a.states) > 1
 }
 
-// FillCommand implements router.Handler.
-func (a *attempt) FillCommand(tag int, command *kv.Command) {
-	index := tag >> opBits
-	command.Op, command.StartTS, command.CommitTS, command.HasWaited = kv.Op(tag), a.startTS, a.commitTS, a.hasWaited
-	if !command.Op.HasMutation() {
-		command.Key, command.Value, command.Primary = a.Mutations[index].Key, nil, nil
-		if command.Op == kv.OpFence {
-			command.Value = a.fence
+// AppendCommand implements router.Handler.
+func (a *attempt) AppendCommand(buffer []byte, id kv.RequestID, tag int) []byte {
+	switch op, index := kv.Op(tag), tag>>opBits; {
+	case op.HasMutation():
+		header := kv.Attempt{StartTS: a.startTS, Priority: a.priority, RetryCount: a.retryCount}
+		if op == kv.OpPrewriteFast && index == 0 {
+			header.BatchID = a.batch.id
 		}
-		return
-	}
-	command.Mutation, command.Priority, command.RetryCount, command.Primary = a.Mutations[index], a.priority, a.retryCount, nil
-	// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
-	command.AwaitsYoungerLocks = a.stockKeyCount > 1 && !a.hasScarceKey
-	if command.BatchID = 0; index > 0 {
-		command.Primary = a.Mutations[0].Key
-	} else if command.Op == kv.OpPrewriteFast {
-		command.BatchID = a.batch.id
+		// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
+		awaitsYoungerLocks := a.stockKeyCount > 1 && !a.hasScarceKey
+		return append(kv.AppendMutationHeader(buffer, id, op, &header, awaitsYoungerLocks), a.getBody(index)...)
+	case op.IsCommit():
+		return kv.AppendCommit(buffer, id, op, a.startTS, a.commitTS, a.hasWaited, a.getKey(index))
+	case op == kv.OpFence:
+		return kv.AppendCall(buffer, id, op, a.startTS, a.getKey(index), a.fence)
+	default:
+		return kv.AppendCall(buffer, id, op, a.startTS, a.getKey(index), nil)
 	}
 }
 
-// Prefetch implements router.Handler.
+// lockReplySize is the part of a transaction that the reply to a first attempt's prewrite needs.
+const lockReplySize = int(unsafe.Offsetof(transaction{}.first) + unsafe.Offsetof(attempt{}.startTS))
+
+// Prefetch implements router.Handler. It finds a first attempt's transaction by its address, without reading it.
 func (a *attempt) Prefetch(tag int) {
-	prefetch.Object(a.transaction)
-	prefetch.Object(&a.Mutations[tag>>opBits])
+	size := int(unsafe.Sizeof(transaction{}))
+	if tag>>opBits > 0 {
+		size = lockReplySize
+	}
+	prefetch.Range(uintptr(unsafe.Pointer(a))-unsafe.Offsetof(transaction{}.first), size)
 }
 
 // HandleReply implements router.Handler. A prewrite is cancelled when its
 // attempt moves on, so its reply belongs to the current state.
-func (a *attempt) HandleReply(tag int, reply kv.Reply) {
+func (a *attempt) HandleReply(tag int, reply *kv.Reply) {
 	op := kv.Op(tag)
-	if op.HasMutation() { // Also a check that another failure has overtaken shows that failing transactions continue.
-		a.worker.scarceKeys.recordReply(a.Mutations, tag>>opBits, reply.Status, a.worker.now)
+	if reply.Status != kv.StatusOK && op.HasMutation() {
+		// Also a check that another failure has overtaken shows that failing transactions continue.
+		a.worker.scarceKeys.recordReply(&a.mutations, tag>>opBits, reply.Status, a.worker.now)
 	}
 	switch {
 	case op == kv.OpCommitAwaited:
@@ -84,6 +100,8 @@ func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 		}
 	case op.IsPrewrite():
 		a.handlePrewrite(tag>>opBits, reply)
+	case op == kv.OpCommitAnswered && reply.Status == kv.StatusNotFound:
+		a.send(kv.OpCommitPrimary, 0, a.worker.getDeadline())
 	case op == kv.OpWithdraw:
 		a.handleWithdrawal(reply)
 	case !op.IsSecondary():
@@ -91,7 +109,7 @@ func (a *attempt) HandleReply(tag int, reply kv.Reply) {
 	}
 }
 
-func newResult(reply kv.Reply) Result {
+func newResult(reply *kv.Reply) Result {
 	switch reply.Status {
 	case kv.StatusTimeout:
 		return Result{Err: errShardTimeout}

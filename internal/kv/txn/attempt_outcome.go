@@ -15,7 +15,7 @@ var (
 )
 
 // handleFailedCondition ends the transaction with the primary's answer (S7).
-func (a *attempt) handleFailedCondition(index int, reply kv.Reply) {
+func (a *attempt) handleFailedCondition(index int, reply *kv.Reply) {
 	if index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced) {
 		a.handleDecision(reply)
 		return
@@ -51,19 +51,19 @@ func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
 // askPrimary stops the open prewrites, and leaves the outcome to the primary.
 func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
 	a.state = stateDeciding
-	for i := 0; i < len(a.keys) && a.missingLocks > 0; i++ {
-		if a.releaseKey(i) {
-			a.keys[i] = keyLocked
+	for i := 0; i < len(a.states) && a.missingLocks > 0; i++ {
+		if !a.states[i].mayBeLocked() && a.releaseKey(i) {
+			a.states[i] = keyLocked
 		}
 	}
 	a.send(op, 0, deadline)
-	if a.awaitsRollback = !op.IsCommit() && a.isFast(); a.awaitsRollback && !a.reviewRollback() {
+	if a.awaitsRollback = !op.IsCommit() && !op.IsCommitList() && a.isFast(); a.awaitsRollback && !a.reviewRollback() {
 		a.worker.watchAttempt(a)
 	}
 }
 
 // handleDecision settles the other keys as the primary says (S2, S22).
-func (a *attempt) handleDecision(reply kv.Reply) {
+func (a *attempt) handleDecision(reply *kv.Reply) {
 	a.state = stateEnded
 	switch reply.Status {
 	case kv.StatusCommitted:
@@ -73,7 +73,7 @@ func (a *attempt) handleDecision(reply kv.Reply) {
 		if a.missingLocks == 0 {
 			pathCommitRefused.Record()
 		}
-		a.batch, a.keys[0] = nil, 0
+		a.batch, a.states[0] = nil, 0
 		a.retry(a.firstKey)
 	case kv.StatusExists, kv.StatusFenced:
 		a.batch = nil
@@ -89,7 +89,7 @@ func (a *attempt) handleDecision(reply kv.Reply) {
 func (a *attempt) commitSecondaries() {
 	for i := 1; i < len(a.keys); i++ {
 		op := kv.OpCommitSecondary
-		if a.Mutations[i].IsAwaited {
+		if a.keys[i].isAwaited {
 			op = kv.OpCommitAwaited
 			a.missingCommits++
 		}
@@ -100,7 +100,7 @@ func (a *attempt) commitSecondaries() {
 	}
 }
 
-func (a *attempt) handleAwaitedCommit(index int, reply kv.Reply) {
+func (a *attempt) handleAwaitedCommit(index int, reply *kv.Reply) {
 	if a.missingCommits--; reply.Status != kv.StatusOK {
 		a.finish(Result{Err: a.describeTimeout("commit", index)})
 	} else if a.missingCommits == 0 {
@@ -153,7 +153,7 @@ func (a *attempt) abort(result Result) {
 // rollBack removes the locks of an attempt that no one can commit.
 func (a *attempt) rollBack() {
 	a.state = stateEnded
-	for i := range a.keys {
+	for i := range a.states {
 		if a.releaseKey(i) {
 			a.send(selectOp(i, kv.OpRollbackPrimary, kv.OpRollbackSecondary), i, a.worker.getDeadline())
 		}
@@ -162,12 +162,12 @@ func (a *attempt) rollBack() {
 
 // releaseKey stops a key's prewrite, and reports whether it may hold a lock.
 func (a *attempt) releaseKey(index int) (mayBeLocked bool) {
-	request := a.keys[index]
-	a.keys[index] = 0
-	return request == keyLocked || request != 0 && a.worker.router.Cancel(request)
+	former := a.states[index]
+	a.states[index] = 0
+	return former.mayBeLocked() || former != 0 && a.worker.router.Cancel(kv.RequestID(former))
 }
 
 func (a *attempt) describeTimeout(phase string, index int) error {
 	return fmt.Errorf("%w: %s of key %q at start_ts %d got no answer within %v",
-		ErrUnavailable, phase, a.Mutations[index].Key[keyspace.PrefixSize:], a.startTS, a.worker.config.Timeout)
+		ErrUnavailable, phase, a.getKey(index)[keyspace.PrefixSize:], a.startTS, a.worker.config.Timeout)
 }

@@ -15,22 +15,22 @@ func (a *attempt) reviewRollback() (hasEnded bool) {
 	if a.state != stateDeciding {
 		return true
 	}
-	if !a.worker.router.GetShardWindow(a.positions[0]).IsAbortDue(a.worker.now, a.submittedAt) {
+	if !a.worker.router.GetShardWindow(a.keys[0].position).IsAbortDue(a.worker.now, a.submittedAt) {
 		return false
 	}
-	for i := 1; i < len(a.keys); i++ {
+	for i := 1; i < len(a.states); i++ {
 		a.send(kv.OpWithdraw, i, a.worker.getDeadline())
 	}
 	return true
 }
 
 // handleWithdrawal releases the secondaries once one of them has accepted. The answer still comes from the primary (S22).
-func (a *attempt) handleWithdrawal(reply kv.Reply) {
+func (a *attempt) handleWithdrawal(reply *kv.Reply) {
 	if reply.Status != kv.StatusRolledBack {
 		return
 	}
 	pathWithdrawn.Record()
-	for i := 1; i < len(a.keys); i++ {
+	for i := 1; i < len(a.states); i++ {
 		if a.releaseKey(i) {
 			a.send(kv.OpRollbackSecondary, i, a.worker.getDeadline())
 		}

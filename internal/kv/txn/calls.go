@@ -22,13 +22,13 @@ type call struct {
 	sheddingGroup router.SheddingGroup
 }
 
-func (c *call) FillCommand(_ int, command *kv.Command) {
-	command.Op, command.Key, command.StartTS, command.Value = c.op, c.key, c.timestamp, c.value
+func (c *call) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	return kv.AppendCall(buffer, id, c.op, c.timestamp, c.key, c.value)
 }
 
 func (c *call) Prefetch(int) {}
 
-func (c *call) HandleReply(_ int, reply kv.Reply) { c.done(newResult(reply)) }
+func (c *call) HandleReply(_ int, reply *kv.Reply) { c.done(newResult(reply)) }
 
 func (w *worker) send(c *call) {
 	w.router.AllowShedding(w.router.Send(keyspace.GetPosition(c.key), c, 0, w.getDeadline()), &c.sheddingGroup)

@@ -100,14 +100,17 @@ func (c *Coordinator) chooseWorker() *worker {
 	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
 }
 
-// Submit runs each transaction and reports to its Handler.
+// Submit runs each transaction and reports to its Handler. It keeps no slice of transactions.
 func (c *Coordinator) Submit(transactions []Transaction) {
 	for len(transactions) > 0 {
 		chunk := make([]transaction, min(len(transactions), submitChunkSize))
-		keyCount := 0
+		keyCount, bodySize := 0, 0
 		for i := range chunk {
-			chunk[i].initialize(transactions[i])
-			keyCount += len(chunk[i].positions)
+			keyCount, bodySize = keyCount+len(transactions[i].Mutations), bodySize+measureBodies(transactions[i].Mutations)
+		}
+		arena := make([]byte, 0, bodySize)
+		for i := range chunk {
+			arena = chunk[i].initialize(arena, &transactions[i])
 		}
 		transactions = transactions[len(chunk):]
 		w := c.chooseWorker()

@@ -1,8 +1,11 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -52,12 +55,38 @@ func (w *worker) closeBatch() {
 			if closed.isAnswered = true; err == nil {
 				closed.timestamp = batchTS
 			}
-			for _, waiting := range closed.waiting {
-				waiting.chooseCommitPath()
-			}
-			closed.waiting = nil
+			w.lockedAttempts, closed.waiting = append(w.lockedAttempts, closed.waiting...), nil
 		})
 	})
+}
+
+// continueLockedAttempts continues the attempts that have got their last lock or their batch's timestamp
+// in this task. Their state has left the CPU cache, so it loads that for a group at a time.
+func (w *worker) continueLockedAttempts() {
+	for group := range slices.Chunk(w.lockedAttempts, prefetch.GroupSize) {
+		for _, locked := range group {
+			prefetch.Object(locked.transaction)
+		}
+		for depth := range 2 {
+			for _, locked := range group {
+				locked.prefetchAnswer(depth)
+			}
+		}
+		for _, locked := range group {
+			locked.chooseCommitPath()
+		}
+	}
+	clear(w.lockedAttempts)
+	w.lockedAttempts = w.lockedAttempts[:0]
+}
+
+func (a *attempt) prefetchAnswer(depth int) {
+	if !a.isFast() || !a.batch.isAnswered {
+		return
+	}
+	if prefetcher, isPrefetcher := a.Handler.(Prefetcher); isPrefetcher {
+		prefetcher.Prefetch(depth)
+	}
 }
 
 // chooseCommitPath continues an attempt that has all its locks (S21).

@@ -97,13 +97,13 @@ type rowReceiver struct {
 	index int
 }
 
-func (k *keyRead) FillCommand(_ int, command *kv.Command) {
-	command.Op, command.Key, command.StartTS, command.Value = kv.OpRead, k.key, k.snapshotTS, k.value[:]
+func (k *keyRead) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	return kv.AppendCall(buffer, id, kv.OpRead, k.snapshotTS, k.key, k.value[:])
 }
 
 func (k *keyRead) Prefetch(int) {}
 
-func (k *keyRead) HandleReply(_ int, reply kv.Reply) {
+func (k *keyRead) HandleReply(_ int, reply *kv.Reply) {
 	var row kv.Row
 	err := getReadError(newResult(reply), k.snapshotTS)
 	if err == nil {

@@ -33,25 +33,25 @@ func (s *scarcity) isGuarded(now time.Duration) bool { return s != nil && now < 
 type scarceKeys map[string]*scarcity
 
 // find returns nil for a key that has not lacked units.
-func (k scarceKeys) find(mutation *kv.Mutation) *scarcity {
-	if !mutation.MayExhaust {
+func (k scarceKeys) find(m *mutations, index int) *scarcity {
+	if !m.keys[index].mayExhaust {
 		return nil
 	}
-	return k[string(mutation.Key)]
+	return k[string(m.getKey(index))]
 }
 
-// recordReply takes the status of a check or a prewrite of mutations[index].
-func (k scarceKeys) recordReply(mutations []kv.Mutation, index int, status kv.Status, now time.Duration) {
+// recordReply takes the status of a check or a prewrite of the key at index.
+func (k scarceKeys) recordReply(m *mutations, index int, status kv.Status, now time.Duration) {
 	switch status {
 	case kv.StatusOutOfBounds, kv.StatusReserved:
-		if mutations[index].MayExhaust {
-			k.markExhausted(&mutations[index], now)
+		if m.keys[index].mayExhaust {
+			k.markExhausted(m, index, now)
 			return
 		}
 		fallthrough
 	case kv.StatusNotFound, kv.StatusMismatch, kv.StatusClosed:
-		for i := range mutations {
-			if known := k.find(&mutations[i]); i != index && known.isScarce(now) {
+		for i := range m.keys {
+			if known := k.find(m, i); i != index && known.isScarce(now) {
 				known.guardedUntil = now + scarcityTimeout
 			}
 		}
@@ -59,20 +59,20 @@ func (k scarceKeys) recordReply(mutations []kv.Mutation, index int, status kv.St
 	}
 }
 
-func (k scarceKeys) markExhausted(mutation *kv.Mutation, now time.Duration) {
-	known := k.find(mutation)
+func (k scarceKeys) markExhausted(m *mutations, index int, now time.Duration) {
+	known := k.find(m, index)
 	if known == nil {
 		if len(k) >= maxScarceKeyCount {
 			clear(k)
 		}
 		known = &scarcity{}
-		k[string(mutation.Key)] = known
+		k[string(m.getKey(index))] = known
 	}
 	known.isExhausted, known.scarceUntil = true, now+scarcityTimeout
 }
 
-func (k scarceKeys) markAvailable(mutation *kv.Mutation) {
-	if known := k.find(mutation); known != nil {
+func (k scarceKeys) markAvailable(m *mutations, index int) {
+	if known := k.find(m, index); known != nil {
 		known.isExhausted = false
 	}
 }

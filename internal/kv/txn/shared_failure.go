@@ -37,13 +37,17 @@ func (f boundFailures) add(mutation *kv.Mutation, sentAt time.Duration) {
 	f[boundCondition{string(mutation.Key), mutation.Delta, mutation.Bound}] = sentAt
 }
 
+func (t *transaction) recordBoundFailure(index int, sentAt time.Duration) {
+	t.worker.failures.add(new(t.getMutation(index)), sentAt)
+}
+
 // findSharedFailure returns the index of a mutation that has been out of bounds since t was submitted, or noKey.
 func (t *transaction) findSharedFailure() int {
-	if t.submittedAt == t.worker.now {
+	if t.submittedAt == t.worker.now || len(t.worker.failures) == 0 {
 		return noKey
 	}
-	for i := range t.Mutations {
-		if mutation := &t.Mutations[i]; mutation.MayExhaust && t.worker.failures.getSendTime(mutation) > t.submittedAt {
+	for i := range t.keys {
+		if t.keys[i].mayExhaust && t.worker.failures.getSendTime(new(t.getMutation(i))) > t.submittedAt {
 			return i
 		}
 	}
@@ -57,6 +61,6 @@ func (a *attempt) applySharedFailure() bool {
 		return false
 	}
 	pathFailureShared.Record()
-	a.handleFailedCondition(index, kv.Reply{Status: kv.StatusOutOfBounds})
+	a.handleFailedCondition(index, &kv.Reply{Status: kv.StatusOutOfBounds})
 	return true
 }

@@ -20,7 +20,6 @@ var (
 )
 
 // Transaction is a set of mutations on distinct keys that commit together.
-// The coordinator owns it, and its slices, from Submit on.
 type Transaction struct {
 	// Mutations[0] is the primary.
 	Mutations []kv.Mutation
@@ -62,6 +61,13 @@ type Handler interface {
 	BuildFence(index int, status kv.Status) []byte
 	// Finish is called exactly once.
 	Finish(Result)
+}
+
+// Prefetcher is a Handler whose Finish reads memory that has left the CPU cache. Before it finishes a
+// group of transactions, the coordinator calls each handler with depth 0, and then each with depth 1.
+type Prefetcher interface {
+	// Prefetch may read only what it has prefetched at a lower depth.
+	Prefetch(depth int)
 }
 
 // Result is how a transaction, a Fence or an Inspect ended.

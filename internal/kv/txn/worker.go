@@ -26,6 +26,8 @@ type worker struct {
 	admission
 	timestamps
 	slowAttempts
+	// lockedAttempts are in stateLocked, or have just got the timestamp of their batch.
+	lockedAttempts []*attempt
 	// openBatch is nil until a fast attempt joins it.
 	openBatch  *batch
 	scarceKeys scarceKeys
@@ -55,6 +57,7 @@ func (w *worker) run(task func()) {
 	w.now = w.instant.Monotonic()
 	w.router.SetTime(w.now)
 	task()
+	w.continueLockedAttempts()
 	w.admitQueued()
 	w.requestTimestamps()
 	w.scheduleFlush()

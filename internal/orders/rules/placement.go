@@ -9,38 +9,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
-// MeasurePlacement returns the number of mutations of request, and an upper
-// bound on the size of their keys and values.
-func MeasurePlacement(request *jorvikv1.PlaceOrderRequest) (mutationCount, byteCount int) {
-	const (
-		keyOverhead    = keyspace.PrefixSize + 2
-		recordOverhead = 1 + 5 + 3*2 + 9
-		holdSize       = 1 + 9
-		lineOverhead   = 2 + 2*9
-	)
-	mutationCount = 3 + len(request.Lines)
-	if request.CouponCode != "" {
-		mutationCount++
-	}
-	byteCount = recordOverhead + holdSize + 2*len(
-		request.OrderId,
-	) + 3*len(
-		request.ShopperId,
-	) + 2*len(
-		request.CouponCode,
-	) + len(
-		request.SaleId,
-	)
-	for _, line := range request.Lines {
-		byteCount += lineOverhead + 2*len(line.ItemId)
-		if line.PerShopperLimit > 0 {
-			mutationCount++
-			byteCount += len(request.ShopperId) + len(request.SaleId) + len(line.ItemId)
-		}
-	}
-	return mutationCount, byteCount + mutationCount*keyOverhead
-}
-
 // AppendPlacementMutations appends, in this order: the record, each line's
 // stock, the coupon if any, the balance, the hold, and the purchased counter of
 // each line with a limit. classifyRejection depends on the order.

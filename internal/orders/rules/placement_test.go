@@ -58,9 +58,6 @@ func TestRejectionsMatchTheirMutations(t *testing.T) {
 		require.NoError(t, ValidatePlacement(request))
 		var a schema.Arena
 		mutations := AppendPlacementMutations(nil, &a, request)
-		mutationCount, byteCount := MeasurePlacement(request)
-		require.Len(t, mutations, mutationCount)
-		require.LessOrEqual(t, len(a.Buffer), byteCount)
 
 		var keys schema.Arena
 		for index, mutation := range mutations {

@@ -91,9 +91,9 @@ func (b *copyBucket) hasSubmitted(p *placement) bool {
 	return other != nil
 }
 
-func (b *copyBucket) findGroup(orderID string) *copyGroup {
+func (b *copyBucket) findGroup(p *placement) *copyGroup {
 	group := b.groups
-	for group != nil && group.orderID != orderID {
+	for group != nil && group.orderID != p.request.OrderId {
 		group = group.next
 	}
 	return group
@@ -131,7 +131,7 @@ func (w *Writer) registerPlacement(p *placement) (mustSubmit bool) {
 	table := &w.copies
 	bucket := table.getBucket(p.hash)
 	bucket.mutex.Lock()
-	group := bucket.findGroup(p.request.OrderId)
+	group := bucket.findGroup(p)
 	isIdle := group == nil && !bucket.hasSubmitted(p)
 	switch {
 	case isIdle && !bucket.isRecent(p.hash):
@@ -167,7 +167,7 @@ func (w *Writer) unregisterPlacement(p *placement, result txn.Result) {
 	if !isRefusal(result) { // A lookup would only delay the retry of a refused order.
 		bucket.addRecent(p.hash)
 	}
-	group := bucket.findGroup(p.request.OrderId)
+	group := bucket.findGroup(p)
 	bucket.mutex.Unlock()
 	if group != nil {
 		group.handleResult(result)

@@ -1,7 +1,7 @@
 package write
 
 import (
-	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -73,27 +73,28 @@ func (w *Writer) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler Pla
 	}
 }
 
+// placementScratch is the memory in which the transactions of one Submit are built. It is reused, and so stays in the CPU cache.
+type placementScratch struct {
+	transactions []txn.Transaction
+	mutations    []kv.Mutation
+	keys         schema.Arena
+}
+
+var placementScratches = sync.Pool{New: func() any { return new(placementScratch) }}
+
 func (w *Writer) submitPlacements(placements []*placement) {
-	var mutationCount, byteCount int
+	scratch := placementScratches.Get().(*placementScratch)
+	transactions, mutations := scratch.transactions[:0], scratch.mutations[:0]
+	scratch.keys.Buffer = scratch.keys.Buffer[:0]
 	for _, p := range placements {
-		requestMutationCount, requestByteCount := rules.MeasurePlacement(p.request)
-		mutationCount += requestMutationCount
-		byteCount += requestByteCount
-	}
-	transactions := make([]txn.Transaction, len(placements))
-	mutations := make([]kv.Mutation, 0, mutationCount)
-	keys := schema.Arena{Buffer: make([]byte, 0, byteCount)}
-	for index := range placements {
 		start := len(mutations)
-		mutations = rules.AppendPlacementMutations(mutations, &keys, placements[index].request)
-		transactions[index] = txn.Transaction{
-			Mutations:     slices.Clip(mutations[start:]),
-			MayCommitFast: true,
-			Class:         txn.ClassFaultInjected,
-			Handler:       placements[index],
-		}
+		mutations = rules.AppendPlacementMutations(mutations, &scratch.keys, p.request)
+		transactions = append(transactions, txn.Transaction{Mutations: mutations[start:], MayCommitFast: true, Class: txn.ClassFaultInjected, Handler: p})
 	}
 	w.Coordinator.Submit(transactions)
+	clear(transactions) // A handler keeps its whole message in memory.
+	scratch.transactions, scratch.mutations = transactions, mutations
+	placementScratches.Put(scratch)
 }
 
 // placement is the txn.Handler of one order.
@@ -108,6 +109,15 @@ type placement struct {
 
 func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {
 	return rules.BuildRejectionFence(p.request, mutationIndex, failure)
+}
+
+// Prefetch implements txn.Prefetcher.
+func (p *placement) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(p)
+	} else {
+		prefetch.Object(p.writer.copies.getBucket(p.hash))
+	}
 }
 
 func (p *placement) Finish(result txn.Result) {

@@ -117,7 +117,7 @@ func TestUnjoinedDirectoryWithAReplicaIsRefusedUnchanged(t *testing.T) {
 func TestMemoryPlanFitsItsBudget(t *testing.T) {
 	for _, budget := range []int64{MinMemoryBudget, 1 << 30, 64 << 30} {
 		plan := PlanMemory(budget)
-		total := int64(plan.WriteBufferBytes+plan.CounterCacheSize*bytesPerCachedCounter) + plan.StoreCacheBytes + plan.Log.CacheSize
+		total := int64(plan.WriteBufferBytes) + plan.ResidentBytes + plan.StoreCacheBytes + plan.Log.CacheSize
 		require.InEpsilon(t, budget/2, total, 0.1)
 		require.LessOrEqual(t, plan.CheckpointBytes, plan.WriteBufferBytes/4)
 		require.LessOrEqual(t, 8*plan.Log.SegmentSize, plan.Log.SizeBudget)

@@ -15,8 +15,8 @@ const (
 	// maxWriteBufferBytes is half of what one shard's write buffer can address.
 	maxWriteBufferBytes = 32 << 30
 
-	// bytesPerCachedCounter allows for 64 bytes in each of four led shards.
-	bytesPerCachedCounter = 4 * 64
+	// Above smallWriteBufferBytes the resident rows get most of the write buffers' share.
+	smallWriteBufferBytes = 512 * mebibyte
 )
 
 // MemoryPlan divides a node's memory budget. The shares add up to about half of
@@ -26,7 +26,7 @@ type MemoryPlan struct {
 	WriteBufferBytes    int
 	CheckpointBytes     int
 	MaxUncommittedBytes int
-	CounterCacheSize    int
+	ResidentBytes       int64
 	// BatchRecordBytes is used only by the metadata group, and only while an order shard is down.
 	BatchRecordBytes int
 	// StoreCacheBytes and PeerQueueBytes are for the caller's Engine and Network.
@@ -41,11 +41,12 @@ func PlanMemory(budget int64) MemoryPlan {
 	getShare := func(divisor, minMiB, maxMiB int64) int64 {
 		return min(max(budget/divisor, minMiB*mebibyte), maxMiB*mebibyte)
 	}
+	writeBufferBytes := min(budget/4, max(budget/16, smallWriteBufferBytes), maxWriteBufferBytes)
 	return MemoryPlan{
-		WriteBufferBytes:    int(min(budget/4, maxWriteBufferBytes)),
+		WriteBufferBytes:    int(writeBufferBytes),
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
-		CounterCacheSize:    int(budget / 16 / bytesPerCachedCounter),
+		ResidentBytes:       budget*5/16 - writeBufferBytes,
 		BatchRecordBytes:    int(getShare(32, 1, meta.DefaultMaxBatchRecordBytes/mebibyte)),
 		StoreCacheBytes:     budget * 3 / 16,
 		PeerQueueBytes:      int(getShare(16, 8, 32)),

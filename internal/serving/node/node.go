@@ -47,6 +47,8 @@ type Config struct {
 	MemoryBudget int64
 	Meta         meta.Config
 	FastLayout   txn.FastLayout
+	// GetResidency is that of shard.Config.
+	GetResidency func(keyspace.Table) kv.ResidencyFunc
 	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
 	GetExpiry  kv.ExpiryFunc
 	NewExpirer func(*txn.Coordinator, *meta.Client) Expirer
@@ -158,7 +160,8 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
-		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle, CounterCacheSize: memory.CounterCacheSize,
+		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle,
+		GetResidency: config.GetResidency, ResidentBytes: memory.ResidentBytes, Loop: n.loop,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 	hostConfig := replica.Config{

@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 
 	running, err := node.Open(node.Config{
 		FastLayout: schema.FastLayout, AbandonRate: config.AbandonRate,
-		GetExpiry: schema.GetExpiry,
+		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},

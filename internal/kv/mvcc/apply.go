@@ -1,0 +1,152 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// proposalPrefix starts a proposal of format 4. Those of earlier formats start with their size, which is not zero.
+var proposalPrefix = []byte{0, 4}
+
+// EncodeProposal returns the Raft proposal of an entry, in the memory of buffer. Compression shortens
+// what every replica receives and logs (journal/disk-bandwidth.md).
+func EncodeProposal(buffer, entry []byte) []byte {
+	buffer = slices.Grow(append(buffer[:0], proposalPrefix...), s2.MaxEncodedLen(len(entry)))
+	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], entry))]
+}
+
+// ApplyProposal applies a proposal of any format, and returns the size of its entry.
+func (s *State) ApplyProposal(proposal []byte) (entrySize int) {
+	compressed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
+	entry, err := s2.Decode(nil, compressed)
+	if err != nil {
+		panic(fmt.Sprintf("proposal of %d bytes for range %v: %v", len(proposal), s.keys, err))
+	}
+	if isCurrent {
+		s.Apply(entry)
+	} else {
+		s.finishEntry(s.applyVersion3(entry))
+	}
+	return len(entry)
+}
+
+// Apply applies one entry made by an Evaluator, and keeps slices of it.
+func (s *State) Apply(entry []byte) {
+	locks, others := splitEntry(entry)
+	for previous := (lockContext{}); locks.Len() > 0; {
+		s.locks.add(readDifference(&locks, &previous.slot)).decode(&locks, &previous)
+	}
+	for previous := (effectContext{}); others.Len() > 0 && locks.Err() == nil; {
+		count := 0
+		for ; count < len(s.decoded) && others.Len() > 0; count++ {
+			s.decoded[count].decode(&others, &previous)
+		}
+		if others.Err() != nil {
+			break
+		}
+		s.prefetchCommits(s.decoded[:count])
+		for i := range count {
+			s.applyEffect(&s.decoded[i])
+		}
+	}
+	s.finishEntry(cmp.Or(locks.Err(), others.Err()))
+}
+
+func (s *State) finishEntry(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("log entry for range %v: %v", s.keys, err))
+	}
+	s.flushDelta()
+	s.flushResident()
+	s.active.entryCount++
+}
+
+// prefetchCommits overlaps the cache misses of the locks that group commits, and then those of their mutations.
+func (s *State) prefetchCommits(group []effect) {
+	var locks [groupSize]*storedLock
+	count := 0
+	for i := range group {
+		if !group[i].isCommit() {
+			continue
+		}
+		if locks[count] = s.locks.find(group[i].slot); locks[count] != nil {
+			prefetch.Object(locks[count])
+			count++
+		}
+	}
+	for _, lock := range locks[:count] {
+		prefetch.Bytes(lock.mutation)
+	}
+}
+
+func (s *State) applyEffect(e *effect) {
+	switch e.kind {
+	case effectUnlock:
+		s.locks.remove(e.slot)
+	case effectCommitValue, effectCommitCounter, effectCommitGated:
+		s.applyCommit(e)
+	case effectWriteCell:
+		s.flushDelta()
+		s.active.add(e.key, e.number, e.value)
+		s.queueResidentCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
+		s.observeCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
+	case effectSetSafePoint:
+		s.safePoint = keyspace.Timestamp(e.number)
+	case effectCollect:
+		s.collectPoint = keyspace.Timestamp(e.number)
+	case effectSetExpiryCursor:
+		s.expiryCursor = max(s.expiryCursor, keyspace.Timestamp(e.number))
+	}
+}
+
+func (s *State) applyCommit(e *effect) {
+	lock := s.locks.remove(e.slot)
+	mutation, startTS := lock.mutation, lock.StartTS
+	key, kind, commitTS := mutation.GetKey(), mutation.GetKind(), keyspace.Timestamp(e.number)
+	s.maxCommitTS = max(s.maxCommitTS, commitTS)
+	if !kind.IsCounter() {
+		content := mutation.GetValue()
+		record := s.active.beginRecord(key, uint64(commitTS), maxVersionHeaderSize+len(content))
+		value := s.active.finishRecord(appendVersion(record, startTS, commitTS, content))
+		s.queueResidentVersion(key, content, value, commitTS)
+		s.observeVersion(key, content, commitTS)
+		return
+	}
+	pending, gate := &s.pending, e.value
+	if pending.commitTS != commitTS || kind == kv.SetGate || pending.formerGate != nil || !bytes.Equal(pending.key, key) {
+		s.flushDelta()
+		pending.key, pending.commitTS, pending.amount, pending.creates, pending.formerGate = key, commitTS, 0, false, nil
+	}
+	pending.amount += mutation.GetDelta()
+	if pending.creates = pending.creates || kind == kv.CreateCounter; kind == kv.SetGate {
+		pending.formerGate, gate = gate, mutation.GetValue()
+	}
+	pending.after.value, pending.after.maxCommitTS, pending.after.gate = e.counterValue, commitTS+keyspace.Timestamp(e.commitAge), gate
+}
+
+// pendingDelta sums consecutive commits on one counter at one commit_ts, so that
+// a hot counter adds one record per batch and not one per order.
+type pendingDelta struct {
+	key []byte
+	delta
+	after counterState
+}
+
+func (s *State) flushDelta() {
+	if pending := &s.pending; pending.key != nil {
+		record := s.active.beginRecord(pending.key, 0, maxOneDeltaCounterSize)
+		withHeader := pending.after.appendHeader(record)
+		s.active.finishRecord(pending.after.appendDelta(withHeader, pending.delta))
+		s.queueResident(pending.key, withHeader[len(record):], 0)
+		pending.key = nil
+	}
+}

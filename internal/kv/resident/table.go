@@ -1,0 +1,135 @@
+// Package resident keeps small rows of one shard in memory, in few bytes and without pointers.
+//
+// A Table is a cache: it may lack any key, and refuses new ones once its Budget is spent. What it
+// does return is the last value that was put. Keys are compared in full.
+package resident
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+)
+
+const (
+	// A key's table has one segment per bytesPerSegment of the budget, up to 1 << maxSegmentBits.
+	bytesPerSegment = 64 << 10
+	maxSegmentBits  = 14
+	positionBits    = 32
+)
+
+// Budget is the memory that the tables of one process share. It is safe for concurrent use.
+type Budget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// NewBudget returns a Budget of limitBytes.
+func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+
+// GetUsedBytes returns the memory that the tables hold.
+func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
+// IsSpent reports whether the tables refuse to grow.
+func (b *Budget) IsSpent() bool { return b.usedBytes.Load() >= b.limitBytes }
+
+// Key is a key and its xxhash.Sum64.
+type Key struct {
+	Bytes []byte
+	Hash  uint64
+}
+
+// Table maps the keys of one range to short values. It is not safe for concurrent use.
+type Table struct {
+	budget *Budget
+	// A segment holds the positions that are equal above their low shift bits. Each grows by
+	// itself, so that growth never stalls the shard.
+	shift        uint8
+	firstSegment uint64
+	segments     []segment
+}
+
+// NewTable returns an empty table for the keys in a range, which must not be empty.
+func NewTable(keys keyspace.Range, budget *Budget) *Table {
+	segmentBits := min(bits.Len64(uint64(budget.limitBytes/bytesPerSegment)), maxSegmentBits)
+	t := &Table{budget: budget, shift: uint8(positionBits - segmentBits)}
+	t.firstSegment = uint64(keys.Start) >> t.shift
+	t.segments = make([]segment, uint64(keys.End-1)>>t.shift-t.firstSegment+1)
+	return t
+}
+
+func (t *Table) getSegment(key []byte) *segment {
+	return &t.segments[uint64(keyspace.GetPosition(key))>>t.shift-t.firstSegment]
+}
+
+// Prefetch loads the entries of keys into the CPU cache, so that their cache misses overlap.
+func (t *Table) Prefetch(keys []Key) {
+	for i := range keys {
+		prefetch.Object(t.getSegment(keys[i].Bytes))
+	}
+	for i := range keys {
+		if s := t.getSegment(keys[i].Bytes); len(s.index) > 0 {
+			prefetch.Object(&s.index[keys[i].Hash&uint64(len(s.index)-1)])
+		}
+	}
+	for i := range keys {
+		t.getSegment(keys[i].Bytes).prefetchEntry(keys[i].Hash)
+	}
+}
+
+// Get returns the value of key, which is valid until the table changes.
+func (t *Table) Get(key Key) (value []byte, isFound bool) {
+	s := t.getSegment(key.Bytes)
+	if slot := s.findSlot(key); slot != nil {
+		return s.getEntry(*slot).getValue(), true
+	}
+	return nil, false
+}
+
+// Put sets the value of key. If that does not fit, the table lacks key afterwards.
+func (t *Table) Put(key Key, value []byte) {
+	s := t.getSegment(key.Bytes)
+	if slot := s.findSlot(key); slot != nil {
+		if former := s.getEntry(*slot).getValue(); len(former) == len(value) {
+			copy(former, value)
+			return
+		}
+		s.removeSlot(slot, t.budget)
+	}
+	if len(key.Bytes) <= maxFieldSize && len(value) <= maxFieldSize {
+		s.addEntry(key, value, t.budget)
+	}
+}
+
+// Delete removes key, if the table has it.
+func (t *Table) Delete(key Key) {
+	s := t.getSegment(key.Bytes)
+	if slot := s.findSlot(key); slot != nil {
+		s.removeSlot(slot, t.budget)
+	}
+}
+
+// MoveRange returns a table for keys, a part of t's range, and moves their entries into it.
+func (t *Table) MoveRange(keys keyspace.Range) *Table {
+	moved := NewTable(keys, t.budget)
+	for i := range moved.segments {
+		number := moved.firstSegment + uint64(i)
+		source := &t.segments[number-t.firstSegment]
+		if keyspace.Position(number<<t.shift) >= keys.Start && keyspace.Position((number+1)<<t.shift) <= keys.End {
+			moved.segments[i], *source = *source, segment{}
+			continue
+		}
+		isMoved := func(key []byte) bool { return keys.Contains(keyspace.GetPosition(key)) }
+		moved.segments[i] = source.copyEntries(isMoved, t.budget)
+		source.replace(source.copyEntries(func(key []byte) bool { return !isMoved(key) }, t.budget), t.budget)
+	}
+	return moved
+}
+
+// Close empties the table, and returns its memory to the budget.
+func (t *Table) Close() {
+	for i := range t.segments {
+		t.segments[i].replace(segment{}, t.budget)
+	}
+}

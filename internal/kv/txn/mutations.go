@@ -1,0 +1,74 @@
+package txn
+
+import (
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+// inlineKeyCount is the size of a typical transaction, whose state then needs no
+// allocation of its own.
+const inlineKeyCount = 5
+
+// mutations is a transaction's keys in the form in which they are sent. The primary has index 0.
+type mutations struct {
+	// bodies holds the result of kv.Mutation.AppendBody for each key.
+	bodies     []byte
+	keys       []keySummary
+	inlineKeys [inlineKeyCount]keySummary
+}
+
+// keySummary is what routing and settling need of a mutation, so that they do not read its body.
+type keySummary struct {
+	position              keyspace.Position
+	bodyEnd               uint32
+	kind                  kv.MutationKind
+	mayExhaust, isAwaited bool
+}
+
+// measureBodies returns about the size that encode appends, and not less for a placement.
+func measureBodies(requested []kv.Mutation) (size int) {
+	const overhead = 16
+	for i := range requested {
+		size += overhead + len(requested[i].Key) + len(requested[i].Value) + len(requested[i].Expected)
+	}
+	return size + (len(requested)-1)*len(requested[0].Key)
+}
+
+// encode appends the bodies of requested to arena, whose new bytes it keeps.
+func (m *mutations) encode(arena []byte, requested []kv.Mutation) (extended []byte) {
+	start := len(arena)
+	var primary []byte
+	m.keys = m.inlineKeys[:0]
+	for i := range requested {
+		mutation := &requested[i]
+		arena, primary = mutation.AppendBody(arena, primary), requested[0].Key
+		m.keys = append(m.keys, keySummary{
+			position: keyspace.GetPosition(mutation.Key), bodyEnd: uint32(len(arena) - start),
+			kind: mutation.Kind, mayExhaust: mutation.MayExhaust, isAwaited: mutation.IsAwaited,
+		})
+	}
+	m.bodies = arena[start:len(arena):len(arena)]
+	return arena
+}
+
+// prefetchBodies starts loading the bodies of a typical transaction.
+func (m *mutations) prefetchBodies() {
+	prefetch.Bytes(m.bodies)
+	prefetch.Bytes(m.bodies[min(len(m.bodies), prefetch.MaxBytes):])
+}
+
+func (m *mutations) getBody(index int) []byte {
+	if index == 0 {
+		return m.bodies[:m.keys[0].bodyEnd]
+	}
+	return m.bodies[m.keys[index-1].bodyEnd:m.keys[index].bodyEnd]
+}
+
+func (m *mutations) getKey(index int) []byte { return kv.EncodedMutation(m.getBody(index)).GetKey() }
+
+// getMutation returns a mutation without its Expected.
+func (m *mutations) getMutation(index int) (mutation kv.Mutation) {
+	kv.EncodedMutation(m.getBody(index)).Decode(&mutation)
+	return mutation
+}
