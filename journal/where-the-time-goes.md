@@ -1,0 +1,139 @@
+# Where the time goes in a whole sale
+
+## The question for separate machines
+
+One machine cannot show what 90 servers and 16 gateways wait for: its round trips take microseconds, and it has too few cores for the sale's reads.
+With `STOCK_RESERVED`, does the whole sale still collapse at 250,000 attempts/s, and which stage sets the tail now?
+
+## Method
+
+`bench/machines/machine.py` ran `bench/workloads/whole-sale.yaml` on 90 empty servers (4 cores, 16 GiB) and 16 gateways (8 cores, each with a worker of `bench`,
+and `--fault-abandon-rate 0.01`). All are virtual machines on shared hosts. `bench/machines/table.py` wrote the tables. Each figure is one run, in ms, as p50 / p99.
+
+**The limit** is the floor: two bare TCP round trips from a gateway to random servers, measured during the run. An order needs one to its leaders, and they
+need one to a follower. It leaves out the fsync, and that an order waits for the slowest of its five shards.
+
+## 2027-01-10: `STOCK_RESERVED` and the first step of the batch path
+
+| Run | Orders | Refused | Flush wait | Prewrite | Oracle | Captures | Fresh reads | Feed | Floor |
+|---|---|---|---|---|---|---|---|---|---|
+| 09c3f79, an easier sale without stale reads, on other machines | 111 / miss | 8% | | | | 138 / 14,090 | 3,850 / 14,811 | 4,653 / 9,437 | 8.8 / 40 |
+| 1. The whole sale, 120 s | 173 / 594 | 0 | 83 / 187 | 21 / 134 | 16 / 59 | 418 / 1,040 | – / 926 | 71,303 / 149,946 | 5.9 / 33 |
+| 2. Without lists, 75 s | 183 / 942 | 0.6%, all at one gateway that lost 3.4 cores | 92 / 189 | 17 / 168 | 9.8 / 58 | 395 / 1,090 | 428 / 1,499 | 8,192 / 60,817 | 4.7 / 33 |
+| 3. The whole sale, with the gather time fixed, 120 s | **40 / 360** | 0 | 5.7 / 45 | 14 / 111 | 16 / 56 | 101 / 623 | 159 / 598 | 2,834 / 78,643 | 6.4 / 33 |
+| 4. Run 3 without stale reads, 90 s | 28 / 111 | 0 | 4.1 / 19 | 11 / 44 | 14 / 48 | 79 / 242 | 90 / 220 | 322 / 3,326 | 6.4 / 35 |
+
+No run had a wrong answer, and each sold at least 99.8% of what an ideal store would. The sale no longer collapses, and it does not pass.
+
+- **Run 1 waited for its own batching.** A gateway gathers commands for as long as a reply takes. That average included reads that had waited for a lock, scans,
+  and commits whose round is deferred. Longer gathering made locks live longer, so reads waited longer, until the gather time reached its cap of 150 ms.
+  Now only a reply that measures one round counts. That change alone is the difference between runs 1 and 3.
+- Run 2 was meant to leave out stale reads too, but `bench` kept only its last `--set`. It shows that the lists were not the cause.
+- **Stale reads are the difference between runs 3 and 4.** They were unary calls, and took two of a gateway's cores. Gateways whose hosts stole 2 to 3 more were last.
+- **Without them the oracle is the longest stage:** 14 / 48, where one round trip takes 3 and a shard's round 3.2 / 14.
+- Servers mostly wait: 0.4 of 4 cores run the server's own code, and 1.1 the kernel, for 24,000 packets and 3,700 disk writes a second.
+
+### Run 3 in full
+
+**whole-sale**, 250,000 attempts/s for 120 s, on 16 gateways with 8 cores and 90 servers with 4 cores, with the reports of 16 of 16 workers. Latencies are in ms.
+
+Attempts: 30,000,000 scheduled, 17,891,761 committed, 3,484,286 sold out, 8,623,953 stock reserved, 149,672 retried unknown.
+An ideal store commits 17,891,954. Of 174 sold-out items it sells 3,728,443 units, and this run sold 3,728,250.
+160 units stayed unsold, of items that rejected an order in the last second.
+
+Calls, and each worker's p99. The floor is two bare TCP round trips to random servers, the least that an order needs.
+
+| Call | Count | Misses | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| orders | 30,000,000 | 149,672 | 40 / 430 | 237 | 578 | 737 (machine 99) |
+| orders without unknown | 29,850,328 | 0 | 40 / 360 | 183 | 487 | 623 (machine 99) |
+| retried orders | 149,672 | 0 | 177 / 1,270 | 713 | 1,688 | 2,195 (machine 99) |
+| cached read | 120,000,000 | 765,295 | 30 / 24,248 | 434 | 13,566 | miss (machine 99) |
+| cancel | 895,059 | 0 | 101 / 713 | 295 | 1,130 | 1,393 (machine 99) |
+| capture | 14,313,043 | 0 | 101 / 623 | 291 | 893 | 958 (machine 99) |
+| expiry | 2,683,659 | 0 | 71 / 2,048 | 2,048 | 2,048 | 2,048 (machine 90) |
+| feed | 33,499,527 | 0 | 2,834 / 78,643 | 78,643 | 78,643 | 78,643 (machine 90) |
+| list | 600,000 | 0 | 114 / 664 | 344 | 754 | 905 (machine 99) |
+| order read | 11,992 | 0 | 50 / 336 | 197 | 408 | 528 (machine 99) |
+| stock read | 6,000,000 | 0 | 159 / 598 | 518 | 705 | 782 (machine 99) |
+| *floor, loaded* | 161,597 |  | 6.3 / 33 | 26 | 46 | 54 (machine 99) |
+| *floor, idle* | 7,397 |  | 5.3 / 22 | 22 | 35 | 36 (machine 96) |
+
+The sale **fails**.
+
+| Measure | Actual | Limit | Result |
+|---|---|---|---|
+| wrong_answers | 0 | ≤ 0 | pass |
+| refused | 0 | ≤ 0 | pass |
+| orders_p99_ms | 360.447 | ≤ 50 | **fail** |
+| worst_second_p99_ms | 745.471 | ≤ 250 | **fail** |
+| stock_read_p99_ms | 598.015 | ≤ 100 | **fail** |
+| list_p99_ms | 663.551 | ≤ 100 | **fail** |
+| cached_read_p99_ms | 24,248.3 | ≤ 20 | **fail** |
+| capture_p99_ms | 651.263 | ≤ 100 | **fail** |
+| cancel_p99_ms | 770.047 | ≤ 250 | **fail** |
+| feed_p99_ms | 79,167.5 | ≤ 500 | **fail** |
+| expiry_max_ms | 9,502.72 | ≤ 2,000 | **fail** |
+| abandoned_retry_p99_ms | 1,269.76 | ≤ 500 | **fail** |
+| share_of_ideal_percent | 99.9948 | ≥ 99 | pass |
+
+Stages, from the histograms `jorvik_…_seconds`, and each process's p99.
+
+| Stage | On | A second | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| `gateway_flush_wait` | gateway | 8,543 | 5.7 / 45 | 23 | 62 | 82 (machine 99) |
+| `gateway_order_duration` | gateway | 249,568 | 38 / 349 | 184 | 483 | 621 (machine 99) |
+| `gateway_prewrite_duration` | gateway | 8,258 | 14 / 111 | 59 | 167 | 192 (machine 99) |
+| `oracle_request` | gateway | 13,710 | 16 / 56 | 47 | 85 | 92 (machine 99) |
+| `expiry_delay` | server | 12,358 | 132 / 3,355 | 1,427 | 7,271 | 7,655 (machine 86) |
+| `oracle_request` | server | 10,364 | 16 / 48 | 39 | 56 | 101 (machine 32) |
+| `raftlog_sync_duration` | server | 84,078 | 0.61 / 5.6 | 4.9 | 11 | 24 (machine 60) |
+| `replica_checkpoint_duration` | server | 6.5 | 220 / 895 | 506 | 988 | 1,946 (machine 16) |
+| `shard_round_duration` | server | 33,978 | 4.8 / 24 | 22 | 44 | 94 (machine 16) |
+| `shard_round_wait` | server | 8,930 | 1.3 / 3.9 | 3.9 | 5.7 | 402 (machine 54) |
+
+Machines, while orders were sent.
+
+| Measure | Servers: Median | Servers: 90% | Servers: Last | Gateways: Median | Gateways: 90% | Gateways: Last |
+|---|---|---|---|---|---|---|
+| User, cores | 0.38 | 0.51 | 0.64 (machine 47) | 3.1 | 3.4 | 3.4 (machine 90) |
+| Kernel, cores | 1.1 | 1.3 | 1.5 (machine 2) | 1.8 | 1.9 | 1.9 (machine 105) |
+| Disk wait, cores | 0.38 | 0.45 | 0.51 (machine 50) | 8.3e-05 | 0.00025 | 0.00025 (machine 95) |
+| Steal, cores | 0.38 | 1 | 2.1 (machine 60) | 0.63 | 2.4 | 2.9 (machine 99) |
+| Idle, cores | 1.6 | 1.3 | 0.8 (machine 1) | 2.3 | 1.1 | 1 (machine 99) |
+| Its process, cores | 0.59 | 0.73 | 0.82 (machine 6) | 3.1 | 3.3 | 3.3 (machine 98) |
+| Its worker, cores | 0 | 0 | 0 (machine 9) | 0.9 | 0.94 | 0.94 (machine 90) |
+| Its process, peak MB | 1,045 | 1,195 | 1,285 (machine 59) | 991 | 1,042 | 1,076 (machine 105) |
+| Sent, MB/s | 4.8 | 6.2 | 10 (machine 2) | 17 | 18 | 58 (machine 90) |
+| TCP segments/s | 23,878 | 32,494 | 72,169 (machine 2) | 62,106 | 70,953 | 78,206 (machine 102) |
+| Resent segments/s | 0.43 | 1 | 4.3 (machine 32) | 0.74 | 7.9 | 9.2 (machine 100) |
+| Disk writes/s | 3,704 | 4,577 | 5,315 (machine 36) | 0.92 | 1.1 | 1.5 (machine 91) |
+| Disk written, MB/s | 20 | 26 | 29 (machine 12) | 0.48 | 0.48 | 0.48 (machine 95) |
+| Disk read, MB/s | 0.011 | 0.05 | 0.16 (machine 40) | 0.0063 | 0.036 | 0.083 (machine 95) |
+
+The last machines, by the p99 of a server's replication or of a worker's orders.
+
+| Machine | p99 | Steal, cores | Idle, cores | Its process, cores | TCP segments/s | Disk written, MB/s | Elections won |
+|---|---|---|---|---|---|---|---|
+| server machine 16 | 94 | 1.4 | 1.3 | 0.39 | 9,530 | 14 | 2 |
+| server machine 60 | 90 | 2.1 | 0.84 | 0.36 | 5,427 | 7.6 | 0 |
+| server machine 32 | 74 | 0.75 | 1.6 | 0.51 | 24,256 | 16 | 3 |
+| server machine 71 | 55 | 1.7 | 1.1 | 0.36 | 6,617 | 8.8 | 2 |
+| server machine 26, the median | 22 | 0.36 | 1.5 | 0.8 | 32,142 | 18 | 4 |
+| gateway machine 99 | 623 | 2.9 | 1 | 3 | 28,910 | 0.48 | 0 |
+| gateway machine 100 | 487 | 2.4 | 1.1 | 3.3 | 31,330 | 0.48 | 0 |
+| gateway machine 90 | 375 | 1.1 | 1.7 | 3.3 | 52,165 | 0.48 | 0 |
+| gateway machine 101 | 346 | 1.3 | 1.8 | 3.1 | 53,817 | 0.48 | 0 |
+| gateway machine 94, the median | 183 | 0.33 | 2.8 | 3 | 70,381 | 0.48 | 0 |
+
+Cost, with the sale's other calls.
+
+| Measure | While orders were sent | With the next 62 s |
+|---|---|---|
+| CPU of servers and gateways, µs per attempt | 412 | 530 |
+| Of that, in the kernel | 130 | 193 |
+| Of that, servers | 213 | 305 |
+| Of that, gateways | 199 | 224 |
+| CPU of workers, µs per attempt | 56 | 65 |
+| Disk bytes per attempt | 2,883 | 4,224 |
+| Disk bytes per committed order | 4,835 | 7,082 |
