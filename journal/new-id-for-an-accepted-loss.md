@@ -24,7 +24,11 @@ An empty spare that is in no `--join` of the command, and has not contacted a se
 
 `interrupted_loss_test.go` runs the declared majority behind a partition, where it keeps committing, and a gateway for every ID that is ever drawn. Each read must have every row
 that was confirmed under its ID. It kills the command at each request that changes a server, and runs two commands at once with delays of up to 4 s.
-`TestAcceptedLossOfTheMetadataQuorumOfNineServers` uses real processes.
+`TestAcceptedLossOfTheMetadataQuorumOfNineServers` uses real processes. The simulated tests fail if the ID is kept, if a suspended server keeps running,
+or if a suspension ignores the surveyed process and ID.
+
+Seed 7100982 waited for good. The command had asked for `--accept-loss`, but the simulated operator passes it only if every other shard's wait is expected, and did not
+expect a child whose replica waits for its parent's split. It now does, and the seed keeps every commit.
 
 | Test | Change |
 |---|---|

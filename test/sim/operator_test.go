@@ -107,8 +107,9 @@ func (o *operator) lacksOnlyForcedEntries() bool {
 // a declared server could still commit (S33), or may have removed a replica whose store was corrupt.
 func (o *operator) isRefusedWithoutLoss() bool {
 	results := slices.DeleteFunc(slices.Clone(o.lastResults), func(result recovery.Result) bool {
-		// Such a shard may wait for the metadata group, or for its child.
-		return errors.Is(result.Err, recovery.ErrNeedsDirectory) || errors.Is(result.Err, recovery.ErrNotNeeded)
+		// Such a shard may wait for the metadata group, for its child, or for a replica that its parent's split has yet to create.
+		silence, isSilence := errors.AsType[*recovery.SilenceError](result.Err)
+		return errors.Is(result.Err, recovery.ErrNeedsDirectory) || errors.Is(result.Err, recovery.ErrNotNeeded) || isSilence && silence.Cause == nil
 	})
 	return len(results) > 0 && !slices.ContainsFunc(results, func(result recovery.Result) bool {
 		if errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) {
