@@ -29,7 +29,10 @@ func (e *runEngine) Import(directory string, owner Owner) (Importer, error) {
 
 func (i *runImporter) startStream() {
 	i.writer = newRunWriter(i.temporary, writeOptions{afterWrite: importBytes.Add, mayEvictRetired: true})
-	i.streamDecoder = streamDecoder{addCell: func(cell Cell) error { return i.writer.addCell(&cell) }, segments: &segmentReceiver{writer: i.writer, received: i.received}}
+	i.streamDecoder = streamDecoder{
+		addCell:  func(cell Cell) error { return i.writer.addCell(&cell) },
+		segments: &segmentReceiver{writer: i.writer, received: i.received},
+	}
 }
 
 func (i *runImporter) Restart() []byte {

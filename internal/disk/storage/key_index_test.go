@@ -99,6 +99,22 @@ func TestReadsDoNotGrowWithTheRunCount(t *testing.T) {
 	}
 }
 
+// requireEveryKey requires that lookups return exactly the sorted cells in expected.
+func requireEveryKey(t *testing.T, view View, expected []Cell) {
+	var keys [][]byte
+	for _, cell := range expected {
+		keys = append(keys, cell.Key)
+	}
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	found := make([][]Cell, len(keys))
+	require.NoError(t, view.Lookup(keys, func(keyIndex int, cell Cell) bool {
+		found[keyIndex] = append(found[keyIndex], cloneCell(cell))
+		return true
+	}))
+	requireCells(t, expected, slices.Concat(found...))
+	require.Equal(t, len(expected), countPossibleKeys(view, expected))
+}
+
 // Each view is checked when it is the oldest, after the index has taken later runs and joined the sources of merged ones.
 func TestOldViewsShareTheKeyIndex(t *testing.T) {
 	for _, cacheBytes := range []int64{1 << 30, 40_000} {
@@ -114,6 +130,7 @@ func TestOldViewsShareTheKeyIndex(t *testing.T) {
 			views, expected = append(views, view), append(expected, expected[len(expected)-1].applyCheckpoint(nil, cells))
 			for len(views) > random.IntN(40) {
 				checkView(t, random, views[0], expected[1].cells)
+				requireEveryKey(t, views[0], expected[1].cells)
 				views[0].Release()
 				views, expected = views[1:], expected[1:]
 			}

@@ -148,7 +148,7 @@ func (r *segmentReceiver) receiveBytes(number uint64, data []byte) error {
 // finishRuns returns the manifest's runs if all their files have arrived.
 func (r *segmentReceiver) finishRuns() ([]runRecord, error) {
 	if len(r.received) != len(r.expected) {
-		return nil, fmt.Errorf("%w: export stream has left %d of %d segments missing", ErrCorrupt, len(r.expected)-len(r.received), len(r.expected))
+		return nil, fmt.Errorf("%w: import has %d segments, expected %d", ErrCorrupt, len(r.received), len(r.expected))
 	}
 	return r.runs, r.writer.directory.syncEntries()
 }

@@ -84,6 +84,7 @@ type View interface {
 	// reads a file, and returns true if it cannot tell without.
 	MayContain(position keyspace.Position, hash uint64) bool
 	// PrefetchKey starts loading the memory that MayContain reads for the same arguments.
+	// It may wait for one cache miss itself, so call it for a group of keys in a row.
 	PrefetchKey(position keyspace.Position, hash uint64)
 	// IsReady is false while the key index of a large store that has just opened is being
 	// loaded. Until then results are right, but lookups may read every run. It never blocks.
