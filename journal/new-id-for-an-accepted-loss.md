@@ -28,7 +28,15 @@ that was confirmed under its ID. It kills the command at each request that chang
 or if a suspension ignores the surveyed process and ID.
 
 Seed 7100982 waited for good. The command had asked for `--accept-loss`, but the simulated operator passes it only if every other shard's wait is expected, and did not
-expect a child whose replica waits for its parent's split. It now does, and the seed keeps every commit.
+expect a child whose replica waits for its parent's split. It now does, and the seed keeps every commit. In seed 7002618 it forgot the servers that the last
+refusal had asked for, and named two in turn.
+
+Two other seeds wait for good at `c2a7147`, and are **not explained**. Neither accepts a loss, and later changes of timing hide both.
+
+| Seed | State |
+|---|---|
+| 7001706 | Server 1 reports destroyed log entries after damage that checkpoints should have covered, while server 2's disk is erased. |
+| 7200387 | A command asks for `--accept-loss` beside a survivor whose store's damage was undone. The simulated operator does not expect that. |
 
 | Test | Change |
 |---|---|

@@ -304,7 +304,7 @@ func (o *operator) runCommand(declaration admin.Declaration, done func()) {
 	})
 	admin.DeclareLost(client, declaration, func(_ recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
-		if errors.Is(err, recovery.ErrInvalidDeclaration) {
+		if errors.Is(err, recovery.ErrInvalidDeclaration) && !errors.Is(err, recovery.ErrSilentServers) {
 			// A server that an earlier command asked for may have left the cluster since. The next command asks again if it has not.
 			o.silentAddresses = nil
 		}
