@@ -29,6 +29,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Batching, retries and failover in the client](client-batching.md)
 - [One gateway for each IP address of a name](client-host-names.md)
 - [The gateway's share of an order](gateway.md)
+- [OpenAPI 3](openapi.md)
 - [What a token grants, and when it stops](tokens.md)
 
 ## Overload
@@ -41,6 +42,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 ## Replication and the cluster
 
 - [Hosting many Raft groups on one node](raft-hosting.md)
+- [Splitting package replica](replica-split.md)
 - [The metadata group and the oracle](metadata-group.md)
 - [Placement](placement.md)
 - [Deciding whether a server may be stopped](check-stop.md)

@@ -24,10 +24,11 @@ The estimate above is 55 times their mean. The sum is about 13,500 CPU-s, so the
 ## Decision
 
 1. Compile everything first, on all cores.
-2. Run nine jobs at once. The four real-time jobs have the normal priority, and are sized to leave spare cores: one cluster of `test/fault` for every
+2. Run ten jobs at once. The four real-time jobs have the normal priority, and are sized to leave spare cores: one cluster of `test/fault` for every
    6 cores, with and without `-race`, and four other packages each. On 32 cores those clusters need about 15 cores, for about 300 s.
 3. The simulated jobs take the rest at niceness 19. Those with few threads, and the linter, get 10, or they would finish last and alone.
-4. Under `-race`, each test of `replica` gets its own process.
+4. Under `-race`, each test of `replica` and `storage` gets its own process. With its key index, `storage` had grown from 115 s to over 650 s
+   under `-race`, because its crash tests open a store at every write. Since b5e77f4 made that cheaper, it takes 330 CPU-s.
 5. The README's command runs last. It takes the results from the test cache, in 4 s, and runs any package that the jobs have missed.
 
 Below 16 cores the smallest sizes of the real-time jobs no longer fit together, so they run one at a time, after the simulated ones.
@@ -49,6 +50,9 @@ One whole run, with every job at the lowest priority on the shared machine, so t
 - One test of `gateway` and three of `bench` failed for lack of CPU. The run also found a data race in `bench`.
 - With normal priority on four cores, beside a load of over 100 at niceness 19, all the other real-time packages of commit 268d4d3 passed, with and without
   `-race`, and so did the five cases above. That is the condition that the script creates.
+
+A second run, with most tests deselected, passed every job, and the README's command found every package in the cache.
+On two cores, `test/fault` and `test/format` pass side by side, in 663 s. The wall time on an idle machine is not measured yet. The estimate is 8 to 9 minutes with an empty build cache.
 
 **The test cache was unsound.** After a change to `jorvik_client.py`, `go test` reported the cached success of its tests: the cache sees only
 the files that the test process opens, and none that `python3` or a nested `go build` does. `.ci/run` now expires the cached results first.
