@@ -234,3 +234,27 @@ func TestWideFanOutFlushesLessOften(t *testing.T) {
 		require.Less(o.t, counts[transport.ChannelShardRequest], 15*orderCount, "messages to shards")
 	})
 }
+
+func TestOracleRequestsDoNotGrowWithReads(t *testing.T) {
+	runOverloadOnSeeds(t, longTraceSeedCount, 24, 1, time.Microsecond, func(o *overload) {
+		const orderCount, readCount = 1000, 5000
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 10 * time.Millisecond})
+		o.startStream(newCartShape(20), orderCount, time.Second).waitForAnswers()
+		counts := o.countMessages()
+		o.startStream(newCartShape(20), orderCount, time.Second).waitForAnswers()
+		countWithoutReads := counts[transport.ChannelOracleRequest]
+		clear(counts)
+		answeredCount := 0
+		for index := range readCount {
+			o.After(time.Second*time.Duration(index)/readCount, func() {
+				o.gateways[0].service.GetItem(&jorvikv1.GetItemRequest{ItemId: "last unit"}, func(_ *jorvikv1.Item, err error) {
+					require.NoError(o.t, err)
+					answeredCount++
+				})
+			})
+		}
+		o.startStream(newCartShape(20), orderCount, time.Second).waitForAnswers()
+		require.True(o.t, o.RunUntil(func() bool { return answeredCount == readCount }, time.Second))
+		require.Less(o.t, counts[transport.ChannelOracleRequest], 5*countWithoutReads/2, "requests to the oracle")
+	})
+}

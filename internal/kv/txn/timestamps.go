@@ -16,7 +16,7 @@ const (
 	// A prefetch covers several times the recent use, and a burst from idle.
 	minPrefetchCount = 2048
 	maxPrefetchCount = 1 << 16
-	// One oracle call is in flight at a time, unless it takes longer than this.
+	// Calls of the oracle that overlap are at least this far apart.
 	oraclePipelineDelay = time.Millisecond
 	maxOracleCalls      = 64
 )
@@ -64,12 +64,14 @@ func (w *worker) getPrefetchCount() int {
 	return min(4*w.prefetchUses+minPrefetchCount, maxPrefetchCount)
 }
 
-func (w *worker) requestTimestamps() {
+// requestTimestamps calls the oracle for all that waits, at once if no call is in flight, and otherwise
+// interval after the last call.
+func (w *worker) requestTimestamps(interval time.Duration) {
 	batch, prefetchCount := w.waiting, w.getPrefetchCount()
 	if len(batch.commits)+len(batch.starts)+len(batch.reads)+prefetchCount == 0 || w.callCount >= maxOracleCalls {
 		return
 	}
-	if remaining := w.lastCallAt + oraclePipelineDelay - w.now; w.callCount > 0 && remaining > 0 {
+	if remaining := w.lastCallAt + max(interval, oraclePipelineDelay) - w.now; w.callCount > 0 && remaining > 0 {
 		if !w.isCallTimerSet {
 			w.isCallTimerSet = true
 			w.loop.After(remaining, func() { w.run(func() { w.isCallTimerSet = false }) })

@@ -59,16 +59,16 @@ func (w *worker) run(task func()) {
 	task()
 	w.continueLockedAttempts()
 	w.admitQueued()
-	w.requestTimestamps()
-	w.scheduleFlush()
+	gatherTime := max(flow.GetLoadGatherTime(w.starts.GetRate(w.now)), w.router.GetGatherTime())
+	w.scheduleFlush(gatherTime)
+	w.requestTimestamps(gatherTime)
 	w.openCount.Store(int64(w.activeCount + w.queues.GetQueuedCount()))
 }
 
-func (w *worker) scheduleFlush() {
+func (w *worker) scheduleFlush(gatherTime time.Duration) {
 	if !w.router.HasQueuedCommands() {
 		return
 	}
-	gatherTime := max(flow.GetLoadGatherTime(w.starts.GetRate(w.now)), w.router.GetGatherTime())
 	remaining := w.flushedAt + gatherTime - w.now
 	switch {
 	case gatherTime >= flow.MinGatherTime && remaining <= 0:
@@ -93,6 +93,7 @@ func (w *worker) flushOnSchedule() {
 
 func (w *worker) flush() {
 	w.flushedAt = w.now
+	w.requestTimestamps(0) // It shares a packet with the batch's request.
 	w.closeBatch()
 	w.router.Flush()
 }
