@@ -114,3 +114,8 @@ The goals add up to 16 µs. That would allow 1,000,000 orders/s on 32 cores, and
   timed out in a queue whose window had just opened did not mark it overloaded, so the next ones waited for their refusal too. Now it does.
 - `TestSafePointIsAcknowledgedOnlyAfterOlderLocksSettle` expects `HasWaited`, which every blocked read now sets.
 - Twelve mutations have new source text, and weaken the same rules.
+
+## A fault that a merge made
+
+`SetGate` gained an expected value on main while this step was being written, and the new encoding sent one only for `CompareAndPut`. Concurrent changes of
+availability then overwrote each other. A gateway test, the simulation and the independent check each found it before the commit reached main.

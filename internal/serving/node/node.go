@@ -168,7 +168,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
-		Log: memory.Log, WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
+		Log: limitLogSize(memory.Log, config.FS, config.Directory), WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
 		FetchCommitRecords: n.metaClient.FetchCommitRecords,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := shards.OpenMachine
