@@ -30,7 +30,8 @@ No run had a wrong answer, and each sold at least 99.8% of what an ideal store w
   Now only a reply that measures one round counts. That change alone is the difference between runs 1 and 3.
 - Run 2 was meant to leave out stale reads too, but `bench` kept only its last `--set`. It shows that the lists were not the cause.
 - **Stale reads are the difference between runs 3 and 4.** They were unary calls, and took two of a gateway's cores. Gateways whose hosts stole 2 to 3 more were last.
-- **Without them the oracle is the longest stage:** 14 / 48, where one round trip takes 3 and a shard's round 3.2 / 14.
+- **Without them the oracle is the longest stage:** 14 / 48, where one round trip takes 3 and a shard's round 3.2 / 14. Reads and classic commits made each
+  gateway ask once a millisecond. They now ask with the flush: in `TestOracleRequestsDoNotGrowWithReads`, 301 requests a second instead of 1,129.
 - Servers mostly wait: 0.4 of 4 cores run the server's own code, and 1.1 the kernel, for 24,000 packets and 3,700 disk writes a second.
 
 ### Run 3 in full
