@@ -92,6 +92,8 @@ The policy's own code, run on sizes alone. Each cell has the rewrites of a byte,
 A fan-in of 24 saves a whole rewrite, and more saves none. So 120 million orders on 4 shards a table write 442 bytes an order during the sale, on three
 replicas, and as much once more after it (calculated). A split rewrites its halves too, outside peaks. No cluster run of that size was made.
 
+A merge of 24 runs costs one replica 1.3 µs an order (`BenchmarkMerge`, one run). The former benchmark, of 12 runs and without huge pages, gave 2.1.
+
 A peak is recognized by the rate of checkpoints, because the engine sees nothing else. At 4 MiB/s, merging costs a server less than a tenth of a core (calculated).
 
 **Copying without decoding: not built.** Runs interleave by hash, so no block survives a merge. A packed record could be copied only between equal
