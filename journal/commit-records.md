@@ -38,3 +38,11 @@ each recovery of a data shard. Orders need that leader anyway.
 
 Four tests show faults that no rule can detect on three servers. They are renamed from `TestKnownBug` to `TestLimit` with the same steps and assertions,
 and [docs/fault-model.md](../docs/fault-model.md) has their proofs.
+
+## Runs
+
+With S33, S37 and the [returned disk](returned-disk.md):
+
+- The long model finished 52 of its 116 cases without a violation before it was stopped. They include the walks with damaged stores and every walk of S33 and S37. Those 12 walks ran before the returned disk's rule.
+- 4,000 seeds of the simulation from 730000 on pass on b8abb51, and 1,000 of `RandomFaults`.
+- Of 2,000 seeds from 720000 on, three failed on 359a8d0. Two found a panic in the store's lookup, which is fixed. In 721409 the simulated operator accepted a loss without naming a dead server that the command asked for.
