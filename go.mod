@@ -2,6 +2,9 @@ module github.com/jorvik-market/jorvik
 
 go 1.26.8
 
+// Some npm packages contain Go files.
+ignore ./clients/typescript
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2

@@ -27,6 +27,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Five defaults that gave wrong results](safe-defaults.md)
 - [Splitting the order package](order-packages.md)
 - [Batching, retries and failover in the client](client-batching.md)
+- [The TypeScript client](typescript-client.md)
 - [One gateway for each IP address of a name](client-host-names.md)
 - [The gateway's share of an order](gateway.md)
 - [OpenAPI 3](openapi.md)

@@ -1,0 +1,120 @@
+import { createMismatchFailure } from "./cluster-pin.js";
+import type { Config } from "./config.js";
+import { Code, Failure } from "./errors.js";
+import { Gateway, type GatewayPeers } from "./gateway.js";
+import { Host } from "./host.js";
+import { LatencyScore } from "./latency.js";
+
+/** A slow gateway gets 1/trialSpacing of its share of the orders, which shows its recovery and spares p99. */
+const trialSpacing = 500;
+
+/** A client's gateways, and the one cluster that it stays with. */
+export class GatewaySet implements GatewayPeers {
+  /** It never changes once it is set, and no request is sent before. */
+  clusterId: string | undefined;
+  readonly #hosts: Host[];
+  #gateways: Gateway[] = [];
+  #survey: Promise<Failure | undefined> | undefined;
+  #isClosed = false;
+
+  constructor(config: Config) {
+    this.#hosts = config.addresses.map(
+      (name) =>
+        new Host(name, (ip) => {
+          if (this.#isClosed) return undefined;
+          const gateway = new Gateway(config, this, { host: ip, port: name.port }, name);
+          // It is preferred only once a health check has shown that it serves the client's cluster.
+          gateway.isAvailable = false;
+          this.#gateways.push(gateway);
+          return gateway;
+        }),
+    );
+  }
+
+  /** Asks every gateway for its cluster, and sets `clusterId` if all that answer agree. */
+  surveyGateways(): Promise<Failure | undefined> {
+    this.#survey ??= this.#adoptCluster().finally(() => (this.#survey = undefined));
+    return this.#survey;
+  }
+
+  async #adoptCluster(): Promise<Failure | undefined> {
+    await Promise.all(this.#hosts.map((host) => host.firstLookup));
+    const answers = await Promise.all(
+      this.#gateways.map(async (gateway) => ({ address: gateway.address, id: await gateway.checkHealth() })),
+    );
+    const first = answers.find(({ id }) => id !== undefined);
+    if (first?.id === undefined) return this.#createUnavailableFailure();
+    const other = answers.find(({ id }) => id !== undefined && id !== first.id);
+    if (other?.id !== undefined) {
+      const clusters = `${first.address} serves cluster ${first.id}, and ${other.address} serves cluster ${other.id}`;
+      return createMismatchFailure(Code.PERMISSION_DENIED, `${clusters}; list the gateways of one cluster`);
+    }
+    this.clusterId ??= first.id;
+    return undefined;
+  }
+
+  /**
+   * Returns the less loaded of two available gateways. It returns `previous` or a slow gateway only if no other is
+   * available, and an unavailable gateway only if all are.
+   */
+  selectGateway(previous: Gateway | undefined): Gateway | Failure {
+    const gateways = this.#gateways;
+    const startIndex = Math.floor(Math.random() * gateways.length);
+    let selected: Gateway | undefined, slow: Gateway | undefined, unavailable: Gateway | undefined;
+    for (let offset = 0; offset < gateways.length; offset++) {
+      const candidate = gateways[(startIndex + offset) % gateways.length];
+      if (candidate === undefined || candidate.isAvoided) continue;
+      unavailable ??= candidate;
+      if (candidate === previous || !candidate.isAvailable) continue;
+      if (candidate.latency.isSlow) slow = candidate;
+      else if (selected === undefined) selected = candidate;
+      else return candidate.requestCount < selected.requestCount ? candidate : selected;
+    }
+    const repeated = previous?.isAvailable && !previous.isAvoided ? previous : undefined;
+    return selected ?? slow ?? repeated ?? unavailable ?? this.#createUnavailableFailure();
+  }
+
+  /** Like `selectGateway`, except that a few first sends try a slow gateway. */
+  selectOrderGateway(previous: Gateway | undefined): Gateway | Failure {
+    if (previous === undefined && Math.random() < 1 / trialSpacing) {
+      const trial = this.#gateways[Math.floor(Math.random() * this.#gateways.length)];
+      if (trial?.latency.needsTrials && trial.isAvailable && !trial.isAvoided) return trial;
+    }
+    return this.selectGateway(previous);
+  }
+
+  /** Returns a connected gateway. After a failure, nothing has been sent. */
+  async connectGateway(previous: Gateway | undefined): Promise<Gateway | Failure> {
+    const surveyFailure = this.clusterId === undefined ? await this.surveyGateways() : undefined;
+    const gateway = surveyFailure ?? this.selectGateway(previous);
+    if (gateway instanceof Failure || gateway.isConnected) return gateway;
+    return (await gateway.connect()) ?? gateway;
+  }
+
+  hasAlternative(gateway: Gateway): boolean {
+    return this.#gateways.some((other) => other !== gateway && other.isAvailable && !other.isAvoided);
+  }
+
+  maintainGateways(now: number): void {
+    for (const host of this.#hosts) host.maintainGateways(now);
+    this.#gateways = this.#gateways.filter((gateway) => !gateway.isClosed);
+    // Until then only the survey checks health, so that it sees all gateways at one time.
+    if (this.clusterId === undefined) return;
+    for (const gateway of this.#gateways) gateway.monitorHealth();
+    const scores = this.#gateways.map((gateway) => gateway.latency);
+    LatencyScore.compareGateways(scores, now);
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const gateway of this.#gateways) gateway.close();
+  }
+
+  #createUnavailableFailure(): Failure {
+    const causes = [
+      ...this.#hosts.map((host) => host.lookupError).filter((error) => error !== ""),
+      ...this.#gateways.map((gateway) => gateway.describeFailure()),
+    ];
+    return new Failure(Code.UNAVAILABLE, causes.join("; "));
+  }
+}

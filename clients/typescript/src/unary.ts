@@ -1,0 +1,87 @@
+import type { DescMessage, DescMethodUnary, MessageShape } from "@bufbuild/protobuf";
+
+import { Code, Failure } from "./errors.js";
+import type { GatewaySet } from "./gateway-set.js";
+import type { Gateway } from "./gateway.js";
+import { Call, type PendingRequests } from "./pending.js";
+
+/** What a call can change. It decides which failures leave the effect of an earlier send unknown. */
+export type Effect = "read" | "write" | "capture";
+
+/**
+ * Returns whether `failure` proves that no earlier send can take effect.
+ * A capture records nothing for an order that has not committed, so a delayed send may yet find it.
+ */
+export function settlesEarlierSends(effect: Effect, failure: Failure): boolean {
+  return effect === "read" || (failure.isFinalAnswer && (effect !== "capture" || failure.code !== Code.NOT_FOUND));
+}
+
+/** Runs unary calls with a timeout, retries and failover. */
+export class UnaryCaller {
+  constructor(
+    readonly gateways: GatewaySet,
+    readonly pending: PendingRequests,
+  ) {}
+
+  /** Runs `body` within the client's timeout, and throws its failure. */
+  async runCall<Result>(
+    effect: Effect,
+    signal: AbortSignal | undefined,
+    body: (call: Call) => Promise<Result | Failure>,
+  ): Promise<Result> {
+    const call = new Call(signal);
+    this.pending.add(call);
+    try {
+      const result = call.interruption ?? (await body(call));
+      if (result instanceof Failure) throw result.toError(call.isAmbiguous && !settlesEarlierSends(effect, result));
+      return result;
+    } finally {
+      this.pending.delete(call);
+    }
+  }
+
+  /** Sends `request` until it has a response or a permanent failure, or `call` is interrupted. */
+  async sendWithRetries<I extends DescMessage, O extends DescMessage>(
+    call: Call,
+    method: DescMethodUnary<I, O>,
+    request: MessageShape<I>,
+  ): Promise<MessageShape<O> | Failure> {
+    let previous: Gateway | undefined;
+    while (call.interruption === undefined) {
+      const gateway = await call.waitFor(this.gateways.connectGateway(previous));
+      if (!(gateway instanceof Failure)) previous = gateway;
+      const result = gateway instanceof Failure ? gateway : await sendToGateway(call, gateway, method, request);
+      if (!(result instanceof Failure) || !result.isRetryable) return result;
+      // The gRPC deadline is that of the call, so this failure would hide the last informative one.
+      const isLate = performance.now() >= call.deadline;
+      await call.backOff((isLate ? call.lastFailure : undefined) ?? result);
+    }
+    return call.interruption;
+  }
+
+  async sendOnce<I extends DescMessage, O extends DescMessage>(
+    method: DescMethodUnary<I, O>,
+    request: MessageShape<I>,
+    timeoutMs: number,
+  ): Promise<MessageShape<O> | Failure> {
+    const deadline = performance.now() + timeoutMs;
+    const gateway = await this.gateways.connectGateway(undefined);
+    return gateway instanceof Failure ? gateway : gateway.sendCall(method, request, deadline).result;
+  }
+}
+
+async function sendToGateway<I extends DescMessage, O extends DescMessage>(
+  call: Call,
+  gateway: Gateway,
+  method: DescMethodUnary<I, O>,
+  request: MessageShape<I>,
+): Promise<MessageShape<O> | Failure> {
+  if (call.interruption !== undefined) return call.interruption;
+  const send = gateway.sendCall(method, request, call.deadline);
+  const result = await call.waitFor(send.result);
+  if (result instanceof Failure) {
+    call.isAmbiguous ||= result.mayTakeEffect;
+    send.cancel();
+  }
+  return result;
+}
