@@ -24,7 +24,7 @@ const (
 	// OpRollbackSecondary removes the attempt's lock and queued prewrites.
 	OpRollbackSecondary
 	// OpFence records Value as the key's fence unless it has a record or a fence
-	// (S6). StartTS, if set, is the caller's own attempt, whose commit it reports.
+	// (S6). StartTS, if set, is the caller's own attempt, whose commit it reports. It waits for another's fast lock (S23).
 	OpFence
 	// OpInspect returns the key's latest version or its fence. It waits for a fast lock (S23).
 	OpInspect

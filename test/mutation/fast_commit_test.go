@@ -8,17 +8,19 @@ import (
 var fastCommitFlag = flag.Bool("fast-commit", false, "weaken each rule of fast commit, and require its test to fail")
 
 const (
-	onlyPlacementsTest = "internal/orders/write/TestOnlyPlacementsMayCommitFast"
-	arrivalTest        = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
-	snapshotsTest      = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
-	lockKindTest       = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
-	leaderWaitTest     = "internal/kv/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
-	leaderCoverTest    = "internal/kv/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
-	answeredOrderTest  = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
-	failedPrewriteTest = "internal/kv/txn/TestFenceAfterARecoveryReportsTheCommit"
-	collectionTest     = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
-	withdrawalTest     = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
-	expiryTest         = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
+	onlyPlacementsTest  = "internal/orders/write/TestOnlyPlacementsAndTimelyCapturesMayCommitFast"
+	deadlineTest        = "internal/kv/txn/TestCaptureCommitsOnlyBelowItsDeadline"
+	answeredCaptureTest = "internal/kv/txn/TestEveryReplyWithTheRecordShowsAnAnsweredCapture"
+	arrivalTest         = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
+	snapshotsTest       = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
+	lockKindTest        = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
+	leaderWaitTest      = "internal/kv/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
+	leaderCoverTest     = "internal/kv/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
+	answeredOrderTest   = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
+	failedPrewriteTest  = "internal/kv/txn/TestFenceAfterARecoveryReportsTheCommit"
+	collectionTest      = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
+	withdrawalTest      = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
+	expiryTest          = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
 	raiseCommitFloor = "f.Push(pushTS)"
@@ -30,10 +32,19 @@ const (
 	isSplitChild = "m.keys.Start != m.keys.Start.Table().Range().Start"
 )
 
+// The simulation detects these too.
+var (
+	deadlineAtBatchTS       = edit{"kv/txn/fast_commit.go", "hasMissedDeadline(a.commitTS,", "hasMissedDeadline(a.batch.timestamp,"}
+	recoveryIgnoresDeadline = edit{"kv/txn/recovery.go", "hasMissedDeadline(r.commitTS, r.commitDeadline)", "false"}
+	fenceIgnoresCapture     = edit{"kv/mvcc/fence.go", "row.hasVersion() && row.hasFastLock()", "false"}
+	insertIgnoresCapture    = edit{"kv/mvcc/prewrite.go", "row.hasVersion() && row.hasFastLock()", "false"}
+)
+
 // Each name starts with the rule of docs/protocol.md that the edits weaken.
 var fastCommitRules = []weakenedRule{
 	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/write/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
-	{"S16 a capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: t.target == schema.StateCaptured,\n"}}},
+	{"S16 a cancellation is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "t.target == schema.StateCaptured && !", "!"}}},
+	{"S16 a late capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "StateCaptured && !t.hasSubmittedLate", "StateCaptured"}}},
 	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: true,\n"}}},
 
 	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"kv/txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},
@@ -87,9 +98,10 @@ var fastCommitRules = []weakenedRule{
 
 	{"S21 the answer comes although a lock is classic", "internal/kv/txn/TestOrderWithAClassicLockIsAnsweredByItsPrimary", []edit{{"kv/txn/fast_commit.go", " && !a.hasClassicLock", ""}}},
 	{"S21 the answer precedes the primary's lock", "internal/kv/txn/TestOrderIsNotAnsweredBeforeEveryLock", []edit{
-		{"kv/txn/attempt.go", "case a.missingLocks == 0:", "case a.missingLocks == 0 || a.isFast() && a.missingLocks == 1 && a.keys[0] != keyLocked:"},
+		{"kv/txn/attempt.go", "case a.missingLocks == 0:", "case a.missingLocks == 0 || a.isFast() && a.missingLocks == 1 && !a.states[0].mayBeLocked():"},
 	}},
 	{"S21 commit_ts is batch_ts alone", snapshotsTest, []edit{{"kv/txn/fast_commit.go", "max(a.commitTS, a.batch.timestamp)", "a.batch.timestamp"}}},
+	{"S21 the deadline applies to batch_ts alone", deadlineTest, []edit{deadlineAtBatchTS}},
 
 	{"S22 secondaries commit beside the primary", "internal/kv/txn/TestSecondariesCommitOnlyAfterThePrimary", []edit{
 		{"kv/txn/fast_commit.go", commitAnswered, commitAnswered + "; for i := 1; i < len(a.keys); i++ { a.send(kv.OpCommitSecondary, i, a.getDeadline()) }"},
@@ -114,9 +126,12 @@ var fastCommitRules = []weakenedRule{
 	}},
 	{"S23 a fence rolls back another attempt's fast lock", answeredOrderTest, []edit{{"kv/mvcc/fence.go", "lock.StartTS != ownStartTS", "lock.StartTS != ownStartTS && !row.hasFastLock()"}}},
 	{"S23 an outcome lookup ignores a fast lock", answeredOrderTest, []edit{{"kv/mvcc/evaluator.go", "if row.hasFastLock() {", "if false {"}}},
+	{"S23 a fence returns the record beside a fast lock", answeredCaptureTest, []edit{fenceIgnoresCapture}},
+	{"S23 an insert returns the record beside a fast lock", answeredCaptureTest, []edit{insertIgnoresCapture}},
 
+	{"S24 recovery ignores the deadline", deadlineTest, []edit{recoveryIgnoresDeadline}},
 	{"S24 a check does not close the attempt", "internal/kv/txn/TestPrewriteAfterItsCheckCannotCompleteTheAttempt", []edit{{"kv/mvcc/fast_lock.go", closeAttempt, ""}}},
-	{"S24 a check closes the attempt only without its lock", "internal/kv/txn/TestPrewriteAfterItsRecoveredCommitCannotChangeTheTimestamp", []edit{
+	{"S24 a check closes the attempt only without its lock", "internal/kv/mvcc/TestCheckThatFindsItsLockClosesTheAttempt", []edit{
 		{"kv/mvcc/fast_lock.go", closeAttempt, "if e.FindLock(row, startTS) == nil { " + closeAttempt + " }"},
 	}},
 	{"S24 a check counts a classic lock", "internal/kv/txn/TestRecoveryRollsBackAnAttemptWithAClassicLock", []edit{

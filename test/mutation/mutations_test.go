@@ -124,8 +124,12 @@ var mutations = []mutation{
 		{"orders/feed/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
 	}},
 	{"capture without a deadline", []edit{
-		{"kv/txn/attempt_outcome.go", "a.CommitDeadline != 0 &&", "false &&"},
+		{"kv/txn/expiry.go", "deadline != 0 &&", "false &&"},
 	}},
+	{"fast capture compares batch_ts with its deadline", []edit{deadlineAtBatchTS}},
+	{"fast capture is recovered without its deadline", []edit{recoveryIgnoresDeadline}},
+	{"fast capture does not delay a fence", []edit{fenceIgnoresCapture}},
+	{"fast capture does not delay a repeated placement", []edit{insertIgnoresCapture}},
 	{"a change of availability ignores a concurrent one", []edit{
 		{"orders/rules/availability.go", "Expected: current.Encode(), ", ""},
 	}},

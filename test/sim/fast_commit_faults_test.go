@@ -73,14 +73,7 @@ func (f *injector) injectLateLock(fault lateLock) {
 	// The delay is below the silence after which a coordinator aborts a fast attempt.
 	delay := f.DrawDuration(30*time.Millisecond, 120*time.Millisecond)
 	f.logFault("late lock", "fault", fault, "delay", delay)
-	releaseTime := f.Now() + delay
-	f.addMessageFilter(delay, func(message simenv.Message) bool {
-		if len(listFastPrewrites(message)) == 0 {
-			return true
-		}
-		f.After(releaseTime-f.Now(), func() { f.Deliver(message) })
-		return false
-	})
+	f.delayFastPrewrites(delay)
 	if fault.isOracleLate {
 		f.addMessageFilter(2*delay, func(message simenv.Message) bool {
 			return message.Channel != transport.ChannelOracleReply || f.findServer(message.To) == nil
@@ -95,6 +88,18 @@ func (f *injector) injectLateLock(fault lateLock) {
 		}
 	})
 	f.runWhileActive(2*delay/3, func() { f.changeStockShard(fault.change) })
+}
+
+// delayFastPrewrites holds every message with a fast prewrite until delay has passed.
+func (f *injector) delayFastPrewrites(delay time.Duration) {
+	releaseTime := f.Now() + delay
+	f.addMessageFilter(delay, func(message simenv.Message) bool {
+		if len(listFastPrewrites(message)) == 0 {
+			return true
+		}
+		f.After(releaseTime-f.Now(), func() { f.Deliver(message) })
+		return false
+	})
 }
 
 func (f *injector) changeStockShard(change stockShardChange) {

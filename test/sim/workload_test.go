@@ -249,8 +249,15 @@ func (w *workload) lookUpOutcome() {
 	sendOnce(w, (*order.Service).GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: w.drawOrder().OrderId})
 }
 
-func (w *workload) captureOrder() { w.closeOrder(w.drawOrder().OrderId, true) }
-func (w *workload) cancelOrder()  { w.closeOrder(w.drawOrder().OrderId, false) }
+func (w *workload) captureOrder() {
+	if placement := w.drawOrder(); w.DrawBool(0.5) {
+		w.captureAndLookUp(placement)
+	} else {
+		w.closeOrder(placement.OrderId, true)
+	}
+}
+
+func (w *workload) cancelOrder() { w.closeOrder(w.drawOrder().OrderId, false) }
 
 // closeOrder captures or cancels an order, often in a race with another such call.
 func (w *workload) closeOrder(orderID string, isCapture bool) {

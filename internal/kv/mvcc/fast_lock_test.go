@@ -97,3 +97,13 @@ func TestCheckAnswersForItsOwnKeyAndClosesTheShard(t *testing.T) {
 	h.requireLock(classic, other)
 	require.EqualValues(t, 10, h.checkAttempt(ruleKey, 10))
 }
+
+// A repeated prewrite may follow the commit of the lock that the check has found, and may not see that commit.
+func TestCheckThatFindsItsLockClosesTheAttempt(t *testing.T) {
+	h := newHarness(t)
+	other := insert(10, "")
+	other.Key = makeKey("other")
+	h.requireLock(10, insert(10, ""))
+	require.EqualValues(t, 10, h.checkAttempt(ruleKey, 10))
+	h.requireLock(classic, other)
+}

@@ -19,6 +19,7 @@ const maxComparedLockCount = 1024
 var (
 	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
 	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
+	pathInsertBehindChange    = coverage.NewPath("insert_behind_fast_change")
 )
 
 // prewrite checks the command's condition and, if it holds, takes the lock.
@@ -92,6 +93,9 @@ func checkValue(row *Row, request *kv.Lock) kv.Status {
 		return kv.StatusCommitted
 	case row.isFenced:
 		return kv.StatusFenced
+	case request.Kind == kv.Insert && row.hasVersion() && row.hasFastLock():
+		pathInsertBehindChange.Record()
+		return MustWait // StatusExists carries the record, which may already have been answered as changed (S23).
 	case request.Kind == kv.Insert && row.hasVersion():
 		return kv.StatusExists
 	case isDecided:

@@ -40,7 +40,7 @@ func (a *attempt) handleFailedCondition(index int, reply *kv.Reply) {
 }
 
 func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
-	if a.CommitDeadline != 0 && commitTS >= a.CommitDeadline {
+	if hasMissedDeadline(commitTS, a.CommitDeadline) {
 		a.abort(Result{Err: ErrCommitDeadline})
 		return
 	}
@@ -70,7 +70,7 @@ func (a *attempt) handleDecision(reply *kv.Reply) {
 		a.commitTS = reply.CommitTS
 		a.commitSecondaries()
 	case kv.StatusRolledBack:
-		if a.missingLocks == 0 {
+		if a.missingLocks == 0 && !a.awaitsRollback {
 			pathCommitRefused.Record()
 		}
 		a.batch, a.states[0] = nil, 0

@@ -71,7 +71,9 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *txn.Coordinator {
 	return txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: c, Oracle: c, LoopCount: 2, AbandonRate: abandonRate,
-		FastLayout: txn.FastLayout{PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys},
+		FastLayout: txn.FastLayout{
+			PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys, GetCommitDeadline: getCommitDeadline,
+		},
 	})
 }
 
@@ -161,6 +163,9 @@ func submitFast(coordinator *txn.Coordinator, name string, secondaries ...kv.Mut
 }
 
 func listSecondaryKeys(_, record []byte) (keys [][]byte, err error) {
+	if isCaptureRecord(record) {
+		record = record[captureHeaderSize:]
+	}
 	reader := wire.NewReader(record)
 	for reader.Len() > 0 {
 		keys = append(keys, reader.Bytes())

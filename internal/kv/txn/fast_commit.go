@@ -95,8 +95,11 @@ func (a *attempt) chooseCommitPath() {
 	case hasFastLocks && !a.batch.isAnswered:
 		a.state, a.batch.waiting = stateAwaitingBatchTS, append(a.batch.waiting, a)
 	case hasFastLocks && a.batch.timestamp != 0:
+		if a.commitTS = max(a.commitTS, a.batch.timestamp); hasMissedDeadline(a.commitTS, a.CommitDeadline) {
+			a.abort(Result{Err: ErrCommitDeadline})
+			return
+		}
 		pathFastCommit.Record()
-		a.commitTS = max(a.commitTS, a.batch.timestamp)
 		a.askPrimary(kv.OpCommitAnswered, a.worker.getDeadline())
 		a.finish(Result{Status: kv.StatusCommitted, CommitTS: a.commitTS})
 	default:

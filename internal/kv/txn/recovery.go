@@ -11,11 +11,12 @@ import (
 var (
 	pathRecoveryCommit   = coverage.NewPath("fast_attempt_recovered_as_committed")
 	pathRecoveryRollback = coverage.NewPath("fast_attempt_recovered_as_rolled_back")
+	pathRecoveryTooLate  = coverage.NewPath("fast_attempt_recovered_as_too_late")
 )
 
 // attemptRecovery computes what the coordinator of a fast attempt may have answered (S24).
 type attemptRecovery struct {
-	commitTS keyspace.Timestamp
+	commitTS, commitDeadline keyspace.Timestamp
 	// missingCount counts the keys and the batch that have not answered. It is not positive after the result.
 	missingCount int
 	done         func(keyspace.Timestamp, error)
@@ -31,6 +32,7 @@ func (c *Coordinator) RecoverAttempt(primary kv.Lock, done func(keyspace.Timesta
 			return
 		}
 		r := &attemptRecovery{commitTS: primary.MinCommitTS, missingCount: len(keys) + 1, done: done}
+		r.commitDeadline = w.config.FastLayout.GetCommitDeadline(primary.Value)
 		for _, key := range w.abandonRecovery(keys, r.addAnswer) {
 			w.send(&call{op: kv.OpCloseAttempt, key: key, timestamp: primary.StartTS, done: func(result Result) {
 				r.addAnswer(result.CommitTS, result.Err)
@@ -42,8 +44,8 @@ func (c *Coordinator) RecoverAttempt(primary kv.Lock, done func(keyspace.Timesta
 	})
 }
 
-// addAnswer takes a lock's MinCommitTS or the batch's timestamp. One zero decides, so a
-// rollback needs no answer from the other shards.
+// addAnswer takes a lock's MinCommitTS or the batch's timestamp. One zero or late timestamp decides,
+// so a rollback needs no answer from the other shards.
 func (r *attemptRecovery) addAnswer(timestamp keyspace.Timestamp, err error) {
 	r.missingCount--
 	r.commitTS = max(r.commitTS, timestamp)
@@ -54,6 +56,10 @@ func (r *attemptRecovery) addAnswer(timestamp keyspace.Timestamp, err error) {
 		r.done(0, err)
 	case timestamp == 0:
 		pathRecoveryRollback.Record()
+		r.missingCount = 0
+		r.done(0, nil)
+	case hasMissedDeadline(r.commitTS, r.commitDeadline):
+		pathRecoveryTooLate.Record()
 		r.missingCount = 0
 		r.done(0, nil)
 	case r.missingCount == 0:

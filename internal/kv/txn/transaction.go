@@ -28,7 +28,7 @@ type Transaction struct {
 	MayCommitFast bool
 	// LocksPrimaryFirst costs a round trip, and locks no other key while the primary's shard is unavailable.
 	LocksPrimaryFirst bool
-	// CommitDeadline, if set, is the lowest commit_ts that gives ErrCommitDeadline. It excludes MayCommitFast.
+	// CommitDeadline, if set, is the lowest commit_ts that gives ErrCommitDeadline.
 	CommitDeadline keyspace.Timestamp
 	Class          Class
 	Handler        Handler
@@ -128,4 +128,6 @@ type FastLayout struct {
 	PrimaryTable keyspace.Table
 	// ListSecondaryKeys returns the other keys of the transaction that writes value to primary.
 	ListSecondaryKeys func(primary, value []byte) ([][]byte, error)
+	// GetCommitDeadline returns the CommitDeadline of the transaction that writes value to its primary.
+	GetCommitDeadline func(value []byte) keyspace.Timestamp
 }

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"math"
 	"testing"
 
 	"github.com/google/uuid"
@@ -13,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/ordertest"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -36,6 +38,11 @@ func (*transactionRecorder) Inspect(key []byte, done func(txn.Result)) {
 		return
 	}
 	done(heldResult)
+}
+
+// GetBackupTS makes every order a restored one.
+func (*transactionRecorder) GetBackupTS(done func(keyspace.Timestamp, error)) {
+	done(math.MaxUint64, nil)
 }
 
 func (*transactionRecorder) Fence(_, _ []byte, done func(txn.Result)) { done(heldResult) }
@@ -70,15 +77,40 @@ func TestRecordImpliesExactlyThePrewrittenKeys(t *testing.T) {
 	})
 }
 
+func TestCapturedRecordImpliesTheKeysAndTheDeadline(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		request := ordertest.DrawRequest(t)
+		key, record := schema.AppendKey(nil, schema.TableOrder, request.OrderId), schema.AppendHeldRecord(nil, request)
+		commitTS := keyspace.Timestamp(rapid.Uint64Range(1, 1<<60).Draw(t, "commitTS"))
+		service, recorder := newRecordedService()
+		capture := service.newTransition(request.OrderId, schema.StateCaptured, nil)
+		capture.handleLookup(txn.Result{Status: kv.StatusExists, Value: record, CommitTS: commitTS})
+		submitted := recorder.transactions[0]
+		require.Len(t, submitted.Mutations, 2)
+
+		actualKeys, err := schema.FastLayout.ListSecondaryKeys(key, submitted.Mutations[0].Value)
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{submitted.Mutations[1].Key}, actualKeys)
+		expectedDeadline, _ := schema.GetExpiry(key, record, commitTS)
+		require.Equal(t, expectedDeadline, submitted.CommitDeadline)
+		require.Equal(t, expectedDeadline, schema.FastLayout.GetCommitDeadline(submitted.Mutations[0].Value))
+		require.Zero(t, schema.FastLayout.GetCommitDeadline(record))
+	})
+}
+
 // Each of the others can make a failed condition true again, or has keys that its primary does not imply (S16).
-func TestOnlyPlacementsMayCommitFast(t *testing.T) {
+func TestOnlyPlacementsAndTimelyCapturesMayCommitFast(t *testing.T) {
 	s, recorder := newRecordedService()
 	s.PlaceOrder(ordertest.NewRequest("a", 1), failOnAnswer[*jorvikv1.PlaceOrderResponse](t))
+	s.CaptureOrder(&jorvikv1.CaptureOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CaptureOrderResponse](t))
 	require.True(t, recorder.transactions[0].MayCommitFast)
+	require.True(t, recorder.transactions[1].MayCommitFast)
 
 	for name, call := range map[string]func(){
-		"capture": func() {
-			s.CaptureOrder(&jorvikv1.CaptureOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CaptureOrderResponse](t))
+		"late capture": func() {
+			late := s.newTransition("a", schema.StateCaptured, func(rules.Decision) { t.Error("answered without a transaction") })
+			late.isLate = true
+			late.handleLookup(heldResult)
 		},
 		"cancellation": func() {
 			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))
@@ -115,5 +147,7 @@ func TestAdjustmentsAndAvailabilityLockTheirPrimaryFirst(t *testing.T) {
 
 func newRecordedService() (*Writer, *transactionRecorder) {
 	recorder := &transactionRecorder{}
-	return newSimulatedWriter(simenv.New(1, simenv.Config{}), recorder), recorder
+	writer := newSimulatedWriter(simenv.New(1, simenv.Config{}), recorder)
+	writer.Restores = recorder
+	return writer, recorder
 }

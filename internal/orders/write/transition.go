@@ -124,11 +124,7 @@ func (t *transition) handleLookup(result txn.Result) {
 			}
 		}
 		t.hasSubmitted = true
-		var deadline keyspace.Timestamp
-		if t.target == schema.StateCaptured {
-			deadline, _ = schema.GetExpiry(held.Key, held.Value, held.CommitTS)
-		}
-		t.submit(decided, rules.BuildTransition(new(schema.Arena), decided.Record, held, t.target), deadline)
+		t.submit(decided, rules.BuildTransition(new(schema.Arena), decided.Record, held, t.target))
 	}
 }
 
@@ -140,7 +136,7 @@ func (t *transition) captureLate(decided rules.Decision, held kv.Row) {
 			t.done(rules.Decision{Err: err})
 		case held.CommitTS <= backupTS && !t.hasSubmittedLate:
 			t.hasSubmittedLate = true
-			t.submit(decided, rules.BuildLateCapture(decided.Record, held), 0)
+			t.submit(decided, rules.BuildLateCapture(decided.Record, held))
 		default:
 			expiresAt := decided.Record.ExpiresAt.AsTime().Format(time.RFC3339Nano)
 			t.done(
@@ -152,11 +148,13 @@ func (t *transition) captureLate(decided rules.Decision, held kv.Row) {
 	})
 }
 
-func (t *transition) submit(decided rules.Decision, mutations []kv.Mutation, commitDeadline keyspace.Timestamp) {
+func (t *transition) submit(decided rules.Decision, mutations []kv.Mutation) {
 	awaitStockIncrements(mutations)
 	change := txn.Transaction{
-		Mutations: mutations, CommitDeadline: commitDeadline,
-		Handler: txn.FinishFunc(func(result txn.Result) { t.handleResult(decided, result) }),
+		Mutations: mutations, CommitDeadline: schema.GetCaptureDeadline(mutations[0].Value),
+		// A cancellation returns units, and a late capture must be ordered with the resumption of expiry (S16).
+		MayCommitFast: t.target == schema.StateCaptured && !t.hasSubmittedLate,
+		Handler:       txn.FinishFunc(func(result txn.Result) { t.handleResult(decided, result) }),
 	}
 	if t.admit != nil {
 		change.Class = txn.ClassBatched
@@ -167,7 +165,7 @@ func (t *transition) submit(decided rules.Decision, mutations []kv.Mutation, com
 func (t *transition) handleResult(decided rules.Decision, result txn.Result) {
 	switch {
 	case errors.Is(result.Err, txn.ErrCommitDeadline):
-		// Another capture may have committed in time. Unlike a lookup, a read waits for its lock.
+		// Another capture may have committed in time. A read waits for its lock, and makes any later lock too late (S18).
 		pathCaptureTooLate.Record()
 		t.writer.Coordinator.Read(0, [][]byte{t.key}, t.handleLateRead)
 	case result.Err != nil:

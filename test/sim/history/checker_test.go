@@ -203,6 +203,13 @@ var invalidHistories = []struct {
 	{"stale fresh read", RealTimeOrder, func(f *fixture) { f.readStock(0, 9, 2, 2) }},
 	{"commit below an earlier commit", RealTimeOrder, func(f *fixture) { f.commitOrder(newOrder("b", 5)) }},
 	{"stale outcome lookup", RealTimeOrder, func(f *fixture) { f.addError(&jorvikv1.GetOutcomeRequest{OrderId: "a"}, codes.NotFound) }},
+	{"held after its cancellation", RealTimeOrder, func(f *fixture) {
+		f.cancelOrder(newOrder("a", 10), 20)
+		f.addCall(&jorvikv1.ResolveOrderRequest{OrderId: "a"}, &jorvikv1.ResolveOrderResponse{Outcome: newCommit(10), State: stateHeld})
+	}},
+	{"state that the order never had", OneOutcome, func(f *fixture) {
+		f.addCall(&jorvikv1.ResolveOrderRequest{OrderId: "a"}, &jorvikv1.ResolveOrderResponse{Outcome: newCommit(10), State: stateCaptured})
+	}},
 	{"stale capture", RealTimeOrder, func(f *fixture) { f.addError(&jorvikv1.CaptureOrderRequest{OrderId: "a"}, codes.NotFound) }},
 	{"sold out only after the answer", TrueRejection, func(f *fixture) {
 		f.rejectOrder("b", jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT)

@@ -64,7 +64,22 @@ func (o *order) findBrokenPromise(call *Call) Promise {
 	case isCancel:
 		return require(o.record == nil || call.Response.(*jorvikv1.CancelOrderResponse).Order.GetState().IsReleased(), OneOutcome)
 	}
-	return ""
+	switch state := getAnsweredState(call); state {
+	case jorvikv1.OrderState_ORDER_STATE_UNSPECIFIED:
+		return ""
+	case stateHeld:
+		return require(finalState == stateHeld || o.record != nil && call.Start < o.recordCall.End, RealTimeOrder)
+	default:
+		return require(state == finalState, OneOutcome)
+	}
+}
+
+// getAnsweredState returns the state beside the outcome in the response of call, if there is one.
+func getAnsweredState(call *Call) (state jorvikv1.OrderState) {
+	if response, hasState := call.Response.(interface{ GetState() jorvikv1.OrderState }); hasState {
+		state = response.GetState()
+	}
+	return state
 }
 
 func (c *checker) collectReservationEvidence() {
