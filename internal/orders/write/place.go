@@ -80,10 +80,23 @@ type placementScratch struct {
 	keys         schema.Arena
 }
 
-var placementScratches = sync.Pool{New: func() any { return new(placementScratch) }}
+var placementScratches sync.Pool
+
+// takePlacementScratch returns a scratch with room for placementCount typical orders.
+func takePlacementScratch(placementCount int) *placementScratch {
+	const typicalMutationCount, typicalKeyBytes = 5, 512
+	if scratch, isPooled := placementScratches.Get().(*placementScratch); isPooled && cap(scratch.transactions) >= placementCount {
+		return scratch
+	}
+	return &placementScratch{
+		transactions: make([]txn.Transaction, 0, placementCount),
+		mutations:    make([]kv.Mutation, 0, typicalMutationCount*placementCount),
+		keys:         schema.Arena{Buffer: make([]byte, 0, typicalKeyBytes*placementCount)},
+	}
+}
 
 func (w *Writer) submitPlacements(placements []*placement) {
-	scratch := placementScratches.Get().(*placementScratch)
+	scratch := takePlacementScratch(len(placements))
 	transactions, mutations := scratch.transactions[:0], scratch.mutations[:0]
 	scratch.keys.Buffer = scratch.keys.Buffer[:0]
 	for _, p := range placements {
