@@ -62,6 +62,19 @@ seeds found two defects:
 Four earlier failures came from the test's disk, whose bad sectors stayed unreadable after new frames were written to them. That is new damage
 in every restart, so the model now remaps a written sector. Afterwards 4,500 seeds passed (`-seeds 1500`).
 
+## Bad sectors in unused space
+
+Simulation seed 7001706 at `c2a7147` made two sectors of a covered segment unreadable. The file was reused, and the power failed when the new segment ended just before the first of them.
+Two unreadable blocks after the last frame counted as hidden frames, so every replica of the server became incomplete. That rule is older than `END`, which recorded exactly that offset.
+
+Now no unreadable block beyond `END` is a gap. Trusting any valid `END` would miss an old copy of that file beside unreadable frames, which the earlier rule detects.
+Requiring it to equal the replayed end would keep the fault for a crash between the two fsyncs of a round. So it may be one frame behind.
+
+## A checksum over decoded values
+
+On seed 28, `TestEveryRefusalNamesTheFileAndTheRemedy` flipped a bit of `identity.json`, and the server started. Its checksum is computed from the decoded values, and so misses a key
+in another case, or a damaged key whose value is zero. Such damage changes no value. The file must now also equal its own encoding, apart from white space, and a test flips every bit.
+
 ## Cost
 
 `go test ./internal/raftlog -run '^$' -bench Append/logs=1/direct/recycling`, alternating with 71cff9e, on 32 vCPUs with a virtio disk. Other

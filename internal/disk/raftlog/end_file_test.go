@@ -53,6 +53,31 @@ func (n *testNode) crashInRound(index uint64, operationCount int, mode simenv.Cr
 	return isAcknowledged
 }
 
+// A reused file keeps the bad sectors of its earlier segment, which no write has reached yet.
+func TestUnreadableBlocksAfterTheRecordedEndAreNoDamage(t *testing.T) {
+	const entryCount = 3
+	killed := newNodeWithEntries(t, entryCount)
+	killed.host.Kill()
+	for _, n := range []*testNode{killed, newNodeKilledInLastRound(t, entryCount)} {
+		last := n.listFrames()[entryCount-1]
+		n.faults.unreadable = []fileRange{{last.path, last.end, last.end + 3*blockSize}}
+		require.NoError(t, n.open())
+		for range 2 {
+			require.NoError(t, n.log.OpenGroup(newGroupID(1)).CheckIntegrity())
+			require.Len(t, readAllEntries(t, n.log.OpenGroup(newGroupID(1))), entryCount)
+			n.restartAfterPowerLoss()
+		}
+	}
+}
+
+func TestUnreadableBlocksBeforeTheRecordedEndAreDamage(t *testing.T) {
+	n := newNodeWithEntries(t, 3)
+	n.host.Kill()
+	last := n.listFrames()[2]
+	n.faults.unreadable = []fileRange{{last.path, last.start, last.end + 3*blockSize}}
+	n.requireCorrupt()
+}
+
 // A replica acknowledges every entry that Open returns, also one whose round did not finish.
 func TestEndFileCoversTheEntriesThatOpenReturns(t *testing.T) {
 	recoveredCount := 0

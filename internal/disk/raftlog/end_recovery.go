@@ -49,6 +49,12 @@ func (r *recovery) readEndBlock(offset int64) (block []byte, err error) {
 	return block, err
 }
 
+// isPastAcknowledgedFrames reports whether the END file shows that no acknowledged frame follows end, up to which the
+// frames have been replayed. A crash leaves that file at most one frame behind. One that is further behind may be an old copy.
+func (r *recovery) isPastAcknowledgedFrames(end logEnd) bool {
+	return r.log.writer.endFile.isValid && r.frameCountAfterEnd <= 1 && getLaterEnd(end, r.syncedEnd) == end
+}
+
 // checkEnd adds a gap if the replayed segments end before r.syncedEnd, or if that is unknown.
 func (r *recovery) checkEnd() error {
 	l, expected := r.log, r.syncedEnd

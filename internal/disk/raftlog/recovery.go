@@ -21,6 +21,8 @@ type recovery struct {
 	unreadablePath string
 	// syncedEnd is from the END file, and replayedEnd follows the last valid frame with records.
 	syncedEnd, replayedEnd logEnd
+	// frameCountAfterEnd counts the valid frames with records that follow syncedEnd.
+	frameCountAfterEnd int
 	// hasLostEndFile means that the log must have a valid END file, and has none.
 	hasLostEndFile bool
 	// endReadErr is set if a block of that file is unreadable.
@@ -244,6 +246,8 @@ func (r *recovery) replayUnlinkedSegment(current *segment) error {
 		r.addEndGap("%s was truncated from at least %d bytes to %d", current.file.path, r.replayer.minFileSize, current.file.size)
 	case tail.isDamaged:
 		r.addEndGap("the last frame, at offset %d of %s, is invalid", tail.offset, current.file.path)
+	case r.isPastAcknowledgedFrames(logEnd{current.link.sequence, tail.offset}):
+		// Unreadable blocks lie in unused space, or in a frame that may be torn.
 	case mayStartFrame && r.scanner.hasUnreadableBlock(current.file, tail.offset+max(tail.frameSize, blockSize)):
 		// More than the last frame may be hidden.
 		r.addFrameGap(current.file, tail.offset)
@@ -294,6 +298,9 @@ func (r *recovery) replayFrames(current *segment, end int64) (tail segmentTail, 
 		l.pending.start += position(len(payload))
 		if hasRecords(payload) {
 			r.replayedEnd = logEnd{current.link.sequence, current.size}
+			if getLaterEnd(r.syncedEnd, r.replayedEnd) != r.syncedEnd {
+				r.frameCountAfterEnd++
+			}
 		}
 		offset, tail = current.size, segmentTail{offset: current.size}
 	}
