@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,6 +52,14 @@ func (i identity) computeChecksum() uint32 {
 	return crc32.ChecksumIEEE(i.encode())
 }
 
+// isEncodedAs reports whether encoded differs from i.encode() only in white space. The checksum misses damage
+// that decoding hides: a key in another case, or an unknown key in place of one whose value is zero.
+func (i identity) isEncodedAs(encoded []byte) bool {
+	var actual, expected bytes.Buffer
+	err := errors.Join(json.Compact(&actual, encoded), json.Compact(&expected, i.encode()))
+	return err == nil && bytes.Equal(actual.Bytes(), expected.Bytes())
+}
+
 func decodeIdentity(encoded []byte) (identity, error) {
 	var decoded identity
 	// A field of another type still leaves the version decoded.
@@ -58,7 +67,7 @@ func decodeIdentity(encoded []byte) (identity, error) {
 	switch {
 	case decoded.FormatVersion > formatVersion:
 		return identity{}, fmt.Errorf("%w: %s has format version %d, but this binary reads only up to %d", errNewerFormat, identityFile, decoded.FormatVersion, formatVersion)
-	case err != nil || decoded.NodeID == 0 || decoded.Checksum != decoded.computeChecksum():
+	case err != nil || decoded.NodeID == 0 || decoded.Checksum != decoded.computeChecksum() || !decoded.isEncodedAs(encoded):
 		return identity{}, fmt.Errorf("%s is corrupt", identityFile)
 	}
 	return decoded, nil

@@ -56,6 +56,22 @@ func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
 	}
 }
 
+func TestEveryFlippedBitOfTheIdentityIsRefused(t *testing.T) {
+	valid := testIdentity
+	valid.InitialGroup = &keyspace.Descriptor{ID: keyspace.MetaShardID, Epoch: 1, Replicas: []keyspace.Replica{{ID: 1, NodeID: valid.NodeID}}}
+	valid.Checksum = valid.computeChecksum()
+	for _, lineEnd := range []string{"\n", "\r\n"} {
+		_, err := decodeIdentity(bytes.ReplaceAll(valid.encode(), []byte("\n"), []byte(lineEnd)))
+		require.NoError(t, err)
+	}
+	for bitIndex := range 8 * len(valid.encode()) {
+		damaged := valid.encode()
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		_, err := decodeIdentity(damaged)
+		require.Error(t, err, "%s", damaged)
+	}
+}
+
 func TestVersion1DirectoryIsDurablyMarkedBeforeTheStoreOpens(t *testing.T) {
 	disk := simenv.NewDisk()
 	fileSystem := disk.FS()
