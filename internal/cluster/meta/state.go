@@ -61,6 +61,8 @@ type shardRecord struct {
 	Commit recovery.EntryID `json:",omitzero"`
 	// Version is unique, and higher for a later change.
 	Version uint64 `json:",omitzero"`
+	// Reclaimed is set only by the entries and checkpoints of release 09c3f79.
+	Reclaimed reclamation `json:",omitzero"`
 }
 
 // command is one log entry. Its fields apply independently.
@@ -180,7 +182,7 @@ func (s *state) mayFollow(reported keyspace.Descriptor) bool {
 // isNewer reports whether mergeShard would change the directory.
 func (s *state) isNewer(reported shardRecord) bool {
 	known := s.findShard(reported.ID)
-	return known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term
+	return (known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term) && !s.isGivenUp(reported)
 }
 
 // mergeShard takes the newer descriptor and the newer leader, so reports may
@@ -189,6 +191,7 @@ func (s *state) mergeShard(reported shardRecord) {
 	if !s.isNewer(reported) {
 		return
 	}
+	s.unlistGivenUpChildren(reported)
 	index, isFound := s.searchShards(reported.ID)
 	if !isFound {
 		s.Shards = slices.Insert(s.Shards, index, reported)
@@ -200,6 +203,7 @@ func (s *state) mergeShard(reported shardRecord) {
 	if reported.Term > known.Term {
 		known.Leader, known.Term = reported.Leader, reported.Term
 	}
+	known.Reclaimed = cmp.Or(reported.Reclaimed, known.Reclaimed)
 	s.DirectoryVersion++
 	known.Version = s.DirectoryVersion
 }

@@ -1,0 +1,31 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// reclamation is a shard's range after an accepted loss of release 09c3f79, and the term of the entry that committed it.
+// The loss may have undone splits of that range. Their children have a lower term, and every later child has at least Term.
+//
+// No leader proposes one any more (S32). A stored one must still apply as it did, or a replica that
+// replays its entry would list other shards than a replica whose checkpoint includes it.
+type reclamation struct {
+	Range keyspace.Range
+	Term  uint64
+}
+
+func (r reclamation) excludes(record shardRecord) bool {
+	return record.ID != keyspace.MetaShardID && record.Term < r.Term && r.Range.Contains(record.Range.Start)
+}
+
+// isGivenUp reports whether a stored reclamation excludes reported.
+func (s *state) isGivenUp(reported shardRecord) bool {
+	return slices.ContainsFunc(s.Shards, func(known shardRecord) bool { return known.Reclaimed.excludes(reported) })
+}
+
+// unlistGivenUpChildren deletes the other shards that parent.Reclaimed excludes.
+func (s *state) unlistGivenUpChildren(parent shardRecord) {
+	s.Shards = slices.DeleteFunc(s.Shards, func(known shardRecord) bool { return known.ID != parent.ID && parent.Reclaimed.excludes(known) })
+}
