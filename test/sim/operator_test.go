@@ -113,7 +113,10 @@ func (o *operator) isRefusedWithoutLoss() bool {
 	})
 	return len(results) > 0 && !slices.ContainsFunc(results, func(result recovery.Result) bool {
 		if errors.Is(result.Err, recovery.ErrSurvivorMayBeRemoved) {
-			return !o.findServer(result.Plan.Survivor.Address).hasCorruptReplica(o.replicaMonitor.shards[result.Shard])
+			// Plan.Survivor is the one for --accept-loss, which may be a learner with a longer log than the repaired voter's.
+			return !slices.ContainsFunc(result.Plan.Members, func(member recovery.Member) bool {
+				return o.findServer(member.Address).hasCorruptReplica(o.replicaMonitor.shards[result.Shard])
+			})
 		}
 		return !errors.Is(result.Err, recovery.ErrHalfDeclared) && !errors.Is(result.Err, recovery.ErrDeclaredMember)
 	})
