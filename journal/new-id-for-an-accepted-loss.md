@@ -20,6 +20,17 @@ of three servers found a second history for one ID if the ID is kept, supplied o
 
 An empty spare that is in no `--join` of the command, and has not contacted a seed since that seed's restart, is left out. It holds nothing, and joins once it has the new ID.
 
+## A repeat after a timeout
+
+A run that times out after the switch costs another ID and restart if it is repeated with `--accept-loss`. Keeping Y for that repeat was rejected, by reasoning only:
+
+| Option | Objection |
+|---|---|
+| Keep Y while the disks mark the run as unfinished | Recovered shards already confirm orders under Y. A disk copy from just after the switch has the mark, so a repeat could give up those orders under Y. Two copies of the cluster would keep one ID. |
+| Keep Y while the switched processes run, and the same servers are named | It needs the run's servers, its committed groups and its end on every server. It does not help after a crash, which is one cause of a timeout. |
+
+The error instead advises a repeat without the flag. That keeps Y, and succeeds if every loss has been forced already. Otherwise it asks for the flag, and another ID is the cost.
+
 ## Tests
 
 `interrupted_loss_test.go` runs the declared majority behind a partition, where it keeps committing, and a gateway for every ID that is ever drawn. Each read must have every row
@@ -31,12 +42,12 @@ Seed 7100982 waited for good. The command had asked for `--accept-loss`, but the
 expect a child whose replica waits for its parent's split. It now does, and the seed keeps every commit. In seed 7002618 it forgot the servers that the last
 refusal had asked for, and named two in turn.
 
-Two other seeds wait for good at `c2a7147`, and are **not explained**. Neither accepts a loss, and later changes of timing hide both.
+Two other seeds waited for good at `c2a7147`. Later changes of timing hid both, so each has a directed test, and passes at that commit with its cause removed.
 
-| Seed | State |
+| Seed | Cause |
 |---|---|
-| 7001706 | Server 1 reports destroyed log entries after damage that checkpoints should have covered, while server 2's disk is erased. |
-| 7200387 | A command asks for `--accept-loss` beside a survivor whose store's damage was undone. The simulated operator does not expect that. |
+| 7001706 | A fault of the log: [bad sectors in unused space](log-damage.md#bad-sectors-in-unused-space) counted as lost entries, beside an erased disk. |
+| 7200387 | A listed wait. The command asked for `--accept-loss` because of a repaired voter, and offered to continue from a learner with a longer log. The simulated operator looked for the repair only on that survivor. It now looks on every member, and every commit is kept (`TestAcceptedLossFromALearnerBesideARepairedVoterKeepsEveryCommit`). |
 
 | Test | Change |
 |---|---|
@@ -51,7 +62,9 @@ Two other seeds wait for good at `c2a7147`, and are **not explained**. Neither a
 The directory's reclamations, the child in a leader's report and the planner's given-up children are deleted. A forced term still exceeds every term in the directory, since a
 survivor under the same ID may have missed a recovery that skipped terms. `History.WasGivenUpBy` stays, with the rest of S28.
 
-A log entry of 09c3f79 could unlist a given-up child as it applied. It no longer does, so a cluster that stops for the upgrade between that entry and the metadata group's next checkpoint can list the child again.
+Deleting all of it was a mistake: an entry of 09c3f79 unlists a given-up child as it applies, and the upgrade replays that entry unless a checkpoint covers it. On real processes of
+that release, two given-up children were listed, then unlisted by their parents' reports, and the cluster was killed. After the upgrade `status` listed both again, over their parents' keys.
+A replica with a later checkpoint would have had another directory. So `meta/reclamation.go` applies stored reclamations as before, and the same disks then list neither child. No leader proposes one.
 
 | Test | Change |
 |---|---|

@@ -251,3 +251,30 @@ func TestSuspendedServerExchangesOnlyTheCommandsMessages(t *testing.T) {
 		c.requireRows()
 	})
 }
+
+func TestRepeatWithoutAcceptedLossKeepsTheIDOfATimedOutRun(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		e := newLossExperiment(c)
+		finishedCount, refusedCount := 0, 0
+		for timeout := time.Second; finishedCount == 0; timeout += 2 * time.Second {
+			e.reset()
+			killServers(e.lost...)
+			_, err := c.declareLost(admin.Declaration{Addresses: listAddresses(e.lost), AcceptsLoss: true, Timeout: timeout})
+			require.ErrorIs(t, err, recovery.ErrIncomplete, "timeout %v", timeout)
+			newID := c.clusterID
+			progress, err := c.declareLost(admin.Declaration{Addresses: listAddresses(e.lost), Timeout: time.Minute})
+			require.Equal(t, newID, c.clusterID)
+			if err == nil {
+				finishedCount++
+				c.requireRows()
+				continue
+			}
+			refusedCount++
+			require.NotEmpty(t, progress.Results)
+			for _, result := range progress.Results {
+				require.True(t, recovery.NeedsAcceptedLoss(result.Err), "%v", result.Err)
+			}
+		}
+		require.Positive(t, refusedCount)
+	})
+}

@@ -57,10 +57,14 @@ or be named. It restarts the others, and no order commits until the gateways hav
 		}
 		if err != nil {
 			printer.writeFailures(progress)
-			if newID != formerID {
-				return fmt.Errorf("%w; the cluster's ID is now %s, so repeat the command with that --cluster-id", err, newID)
+			switch {
+			case newID == formerID:
+				return err
+			case errors.Is(err, recovery.ErrIncomplete) && len(args) > 0:
+				return fmt.Errorf("%w; the cluster's ID is now %s, so repeat the command with that --cluster-id, "+
+					"and first without --accept-loss, which would draw another ID", err, newID)
 			}
-			return err
+			return fmt.Errorf("%w; the cluster's ID is now %s, so repeat the command with that --cluster-id", err, newID)
 		}
 		printer.writeSuccess(progress, declaration.Addresses)
 		if newID != formerID {
