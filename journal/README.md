@@ -22,6 +22,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Holds that expire](expiry.md)
 - [Refunds](refunds.md)
 - [The change feed](change-feed.md)
+- [The feed as a pipeline](feed-pipeline.md)
 - [Reading whole tables](bulk-reads.md)
 - [Validating a large CSV file before importing it](csv-import.md)
 - [Answers that were true and misled](misleading-answers.md)

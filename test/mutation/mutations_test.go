@@ -118,10 +118,10 @@ var mutations = []mutation{
 		{"cluster/tso/clock.go", "member == o.config.Network.LocalAddress() {", "true {"},
 	}},
 	{"feed resolves before its last page", []edit{
-		{"orders/feed/watch.go", "len(w.scans) == 0 && ", ""},
+		{"orders/feed/pass.go", "len(p.queuedRanges) == 0 && ", ""},
 	}},
 	{"feed resolves its newest snapshot", []edit{
-		{"orders/feed/watch.go", "w.readyAt = w.passTS, 0, 0,", "w.readyAt = max(w.passTS, w.snapshotTS), 0, 0,"},
+		{"orders/feed/watch.go", "w.passes = first.endTS,", "w.passes = max(first.endTS, first.snapshotTS),"},
 	}},
 	{"capture without a deadline", []edit{
 		{"kv/txn/expiry.go", "deadline != 0 &&", "false &&"},

@@ -87,8 +87,8 @@ func (w *workload) concatenateResponses(maxCount int, maxDelay time.Duration) me
 				return
 			}
 			delay := watch.GetDelay() + w.DrawDuration(0, maxDelay)
-			// A new stream takes over every other step of a pass, and must miss nothing.
-			if token := response.ResumeToken; token != "" && !watch.HasUnsentRows() && count%2 == 1 {
+			// A new stream takes over every other response of a pass, and must miss nothing.
+			if token := response.ResumeToken; token != "" && count%2 == 1 {
 				pathFeedResumed.Record()
 				resumed := proto.CloneOf(request)
 				resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, token

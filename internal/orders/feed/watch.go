@@ -1,15 +1,15 @@
 package feed
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -21,39 +21,43 @@ import (
 const (
 	// watchInterval is the least time between the starts of two passes of a watch.
 	watchInterval = 50 * time.Millisecond
-	// A watch scans up to maxWatchScanCount ranges at once, which share kv.MaxPageBytes.
-	maxWatchScanCount = 32
+	// maxPassCount lets a watch keep that interval while its slowest shard takes 300 ms.
+	maxPassCount = 6
 	// MaxWatchResponseBytes bounds the estimated size of a response of WatchOrders.
 	MaxWatchResponseBytes = 1 << 20
-	// A pass over at most maxLiveSpan is live: its scans do not yield to orders, because it would then never catch up.
-	maxLiveSpan = 10 * time.Second
-	// The row limit of a live scan counts against flow.MaxReadKeys, so it follows the recent pages.
-	minLiveScanRows, maxLiveScanRows = 256, 16_384
 )
 
-var pathWatchSnapshotRenewed = coverage.NewPath("watch_snapshot_renewed")
+var errClosed = status.Error(codes.Canceled, "the watch is closed")
 
-// OrderWatch is the state of one WatchOrders stream. It works in passes: each scans every
-// order shard for the changes between resolvedTS and a fresh snapshot, which then becomes
-// resolvedTS. The shards keep nothing for it.
+// OrderWatch is the state of one WatchOrders stream. It works in passes: each scans every order
+// shard for the changes between the snapshot of the previous pass and a fresh one. Passes overlap, but
+// only the first one's rows are sent, and its snapshot then becomes resolvedTS. The shards keep nothing for it.
+//
+// The snapshots of passes ascend, so no order's state goes backward.
 type OrderWatch struct {
-	feed       *Feed
-	partition  keyspace.Range
-	resolvedTS keyspace.Timestamp
-	readyAt    time.Duration
+	feed      *Feed
+	partition keyspace.Range
 
-	// passTS is the first and lowest snapshot of the pass, or zero between passes.
-	passTS        keyspace.Timestamp
-	passStartedAt time.Duration
-	// snapshotTS is that of the next scans. It is zero if they need a fresh one.
-	snapshotTS keyspace.Timestamp
-	// scans cover the keys that the pass has yet to read.
-	scans      []txn.ScanRequest
-	unsentRows []kv.Row
-	// lastPages divides the rows of the last step, of which unsentRows is a suffix.
-	lastPages []scannedPage
-	// longestPageRows is the most rows in a recent page. It halves with each step.
-	longestPageRows int
+	// mutex guards the other fields.
+	mutex sync.Mutex
+	// deferredCalls run once mutex is released.
+	deferredCalls []func()
+
+	resolvedTS keyspace.Timestamp
+	passes     []*pass
+	sizer      pageSizer
+	window     window
+	// nextPassAt is the earliest start of a pass, and retryAt that of any request after a refusal.
+	nextPassAt, retryAt time.Duration
+
+	isReadingSnapshot, isTimerSet bool
+	// err ends the stream.
+	err error
+	// pendingRead is the callback of a ReadNext that has waited since readStartedAt, or nil.
+	pendingRead   func(*jorvikv1.WatchOrdersResponse, error)
+	readStartedAt time.Duration
+	// wasRefused causes a response even without progress, which tells the consumer that the stream is alive.
+	wasRefused bool
 }
 
 // WatchOrders starts OrderService.WatchOrders.
@@ -65,7 +69,7 @@ func (f *Feed) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch, e
 	start := schema.TableOrder.Range().Start
 	w := &OrderWatch{
 		feed: f, partition: keyspace.Range{Start: start + hashes.Start, End: start + hashes.End},
-		resolvedTS: keyspace.Timestamp(request.AfterTs),
+		resolvedTS: keyspace.Timestamp(request.AfterTs), window: window{size: MinWindowBytes},
 	}
 	if request.ResumeToken != "" {
 		err = w.resumePass(request.ResumeToken)
@@ -73,144 +77,173 @@ func (f *Feed) WatchOrders(request *jorvikv1.WatchOrdersRequest) (*OrderWatch, e
 	return w, err
 }
 
-// HasUnsentRows reports whether the watch keeps pages of a scan for its next responses.
-func (w *OrderWatch) HasUnsentRows() bool { return len(w.unsentRows) > 0 }
+// ReadNext returns the stream's next response, which may have no order. Calls must not
+// overlap, and an error ends the stream.
+func (w *OrderWatch) ReadNext(done func(*jorvikv1.WatchOrdersResponse, error)) {
+	w.runTask(func(now time.Duration) { w.pendingRead, w.readStartedAt = done, now })
+}
+
+// Close stops the watch from starting requests. A pending ReadNext gets an error.
+func (w *OrderWatch) Close() {
+	w.runTask(func(time.Duration) { w.err = errClosed })
+}
 
 // LowerCursor makes the next pass and its resume tokens start from cursor, if the caller has reported that instead
 // of a response's higher resolved_ts. Only the response that ends a pass may be lowered.
 func (w *OrderWatch) LowerCursor(cursor uint64) {
-	w.resolvedTS = min(w.resolvedTS, keyspace.Timestamp(cursor))
+	w.runTask(func(time.Duration) {
+		if keyspace.Timestamp(cursor) < w.resolvedTS {
+			w.resolvedTS = keyspace.Timestamp(cursor)
+			w.dropPasses(0)
+		}
+	})
 }
+
+// IsIdle reports that the watch has no pass, and so holds no rows until the next ReadNext.
+func (w *OrderWatch) IsIdle() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isIdleLocked()
+}
+
+func (w *OrderWatch) isIdleLocked() bool { return len(w.passes) == 0 && !w.isReadingSnapshot }
 
 // GetDelay returns how long the caller should wait before ReadNext.
 func (w *OrderWatch) GetDelay() time.Duration {
-	if len(w.unsentRows) > 0 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isIdleLocked() {
 		return 0
 	}
-	return max(w.readyAt-w.feed.Runtime.Now(), 0)
+	return max(max(w.nextPassAt, w.retryAt)-w.feed.Runtime.Now(), 0)
 }
 
-// ReadNext returns the stream's next response, which may have no order. Calls must not
-// overlap, and an error ends the stream.
-func (w *OrderWatch) ReadNext(done func(*jorvikv1.WatchOrdersResponse, error)) {
-	respond := func(err error) {
-		if errors.Is(err, txn.ErrOverloaded) {
-			// Ending the stream would restart the pass, and add to the load.
-			w.readyAt = w.feed.Runtime.Now() + watchInterval
-		} else if err != nil {
-			done(nil, apierror.ConvertError(err))
-			return
-		}
-		w.buildResponse(done)
+// runTask runs task, and then starts whatever it made possible. Every event goes through it.
+func (w *OrderWatch) runTask(task func(now time.Duration)) {
+	w.mutex.Lock()
+	now := w.feed.Runtime.Now()
+	task(now)
+	if w.err == nil && now >= w.retryAt {
+		w.startScans(now)
+		w.startSnapshotRead(now)
+	}
+	if w.pendingRead != nil && w.isResponseDue(now) {
+		w.startResponse(now)
+	}
+	if w.pendingRead != nil && !w.isTimerSet {
+		w.startTimer(now)
+	}
+	calls := w.deferredCalls
+	w.deferredCalls = nil
+	w.mutex.Unlock()
+	for _, call := range calls {
+		call()
+	}
+}
+
+func (w *OrderWatch) deferCall(call func()) { w.deferredCalls = append(w.deferredCalls, call) }
+
+func (w *OrderWatch) startTimer(now time.Duration) {
+	delay := watchInterval
+	if dueAt := max(w.nextPassAt, w.retryAt); dueAt > now {
+		delay = dueAt - now
+	}
+	w.isTimerSet = true
+	w.feed.Reader.Loop.After(delay, func() { w.runTask(func(time.Duration) { w.isTimerSet = false }) })
+}
+
+// startSnapshotRead starts a pass only for a consumer that is waiting, and only if the others have sent all their scans.
+func (w *OrderWatch) startSnapshotRead(now time.Duration) {
+	isPassDue := w.pendingRead != nil && now >= w.nextPassAt && len(w.passes) < maxPassCount &&
+		(len(w.passes) == 0 || len(w.passes[len(w.passes)-1].queuedRanges) == 0)
+	if w.isReadingSnapshot || !isPassDue && !w.needsSnapshot() {
+		return
+	}
+	w.isReadingSnapshot, w.nextPassAt = true, now+watchInterval
+	w.deferCall(func() {
+		w.feed.Reader.ReadCursorSnapshot(func(fresh txn.ReadResult) {
+			w.runTask(func(now time.Duration) { w.handleSnapshot(now, fresh) })
+		})
+	})
+}
+
+// needsSnapshot reports that the first pass was resumed, or has lost its snapshot. There is then no other pass.
+func (w *OrderWatch) needsSnapshot() bool { return len(w.passes) > 0 && w.passes[0].snapshotTS == 0 }
+
+func (w *OrderWatch) handleSnapshot(now time.Duration, fresh txn.ReadResult) {
+	w.isReadingSnapshot = false
+	field, afterTS := "after_ts", w.resolvedTS
+	if len(w.passes) > 0 && fresh.SnapshotTS >= afterTS {
+		field, afterTS = "the snapshot of resume_token", w.passes[len(w.passes)-1].endTS
 	}
 	switch {
-	case len(w.unsentRows) > 0:
-		respond(nil)
-	case w.snapshotTS != 0:
-		w.scanRanges(respond)
+	case fresh.Err != nil:
+		w.handleError(now, fresh.Err, len(w.passes) == 0 || w.needsSnapshot())
+	case fresh.SnapshotTS < afterTS:
+		w.err = query.NewFutureCursorError(field, afterTS, fresh.SnapshotTS)
+	case w.needsSnapshot():
+		w.passes[0].snapshotTS = fresh.SnapshotTS
 	default:
-		w.feed.Reader.ReadCursorSnapshot(func(fresh txn.ReadResult) {
-			switch {
-			case fresh.Err != nil:
-				respond(fresh.Err)
-			case fresh.SnapshotTS < w.resolvedTS:
-				done(nil, query.NewFutureCursorError("after_ts", w.resolvedTS, fresh.SnapshotTS))
-			case fresh.SnapshotTS < w.passTS:
-				done(nil, query.NewFutureCursorError("the snapshot of resume_token", w.passTS, fresh.SnapshotTS))
-			default:
-				if w.snapshotTS = fresh.SnapshotTS; w.passTS == 0 {
-					w.passTS, w.passStartedAt, w.scans = fresh.SnapshotTS, w.feed.Runtime.Now(), w.planScans()
-				}
-				w.scanRanges(respond)
-			}
-		})
+		started := w.newPass(afterTS, fresh.SnapshotTS, w.planRanges())
+		started.snapshotTS, w.passes = fresh.SnapshotTS, append(w.passes, started)
 	}
 }
 
-// planScans divides the partition where the directory has shards. That only decides what
-// runs in parallel: each scan continues from the key that its shard's reply names.
-func (w *OrderWatch) planScans() []txn.ScanRequest {
-	scan := txn.ScanRequest{Start: w.partition.Start.Key(), End: w.partition.End.Key()}
-	scans := []txn.ScanRequest{scan}
-	routes, _ := w.feed.Metadata.GetRoutes()
-	for _, route := range routes {
-		if last := &scans[len(scans)-1]; w.partition.Contains(route.Range.Start) && route.Range.Start > keyspace.GetPosition(last.Start) {
-			scan.Start = route.Range.Start.Key()
-			last.End = scan.Start
-			scans = append(scans, scan)
+// handleError ends the stream if the failed request is required for the next response. A refusal never does,
+// because a new stream would add to the load.
+func (w *OrderWatch) handleError(now time.Duration, err error, isRequired bool) {
+	if errors.Is(err, txn.ErrOverloaded) {
+		w.retryAt, w.wasRefused = now+watchInterval, true
+	} else if isRequired && w.err == nil {
+		w.err = apierror.ConvertError(err)
+	}
+}
+
+// dropPasses discards the passes from index on. Later ones repeat their work.
+func (w *OrderWatch) dropPasses(index int) {
+	clear(w.passes[index:])
+	w.passes = w.passes[:index]
+}
+
+// isResponseDue gathers pages for up to watchInterval, unless they fill a response or delay a scan.
+func (w *OrderWatch) isResponseDue(now time.Duration) bool {
+	hasWaited := now-w.readStartedAt >= watchInterval
+	if w.err != nil || w.wasRefused && hasWaited {
+		return true
+	}
+	if len(w.passes) == 0 || len(w.passes[0].pages) == 0 {
+		return false
+	}
+	first := w.passes[0]
+	return hasWaited || first.runningBytes == 0 || 2*first.bufferedBytes >= MaxWatchResponseBytes
+}
+
+func (w *OrderWatch) startResponse(now time.Duration) {
+	done := w.pendingRead
+	w.pendingRead, w.wasRefused = nil, false
+	if err := w.err; err != nil {
+		w.deferCall(func() { done(nil, err) })
+		return
+	}
+	response := new(jorvikv1.WatchOrdersResponse)
+	var rows []kv.Row
+	if len(w.passes) > 0 {
+		first := w.passes[0]
+		if rows = first.takeRows(); first.isFinished() {
+			w.resolvedTS, w.passes = first.endTS, slices.Delete(w.passes, 0, 1)
+			w.sizer.recordPass(first)
+			w.window.recordPassEnd()
+		} else {
+			response.ResumeToken = w.encodeResumeToken()
 		}
 	}
-	return scans
-}
-
-// scanRanges reads one page of each of the first scans.
-func (w *OrderWatch) scanRanges(done func(error)) {
-	started := w.scans[:min(len(w.scans), maxWatchScanCount)]
-	var mutex sync.Mutex
-	results, remainingCount := make([]txn.ReadResult, len(started)), len(started)
-	scan := txn.ScanRequest{
-		SnapshotTS: w.snapshotTS, Limit: flow.MaxScanRows, IsUrgent: w.passTS.Time().Sub(w.resolvedTS.Time()) <= maxLiveSpan,
-		Filter: kv.ScanFilter{ChangedAfter: w.resolvedTS, MaxBytes: kv.MaxPageBytes / len(started)},
+	response.ResolvedTs = uint64(w.resolvedTS)
+	if now >= w.retryAt {
+		w.startScans(now)
 	}
-	if scan.IsUrgent {
-		scan.Limit = min(max(4*w.longestPageRows, minLiveScanRows), maxLiveScanRows)
-	}
-	scan.Limit = min(scan.Limit, cmp.Or(w.feed.MaxScanRows, scan.Limit))
-	for index, keys := range started {
-		scan.Start, scan.End = keys.Start, keys.End
-		w.feed.Coordinator.Scan(scan, func(result txn.ReadResult) {
-			mutex.Lock()
-			results[index], remainingCount = result, remainingCount-1
-			isLast := remainingCount == 0
-			mutex.Unlock()
-			if isLast {
-				done(w.consumePages(results))
-			}
-		})
-	}
-}
-
-func (w *OrderWatch) consumePages(results []txn.ReadResult) (err error) {
-	remaining := w.scans[len(results):]
-	w.longestPageRows, w.lastPages = w.longestPageRows/2, nil
-	for index, result := range results {
-		scan := w.scans[index]
-		switch {
-		case errors.Is(result.Err, txn.ErrSnapshotOutOfRange):
-			// The consumer was slower than garbage collection. A later snapshot has every change up to passTS too.
-			pathWatchSnapshotRenewed.Record()
-			w.snapshotTS = 0
-		case result.Err != nil:
-			err = cmp.Or(err, result.Err)
-		default:
-			w.unsentRows, w.lastPages = append(w.unsentRows, result.Rows...), append(w.lastPages, scannedPage{len(result.Rows), scan.End})
-			scan.Start, w.longestPageRows = bytes.Clone(result.Resume), max(w.longestPageRows, len(result.Rows))
-		}
-		if scan.Start != nil {
-			remaining = append(remaining, scan)
-		}
-	}
-	w.scans = remaining
-	return err
-}
-
-func (w *OrderWatch) buildResponse(done func(*jorvikv1.WatchOrdersResponse, error)) {
-	rowCount := 0
-	for byteCount := 0; rowCount < len(w.unsentRows) && byteCount < MaxWatchResponseBytes; rowCount++ {
-		byteCount += query.EstimateResponseSize(w.unsentRows[rowCount])
-	}
-	rows := w.unsentRows[:rowCount]
-	if w.unsentRows = w.unsentRows[rowCount:]; len(w.unsentRows) == 0 {
-		w.unsentRows = nil // An empty slice would keep the pages.
-	}
-	if w.passTS != 0 && len(w.scans) == 0 && w.unsentRows == nil {
-		w.resolvedTS, w.passTS, w.snapshotTS, w.readyAt = w.passTS, 0, 0, w.passStartedAt+watchInterval
-	}
-	response := &jorvikv1.WatchOrdersResponse{ResolvedTs: uint64(w.resolvedTS), ResumeToken: w.encodeResumeToken()}
-	var err error
-	w.feed.Reader.RunDecoder(
-		rowCount,
-		func() { response.Orders, err = schema.DecodeValues(rows, schema.DecodeOrderRow) },
-		func() { done(response, err) },
-	)
+	w.deferCall(func() {
+		var err error
+		decode := func() { response.Orders, err = schema.DecodeValues(rows, schema.DecodeOrderRow) }
+		w.feed.Reader.RunDecoder(len(rows), decode, func() { done(response, err) })
+	})
 }

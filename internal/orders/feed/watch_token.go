@@ -1,9 +1,7 @@
 package feed
 
 import (
-	"bytes"
 	"encoding/base64"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
@@ -11,39 +9,16 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
-	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
-// scannedPage is the number of rows in a page, and the End of its scan.
-type scannedPage struct {
-	rowCount int
-	scanEnd  []byte
-}
-
-// listUnsentScans returns the scans of the pass, each from its first row that no response has had.
-func (w *OrderWatch) listUnsentScans() []txn.ScanRequest {
-	scans, rows := slices.Clone(w.scans), w.unsentRows
-	for _, page := range slices.Backward(w.lastPages) {
-		firstIndex := max(len(rows)-page.rowCount, 0)
-		if firstIndex < len(rows) {
-			scans = slices.DeleteFunc(scans, func(scan txn.ScanRequest) bool { return bytes.Equal(scan.End, page.scanEnd) })
-			scans = append(scans, txn.ScanRequest{Start: rows[firstIndex].Key, End: page.scanEnd})
-		}
-		rows = rows[:firstIndex]
-	}
-	return scans
-}
-
-// encodeResumeToken returns the rest of the pass, or nothing between passes. The checksum binds it to the
+// encodeResumeToken returns the rest of the first pass. The checksum binds it to the
 // cluster, the cursor and the partition. A scan resumes at the first key of its position, which may repeat an order.
 func (w *OrderWatch) encodeResumeToken() string {
-	if w.passTS == 0 {
-		return ""
-	}
-	token := wire.AppendUint64(nil, w.passTS)
-	for _, scan := range w.listUnsentScans() {
-		start := keyspace.GetPosition(scan.Start)
-		token = wire.AppendUvarint(wire.AppendUvarint(token, start-w.partition.Start), keyspace.GetPosition(scan.End)-start)
+	token := wire.AppendUint64(nil, w.passes[0].endTS)
+	for _, each := range w.passes[0].ranges {
+		if unsent := each.unsent; unsent.Start < unsent.End {
+			token = wire.AppendUvarint(wire.AppendUvarint(token, unsent.Start-w.partition.Start), unsent.End-unsent.Start)
+		}
 	}
 	scope := wire.AppendUint64(wire.AppendUint64(nil, w.feed.Metadata.GetClusterID()), w.resolvedTS)
 	scope = wire.AppendUint64(wire.AppendUint64(scope, w.partition.Start), w.partition.End)
@@ -55,7 +30,8 @@ func (w *OrderWatch) resumePass(token string) error {
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	reader := wire.NewReader(data)
 	reader.Uint64() // The checksum, which encoding again verifies.
-	w.passTS, w.passStartedAt = keyspace.Timestamp(reader.Uint64()), w.feed.Runtime.Now()
+	endTS := keyspace.Timestamp(reader.Uint64())
+	var ranges []keyspace.Range
 	for reader.Len() > 0 {
 		start := w.partition.Start + keyspace.Position(reader.Uvarint())
 		end := start + keyspace.Position(reader.Uvarint())
@@ -63,9 +39,10 @@ func (w *OrderWatch) resumePass(token string) error {
 			reader.Fail()
 			break
 		}
-		w.scans = append(w.scans, txn.ScanRequest{Start: start.Key(), End: end.Key()})
+		ranges = append(ranges, keyspace.Range{Start: start, End: end})
 	}
-	if err != nil || reader.Err() != nil || len(w.scans) == 0 || w.passTS < w.resolvedTS || w.encodeResumeToken() != token {
+	w.passes = []*pass{w.newPass(w.resolvedTS, endTS, ranges)}
+	if err != nil || reader.Err() != nil || len(ranges) == 0 || endTS < w.resolvedTS || w.encodeResumeToken() != token {
 		return status.Error(codes.OutOfRange, "resume_token is malformed, or is from another cluster, after_ts or partition")
 	}
 	return nil

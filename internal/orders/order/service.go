@@ -31,6 +31,7 @@ const (
 	MaxBatchConcurrency   = write.MaxBatchConcurrency
 	MaxGRPCReplySize      = write.MaxGRPCReplySize
 	MaxWatchResponseBytes = feed.MaxWatchResponseBytes
+	MinWatchWindowBytes   = feed.MinWindowBytes
 )
 
 // ErrOverloaded is the error of a request that was refused before it changed anything.

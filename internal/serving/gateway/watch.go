@@ -33,10 +33,15 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 	if err != nil {
 		return err
 	}
+	defer watch.Close()
+	memory := budget.GetCall(ctx)
+	callCost := memory.FixedCost
 	readNext := func(_ *jorvikv1.WatchOrdersRequest, done func(*jorvikv1.WatchOrdersResponse, error)) {
 		watch.ReadNext(done)
 	}
 	for cursor := request.AfterTs; ; {
+		// runMethod reserves the window before ReadNext fills it.
+		memory.FixedCost = callCost + budget.EstimateWatchWindowCost(watch.ResizeWindow(g.budget.Memory.CanGrowWatchWindow))
 		response, err := runMethod(ctx, g, readNext, request)
 		if err != nil {
 			return err
@@ -46,12 +51,11 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if err := cmp.Or(g.phase.checkCursor(ctx, cursor, ownID), g.phase.checkCursor(ctx, response.ResolvedTs, ownID)); err != nil {
 			return err
 		}
-		memory := budget.GetCall(ctx)
-		if memory.RetainedCost = 0; watch.HasUnsentRows() {
-			memory.RetainedCost = budget.ScanCost
-		}
 		response.ResolvedTs = g.phase.roundEmptyCursor(response.ResolvedTs, cursor)
 		watch.LowerCursor(response.ResolvedTs)
+		if memory.RetainedCost = 0; !watch.IsIdle() {
+			memory.RetainedCost = budget.ScanCost
+		}
 		cursor = response.ResolvedTs // The response is garbage once send has encoded it.
 		if err := send(response); err != nil {
 			return err

@@ -33,6 +33,17 @@ const (
 	ReportCost = 1 << 20
 )
 
+// EstimateWatchWindowCost is what a watch's window costs beyond ScanCost. A short row takes twice its key and value.
+func EstimateWatchWindowCost(windowSize int) int64 {
+	return 2 * int64(windowSize-order.MinWatchWindowBytes)
+}
+
+// CanGrowWatchWindow lets a watch have a sixteenth of the pool, and only while half of the pool is free.
+func (p *Pool) CanGrowWatchWindow(windowSize int) bool {
+	cost := EstimateWatchWindowCost(windowSize)
+	return cost <= p.Capacity/16 && p.usedBytes.Load()+cost <= p.Capacity/2
+}
+
 // MaxFieldCount leaves room for a request's scalar fields. Validation applies the exact limits.
 const MaxFieldCount = jorvikv1.MaxBatchSize + 16
 
