@@ -61,6 +61,7 @@ func (h heldOrderStore) Scan(request txn.ScanRequest, done func(txn.ReadResult))
 	for index := h.findIndex(request.Start); index < len(h.rows) && request.Filter.ChangedAfter == 0 && page.Resume == nil; index++ {
 		row := h.rows[index]
 		switch expiry, _ := schema.GetExpiry(row.Key, row.Value, row.CommitTS); {
+		case bytes.Compare(row.Key, request.End) >= 0:
 		case len(page.Rows) == request.Limit:
 			page.Resume = row.Key
 		case expiry > request.Filter.ExpiresBy:

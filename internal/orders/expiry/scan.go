@@ -31,6 +31,10 @@ const (
 	maxQueuedKeyBytes = 32 << 20
 	// maxRetryKeyBytes bounds its retries, which accumulate while a shard that they need is down.
 	maxRetryKeyBytes = 8 << 20
+	// Each page takes two round trips, and a load in a large sale has up to a hundred. So a pass gains
+	// a parallel part for each partInterval that it has run. A quick one keeps to one of its server's cores.
+	partInterval = 250 * time.Millisecond
+	maxPartCount = 8
 )
 
 var (
@@ -72,10 +76,40 @@ type shardExpiry struct {
 // expiryScan is one pass over the range. Each page uses the latest snapshot, so a pass may take any time.
 type expiryScan struct {
 	filter kv.ScanFilter
-	// start is the first key that the pass has not read, or nil between passes.
-	start     []byte
-	isWaiting bool
+	// parts cover the keys that the pass has not read. There are none between passes.
+	parts     []*scanPart
+	startedAt time.Duration
 	onFinish  func()
+}
+
+// scanPart is the keys from start to the position end. isWaiting is set while a page of it is being read.
+type scanPart struct {
+	start     []byte
+	end       keyspace.Position
+	isWaiting bool
+}
+
+func (e *shardExpiry) newScan(filter kv.ScanFilter, onFinish func()) expiryScan {
+	whole := &scanPart{start: e.keys.Start.Key(), end: e.keys.End}
+	return expiryScan{filter: filter, parts: []*scanPart{whole}, startedAt: e.runtime.Now(), onFinish: onFinish}
+}
+
+func (s *expiryScan) isRunning() bool { return len(s.parts) > 0 }
+
+// advancePart moves part on to resumeKey, and halves it if the pass may have another part at now.
+func (s *expiryScan) advancePart(part *scanPart, resumeKey []byte, now time.Duration) {
+	if resumeKey == nil {
+		if s.parts = slices.DeleteFunc(s.parts, func(each *scanPart) bool { return each == part }); !s.isRunning() {
+			s.onFinish()
+		}
+		return
+	}
+	part.start = bytes.Clone(resumeKey)
+	start := keyspace.GetPosition(resumeKey)
+	if middle := start + (part.end-start)/2; middle > start && len(s.parts) < min(1+int((now-s.startedAt)/partInterval), maxPartCount) {
+		s.parts = append(s.parts, &scanPart{start: middle.Key(), end: part.end})
+		part.end = middle
+	}
 }
 
 // postResult returns a callback for any loop, which runs task on the expirer's unless e has stopped.
@@ -117,14 +151,14 @@ func (e *shardExpiry) tick() {
 		if fresh.Err != nil {
 			return
 		}
-		if e.now, e.tickedAt = fresh.SnapshotTS, e.runtime.Now(); e.follow.start == nil {
+		if e.now, e.tickedAt = fresh.SnapshotTS, e.runtime.Now(); !e.follow.isRunning() {
 			e.moveHorizon()
 			e.startFollowing()
 		}
-		e.scanPage(&e.follow)
-		e.scanPage(&e.load)
+		e.scanPages(&e.follow)
+		e.scanPages(&e.load)
 		e.startReload()
-		e.scanPage(&e.reload)
+		e.scanPages(&e.reload)
 		e.expireDueOrders()
 		e.sendCursor()
 	}))
@@ -138,7 +172,7 @@ func (e *shardExpiry) estimateTimestamp(elapsed time.Duration) keyspace.Timestam
 // moveHorizon runs between two passes of follow, each of which must use one horizon.
 func (e *shardExpiry) moveHorizon() {
 	lead := min(max(loadLeadFactor*e.loadDuration, minLoadLead), maxLoadLead)
-	if e.load.start != nil || e.horizon.Time().Sub(e.now.Time()) >= lead {
+	if e.load.isRunning() || e.horizon.Time().Sub(e.now.Time()) >= lead {
 		return
 	}
 	if e.firstTries.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
@@ -149,15 +183,10 @@ func (e *shardExpiry) moveHorizon() {
 		e.loadedHorizon = e.horizon
 		return
 	}
-	startedAt := e.runtime.Now()
 	e.nextExpiry = math.MaxUint64
-	e.load = expiryScan{
-		filter: kv.ScanFilter{ExpiresAfter: e.loadedHorizon, ExpiresBy: e.horizon},
-		start:  e.keys.Start.Key(),
-		onFinish: func() {
-			e.loadedHorizon, e.loadDuration = e.horizon, e.runtime.Now()-startedAt
-		},
-	}
+	e.load = e.newScan(kv.ScanFilter{ExpiresAfter: e.loadedHorizon, ExpiresBy: e.horizon}, func() {
+		e.loadedHorizon, e.loadDuration = e.horizon, e.runtime.Now()-e.load.startedAt
+	})
 }
 
 func (e *shardExpiry) startFollowing() {
@@ -166,42 +195,42 @@ func (e *shardExpiry) startFollowing() {
 		e.followedTS = passTS // The first load finds the earlier orders.
 		return
 	}
-	e.follow = expiryScan{
-		filter: kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon},
-		start:  e.keys.Start.Key(),
-		onFinish: func() {
-			e.followedTS = passTS
-		},
-	}
+	e.follow = e.newScan(kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon}, func() { e.followedTS = passTS })
 }
 
 // startReload covers every order that has been tried, which may be just before it was due.
 func (e *shardExpiry) startReload() {
-	if e.reload.start == nil && e.minDroppedExpiry != 0 {
+	if !e.reload.isRunning() && e.minDroppedExpiry != 0 {
 		filter := kv.ScanFilter{ExpiresAfter: e.minDroppedExpiry - 1, ExpiresBy: e.estimateTimestamp(maxEstimatedTime)}
-		e.reload, e.minDroppedExpiry = expiryScan{filter: filter, start: e.keys.Start.Key(), onFinish: func() {}}, 0
+		e.reload, e.minDroppedExpiry = e.newScan(filter, func() {}), 0
 	}
 }
 
-// scanPage continues a pass. The next tick repeats it after a failure, or if the queue is full.
-func (e *shardExpiry) scanPage(scan *expiryScan) {
+// scanPages continues a pass. The next tick repeats it after a failure, or if the queue is full.
+func (e *shardExpiry) scanPages(scan *expiryScan) {
 	usage, maxBytes := &e.firstTries, maxQueuedKeyBytes
 	if scan == &e.reload {
 		usage, maxBytes = &e.retries, maxRetryKeyBytes
 	}
-	if scan.start == nil || scan.isWaiting || usage.queuedBytes >= maxBytes {
-		return
+	for _, part := range scan.parts {
+		if !part.isWaiting && usage.queuedBytes < maxBytes {
+			e.scanPage(scan, part, usage)
+		}
 	}
-	scan.isWaiting = true
+}
+
+// scanPage reads the next page of part, and queues its orders under usage.
+func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUsage) {
+	part.isWaiting = true
 	request := txn.ScanRequest{
 		SnapshotTS: e.now,
-		Start:      scan.start,
-		End:        e.keys.End.Key(),
+		Start:      part.start,
+		End:        part.end.Key(),
 		Limit:      e.limitScanRows(flow.MaxScanRows),
 		Filter:     scan.filter,
 	}
 	e.coordinator.Scan(request, postResult(e, func(page txn.ReadResult) {
-		if scan.isWaiting = false; page.Err != nil {
+		if part.isWaiting = false; page.Err != nil {
 			return
 		}
 		for _, row := range page.Rows {
@@ -221,10 +250,8 @@ func (e *shardExpiry) scanPage(scan *expiryScan) {
 		if page.NextExpiry != 0 && scan != &e.reload {
 			e.nextExpiry = min(e.nextExpiry, page.NextExpiry)
 		}
-		if scan.start = bytes.Clone(page.Resume); scan.start == nil {
-			scan.onFinish()
-		}
-		e.scanPage(scan)
+		scan.advancePart(part, page.Resume, e.runtime.Now())
+		e.scanPages(scan)
 	}))
 }
 
@@ -258,7 +285,7 @@ func (e *shardExpiry) sendCursor() {
 			cursor = min(cursor, expiry-1)
 		}
 	}
-	if e.reload.start != nil {
+	if e.reload.isRunning() {
 		cursor = min(cursor, e.reload.filter.ExpiresAfter)
 	}
 	if now := e.runtime.Now(); cursor != 0 && (e.cursorSentAt == 0 || now-e.cursorSentAt >= expiryCursorInterval) {
