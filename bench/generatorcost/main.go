@@ -68,7 +68,7 @@ func getCPUTimes() (user, kernel time.Duration) {
 func measureGenerator() error {
 	spec, err := bench.LoadSpec("zipf")
 	if err == nil {
-		spec, err = spec.Adjust("order_read_rate: 0, "+*fields, *rate, *duration)
+		spec, err = spec.Adjust(*rate, *duration, "order_read_rate: 0", *fields)
 	}
 	if err != nil {
 		return err

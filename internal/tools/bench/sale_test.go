@@ -92,7 +92,7 @@ func TestSalesKeepTheirSharesWhenScaled(t *testing.T) {
 }
 
 func TestAdjustDoesNotScaleAnOverriddenCallRate(t *testing.T) {
-	spec, err := loadSale(t, "whole-sale").Adjust("cached_read_rate: 7, phases: [{seconds: 1, rate: 250000}]", 25_000, time.Minute)
+	spec, err := loadSale(t, "whole-sale").Adjust(25_000, time.Minute, "cached_read_rate: 7, phases: [{seconds: 1, rate: 250000}]")
 	require.NoError(t, err)
 	assert.Equal(t, []int64{7, 500}, []int64{spec.CachedReadRate, spec.ListRate})
 	assert.Equal(t, []Phase{{Seconds: 60, Rate: 25_000}}, spec.Phases)
@@ -109,7 +109,7 @@ func TestIdealStoreSellsReturnedUnitsAgain(t *testing.T) {
 		"stock: 10, coupons: 4":                                         4,
 		"stock: 10, balance: 99":                                        0,
 	} {
-		spec, err := newDefaultSpec().Adjust("items: 1, "+fields, 100, 10*time.Second)
+		spec, err := newDefaultSpec().Adjust(100, 10*time.Second, "items: 1", fields)
 		require.NoError(t, err)
 		assert.Equal(t, []int64{expected}, runIdealStore(RunIdentity{Spec: spec, WorkerCount: 1}).sold, fields)
 	}
@@ -151,6 +151,12 @@ func TestPaymentsFollowTheirDelay(t *testing.T) {
 	report := runWorkload(t, newTestConfig(t, "capture_fraction: 1\npayment_delay_ms: [1000, 1100]", nil))
 	assert.Nil(t, report.Seconds[0].Operations["capture"])
 	assert.EqualValues(t, 1000, report.Summary.Operations["capture"].Answered)
+}
+
+func TestEveryListOfFieldsIsAppliedInTurn(t *testing.T) {
+	spec, err := newDefaultSpec().Adjust(0, 0, "min_lines: 20, items: 50", "max_lines: 30, items: 100")
+	require.NoError(t, err)
+	assert.Equal(t, []int{20, 30, 100}, []int{spec.MinLines, spec.MaxLines, spec.Items})
 }
 
 func TestCallsWithoutAnAnswerAreMissesAndNotWrongAnswers(t *testing.T) {
@@ -201,7 +207,7 @@ func TestFalseSoldOutAfterUnitsHaveReturnedIsDetected(t *testing.T) {
 					return nil
 				})
 				var err error
-				config.Spec, err = config.Spec.Adjust(fields+returns, 100, 4*time.Second)
+				config.Spec, err = config.Spec.Adjust(100, 4*time.Second, fields+returns)
 				require.NoError(t, err)
 				config.Spec.Coupons = 20 / workerCount
 				report := runMerged(t, config, workerCount)

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"embed"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -234,17 +235,25 @@ func (s Spec) Scale(peakRate float64, duration time.Duration) Spec {
 	return s
 }
 
-// Adjust is Override followed by Scale, but a rate of calls in fields is not scaled.
-func (s Spec) Adjust(fields string, peakRate float64, duration time.Duration) (Spec, error) {
-	s, err := s.Override(fields)
-	if err != nil {
-		return s, err
+// Adjust is Override with each of fieldLists in turn, followed by Scale. A rate of calls in fieldLists is not scaled.
+func (s Spec) Adjust(peakRate float64, duration time.Duration, fieldLists ...string) (Spec, error) {
+	applyFields := func() (err error) {
+		for _, fields := range fieldLists {
+			err = cmp.Or(err, decodeStrictly([]byte("{"+fields+"}"), &s))
+		}
+		return err
 	}
-	scaled := s.Scale(peakRate, duration)
+	if err := applyFields(); err != nil {
+		return Spec{}, err
+	}
+	if err := s.validate(); err != nil {
+		return Spec{}, err
+	}
 	// Config.Validate reports a peakRate or a duration that is out of range.
-	s = scaled
-	err = decodeStrictly([]byte("{"+fields+"}"), &s)
-	s.Phases = scaled.Phases
+	s = s.Scale(peakRate, duration)
+	scaledPhases := s.Phases
+	err := applyFields()
+	s.Phases = scaledPhases
 	return s, err
 }
 

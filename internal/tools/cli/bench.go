@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ var tuneBenchMemory = sync.OnceFunc(func() {
 type benchOptions struct {
 	config        bench.Config
 	workloadName  string
-	overrides     string
+	overrides     []string
 	storms        []string
 	interfaceName string
 	rate          float64
@@ -54,7 +55,7 @@ The rows that it creates are permanent, so do not run it on a production cluster
 	o.client, o.output = addClientFlags(cmd), addReportFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.workloadName, "workload", "zipf", "zipf, hot, sellout, soldout or a YAML file, `NAME|FILE`")
-	flags.StringVar(&o.overrides, "set", "", "`FIELDS` that override the workload's, such as 'items: 100, min_lines: 20'")
+	flags.StringArrayVar(&o.overrides, "set", nil, "`FIELDS` that override the workload's, such as 'items: 100, min_lines: 20'; repeatable")
 	flags.StringArrayVar(&o.storms, "storm", nil, "`FIELDS` of a second workload on other rows, reported separately; repeatable")
 	flags.Float64Var(&o.rate, "rate", 0, "`ORDERS` per second in the fastest phase, over all workers (default: the workload's, or 5000)")
 	flags.DurationVar(&o.duration, "duration", 0, "duration of all phases (default: the workload's, or 30s)")
@@ -112,8 +113,8 @@ func (o *benchOptions) buildConfig(cmd *cobra.Command) (config bench.Config, err
 	if config.Spec, err = bench.LoadSpec(o.workloadName); err != nil {
 		return config, err
 	}
-	if config.Spec, err = config.Spec.Adjust(o.overrides, o.rate, o.duration); err != nil {
-		return config, fmt.Errorf("--set %q: %w", o.overrides, err)
+	if config.Spec, err = config.Spec.Adjust(o.rate, o.duration, o.overrides...); err != nil {
+		return config, fmt.Errorf("--set %q: %w", strings.Join(o.overrides, ", "), err)
 	}
 	if config.StartAt, err = parseStartTime(o.startAt); err != nil {
 		return config, err
