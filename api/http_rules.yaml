@@ -60,6 +60,9 @@ http:
       body: "*"
     - selector: jorvik.v1.CatalogService.GetItem
       get: /v1/items/{item_id}
+    - selector: jorvik.v1.CatalogService.BatchGetItems
+      post: /v1/items:batchGet
+      body: "*"
     - selector: jorvik.v1.CatalogService.ListItems
       get: /v1/items
     - selector: jorvik.v1.CatalogService.ListAccounts

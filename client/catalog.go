@@ -25,18 +25,6 @@ func (c *Client) CreateCoupons(ctx context.Context, couponCodes []string) (exist
 	return response.GetExistingCouponCodes(), err
 }
 
-// GetItem reads one item. With MaxStalenessMs, callers share the gateway's reads. An absent item gives codes.NotFound.
-func (c *Client) GetItem(ctx context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
-	if request.GetSnapshotTs() == 0 && request.GetMaxStalenessMs() == 0 {
-		return c.itemReads.call(ctx, request.GetItemId())
-	}
-	return c.catalogService.GetItem(ctx, request)
-}
-
-func (c *Client) getItemAlone(ctx context.Context, itemID string) (*jorvikv1.Item, error) {
-	return c.catalogService.GetItem(ctx, &jorvikv1.GetItemRequest{ItemId: itemID})
-}
-
 // AdjustStock adds a delta to an item's stock, once per request ID. A result below zero gives
 // codes.FailedPrecondition, which is final for that request ID.
 func (c *Client) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (commitTS uint64, err error) {

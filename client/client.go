@@ -74,6 +74,8 @@ type Client struct {
 	cancellations coalescer[string, *jorvikv1.CancelOrderResponse]
 	reads         coalescer[*jorvikv1.ReadSnapshotRequest, *jorvikv1.ReadSnapshotResponse]
 	itemReads     coalescer[string, *jorvikv1.Item]
+	// A read that cachedItemReads cannot answer moves to uncachedItemReads, so that no other waits for a shard with it.
+	cachedItemReads, uncachedItemReads coalescer[recentItemRead, *jorvikv1.Item]
 
 	pendingOrderCount atomic.Int64
 	// inlineRefusalCount counts the running callbacks of orders that were refused before they were queued.
@@ -114,6 +116,8 @@ func New(config Config) (*Client, error) {
 	c.cancellations.initialize(c, jorvikv1.OrderService_CancelOrder_FullMethodName, c.cancelAlone, c.cancelTogether)
 	c.reads.initialize(c, "", c.readAlone, c.readTogether)
 	c.itemReads.initialize(c, "", c.getItemAlone, c.getItemsTogether)
+	c.cachedItemReads.initialize(c, "", c.uncachedItemReads.call, c.getCachedItemsTogether)
+	c.uncachedItemReads.initialize(c, "", c.getRecentItemAlone, c.getUncachedItemsTogether)
 	c.gateways.Store(new([]*gateway))
 	var names []*hostName
 	for _, address := range config.Addresses {

@@ -87,6 +87,11 @@ func (g *gateway) GetItem(_ context.Context, request *jorvikv1.GetItemRequest) (
 	return g.copyItem(request.ItemId), nil
 }
 
+func (g *gateway) BatchGetItems(ctx context.Context, request *jorvikv1.BatchGetItemsRequest) (*jorvikv1.BatchGetItemsResponse, error) {
+	snapshot, err := g.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{ItemIds: request.ItemIds})
+	return &jorvikv1.BatchGetItemsResponse{Items: snapshot.GetItems()}, err
+}
+
 func (g *gateway) ReadSnapshot(_ context.Context, request *jorvikv1.ReadSnapshotRequest) (*jorvikv1.ReadSnapshotResponse, error) {
 	defer g.lock()()
 	response := &jorvikv1.ReadSnapshotResponse{SnapshotTs: g.clock, Accounts: []*jorvikv1.Account{{}}, Coupons: []*jorvikv1.Coupon{{}}}

@@ -2260,6 +2260,121 @@ func (x *GetItemRequest) GetMaxStalenessMs() uint32 {
 	return 0
 }
 
+type BatchGetItemsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ItemIds []string               `protobuf:"bytes,1,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"` // Up to 10,000.
+	// As in GetItemRequest. With 0 all items are from one fresh snapshot, and otherwise each may be from another.
+	MaxStalenessMs uint32 `protobuf:"varint,2,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	// Answers at once, with the items that the gateway has within max_staleness_ms, which must not be 0.
+	// The gateway begins to read the others.
+	CachedOnly    bool `protobuf:"varint,3,opt,name=cached_only,json=cachedOnly,proto3" json:"cached_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetItemsRequest) Reset() {
+	*x = BatchGetItemsRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetItemsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetItemsRequest) ProtoMessage() {}
+
+func (x *BatchGetItemsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetItemsRequest.ProtoReflect.Descriptor instead.
+func (*BatchGetItemsRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *BatchGetItemsRequest) GetItemIds() []string {
+	if x != nil {
+		return x.ItemIds
+	}
+	return nil
+}
+
+func (x *BatchGetItemsRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+func (x *BatchGetItemsRequest) GetCachedOnly() bool {
+	if x != nil {
+		return x.CachedOnly
+	}
+	return false
+}
+
+type BatchGetItemsResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Items           []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`                                              // In the order of the request.
+	UncachedItemIds []string               `protobuf:"bytes,2,rep,name=uncached_item_ids,json=uncachedItemIds,proto3" json:"uncached_item_ids,omitempty"` // Those that cached_only has left out, which may exist.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BatchGetItemsResponse) Reset() {
+	*x = BatchGetItemsResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetItemsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetItemsResponse) ProtoMessage() {}
+
+func (x *BatchGetItemsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetItemsResponse.ProtoReflect.Descriptor instead.
+func (*BatchGetItemsResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *BatchGetItemsResponse) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *BatchGetItemsResponse) GetUncachedItemIds() []string {
+	if x != nil {
+		return x.UncachedItemIds
+	}
+	return nil
+}
+
 type WatchItemsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemIds       []string               `protobuf:"bytes,1,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"` // 1 to 10,000.
@@ -2269,7 +2384,7 @@ type WatchItemsRequest struct {
 
 func (x *WatchItemsRequest) Reset() {
 	*x = WatchItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2396,7 @@ func (x *WatchItemsRequest) String() string {
 func (*WatchItemsRequest) ProtoMessage() {}
 
 func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2409,7 @@ func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
 func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchItemsRequest) GetItemIds() []string {
@@ -2314,7 +2429,7 @@ type WatchItemsResponse struct {
 
 func (x *WatchItemsResponse) Reset() {
 	*x = WatchItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2441,7 @@ func (x *WatchItemsResponse) String() string {
 func (*WatchItemsResponse) ProtoMessage() {}
 
 func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2454,7 @@ func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
 func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchItemsResponse) GetItems() []*Item {
@@ -2380,7 +2495,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2507,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2520,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -2496,7 +2611,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2623,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2636,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -2565,7 +2680,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2692,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2705,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -2639,7 +2754,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2766,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2779,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -2701,7 +2816,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2828,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2841,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -2775,7 +2890,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2902,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2915,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2837,7 +2952,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2964,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2977,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -2911,7 +3026,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3038,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3051,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -2973,7 +3088,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3100,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3113,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -3047,7 +3162,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3174,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3187,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -3109,7 +3224,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3236,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3249,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -3183,7 +3298,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3310,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3323,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -3241,7 +3356,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3368,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3381,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -3285,7 +3400,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3412,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3425,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -3329,7 +3444,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3456,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3469,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -3373,7 +3488,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3500,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3513,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -3417,7 +3532,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3544,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3557,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -3461,7 +3576,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3588,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3601,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -3507,7 +3622,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3634,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3647,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -3565,7 +3680,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3692,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3705,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -3616,7 +3731,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3743,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3756,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3702,7 +3817,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3829,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3842,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -3748,7 +3863,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3875,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3888,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -3806,7 +3921,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3933,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3946,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -4002,7 +4117,15 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
 	"snapshotTs\x12(\n" +
-	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\".\n" +
+	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\"|\n" +
+	"\x14BatchGetItemsRequest\x12\x19\n" +
+	"\bitem_ids\x18\x01 \x03(\tR\aitemIds\x12(\n" +
+	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x12\x1f\n" +
+	"\vcached_only\x18\x03 \x01(\bR\n" +
+	"cachedOnly\"j\n" +
+	"\x15BatchGetItemsResponse\x12%\n" +
+	"\x05items\x18\x01 \x03(\v2\x0f.jorvik.v1.ItemR\x05items\x12*\n" +
+	"\x11uncached_item_ids\x18\x02 \x03(\tR\x0funcachedItemIds\".\n" +
 	"\x11WatchItemsRequest\x12\x19\n" +
 	"\bitem_ids\x18\x01 \x03(\tR\aitemIds\"\\\n" +
 	"\x12WatchItemsResponse\x12%\n" +
@@ -4174,7 +4297,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
 	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
 	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
-	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xf0\x06\n" +
+	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\xc4\a\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
 	"\x0eCreateAccounts\x12 .jorvik.v1.CreateAccountsRequest\x1a!.jorvik.v1.CreateAccountsResponse\x12R\n" +
@@ -4182,7 +4305,8 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vAdjustStock\x12\x1d.jorvik.v1.AdjustStockRequest\x1a\x1e.jorvik.v1.AdjustStockResponse\x12R\n" +
 	"\rAdjustBalance\x12\x1f.jorvik.v1.AdjustBalanceRequest\x1a .jorvik.v1.AdjustBalanceResponse\x12X\n" +
 	"\x0fSetAvailability\x12!.jorvik.v1.SetAvailabilityRequest\x1a\".jorvik.v1.SetAvailabilityResponse\x125\n" +
-	"\aGetItem\x12\x19.jorvik.v1.GetItemRequest\x1a\x0f.jorvik.v1.Item\x12K\n" +
+	"\aGetItem\x12\x19.jorvik.v1.GetItemRequest\x1a\x0f.jorvik.v1.Item\x12R\n" +
+	"\rBatchGetItems\x12\x1f.jorvik.v1.BatchGetItemsRequest\x1a .jorvik.v1.BatchGetItemsResponse\x12K\n" +
 	"\n" +
 	"WatchItems\x12\x1c.jorvik.v1.WatchItemsRequest\x1a\x1d.jorvik.v1.WatchItemsResponse0\x01\x12F\n" +
 	"\tListItems\x12\x1b.jorvik.v1.ListItemsRequest\x1a\x1c.jorvik.v1.ListItemsResponse\x12O\n" +
@@ -4202,7 +4326,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
@@ -4240,33 +4364,35 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*ReadSnapshotResponse)(nil),       // 33: jorvik.v1.ReadSnapshotResponse
 	(*GetOrderRequest)(nil),            // 34: jorvik.v1.GetOrderRequest
 	(*GetItemRequest)(nil),             // 35: jorvik.v1.GetItemRequest
-	(*WatchItemsRequest)(nil),          // 36: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),         // 37: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),          // 38: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),         // 39: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),         // 40: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),        // 41: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),           // 42: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 43: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),           // 44: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 45: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),        // 46: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 47: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),         // 48: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),        // 49: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),         // 50: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),        // 51: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),      // 52: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),     // 53: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),       // 54: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),      // 55: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),         // 56: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),        // 57: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),     // 58: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil),    // 59: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),       // 60: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),      // 61: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),      // 62: google.protobuf.Timestamp
+	(*BatchGetItemsRequest)(nil),       // 36: jorvik.v1.BatchGetItemsRequest
+	(*BatchGetItemsResponse)(nil),      // 37: jorvik.v1.BatchGetItemsResponse
+	(*WatchItemsRequest)(nil),          // 38: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 39: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 40: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 41: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 42: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 43: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 44: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 45: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),           // 46: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 47: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 48: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 49: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 50: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 51: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 52: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 53: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 54: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 55: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 56: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 57: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),         // 58: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 59: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 60: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 61: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 62: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 63: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),      // 64: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -4284,11 +4410,11 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
 	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	62, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	62, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	64, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	64, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
 	15, // 17: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	62, // 18: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	62, // 19: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	64, // 18: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	64, // 19: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
 	2,  // 20: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
 	14, // 21: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
 	15, // 22: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
@@ -4306,73 +4432,76 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	18, // 34: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
 	14, // 35: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
 	20, // 36: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	16, // 37: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 38: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 39: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 40: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	20, // 41: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	16, // 42: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	17, // 43: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	18, // 44: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	16, // 45: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	17, // 46: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	62, // 47: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	62, // 48: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 49: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 50: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 51: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 52: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	21, // 53: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	23, // 54: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	27, // 55: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	29, // 56: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	24, // 57: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
-	32, // 58: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	34, // 59: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	38, // 60: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	40, // 61: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	42, // 62: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	50, // 63: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	52, // 64: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	54, // 65: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	56, // 66: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	60, // 67: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	58, // 68: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	35, // 69: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	36, // 70: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	44, // 71: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	46, // 72: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	48, // 73: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 74: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 75: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 76: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 77: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	22, // 78: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	26, // 79: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	28, // 80: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	30, // 81: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	25, // 82: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
-	33, // 83: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 84: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	39, // 85: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	41, // 86: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	43, // 87: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	51, // 88: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	53, // 89: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	55, // 90: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	57, // 91: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	61, // 92: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	59, // 93: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	16, // 94: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	37, // 95: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	45, // 96: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	47, // 97: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	49, // 98: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	74, // [74:99] is the sub-list for method output_type
-	49, // [49:74] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	16, // 37: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
+	16, // 38: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 39: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	14, // 40: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	14, // 41: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	20, // 42: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	16, // 43: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	17, // 44: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	18, // 45: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	16, // 46: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	17, // 47: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	64, // 48: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	64, // 49: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 50: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 51: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 52: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	12, // 53: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	21, // 54: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	23, // 55: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	27, // 56: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	29, // 57: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	24, // 58: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	32, // 59: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	34, // 60: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	40, // 61: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	42, // 62: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	44, // 63: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	52, // 64: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	54, // 65: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	56, // 66: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	58, // 67: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	62, // 68: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	60, // 69: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	35, // 70: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	36, // 71: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
+	38, // 72: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	46, // 73: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	48, // 74: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	50, // 75: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 76: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 77: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 78: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	13, // 79: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	22, // 80: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	26, // 81: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	28, // 82: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	30, // 83: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	25, // 84: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	33, // 85: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	14, // 86: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	41, // 87: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	43, // 88: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	45, // 89: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	53, // 90: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	55, // 91: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	57, // 92: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	59, // 93: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	63, // 94: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	61, // 95: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	16, // 96: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	37, // 97: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
+	39, // 98: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	47, // 99: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	49, // 100: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	51, // 101: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	76, // [76:102] is the sub-list for method output_type
+	50, // [50:76] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -4380,14 +4509,14 @@ func file_jorvik_v1_order_store_proto_init() {
 	if File_jorvik_v1_order_store_proto != nil {
 		return
 	}
-	file_jorvik_v1_order_store_proto_msgTypes[55].OneofWrappers = []any{}
+	file_jorvik_v1_order_store_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -689,6 +689,7 @@ const (
 	CatalogService_AdjustBalance_FullMethodName   = "/jorvik.v1.CatalogService/AdjustBalance"
 	CatalogService_SetAvailability_FullMethodName = "/jorvik.v1.CatalogService/SetAvailability"
 	CatalogService_GetItem_FullMethodName         = "/jorvik.v1.CatalogService/GetItem"
+	CatalogService_BatchGetItems_FullMethodName   = "/jorvik.v1.CatalogService/BatchGetItems"
 	CatalogService_WatchItems_FullMethodName      = "/jorvik.v1.CatalogService/WatchItems"
 	CatalogService_ListItems_FullMethodName       = "/jorvik.v1.CatalogService/ListItems"
 	CatalogService_ListAccounts_FullMethodName    = "/jorvik.v1.CatalogService/ListAccounts"
@@ -717,6 +718,8 @@ type CatalogServiceClient interface {
 	SetAvailability(ctx context.Context, in *SetAvailabilityRequest, opts ...grpc.CallOption) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(ctx context.Context, in *GetItemRequest, opts ...grpc.CallOption) (*Item, error)
+	// BatchGetItems is GetItem for up to 10,000 items. It omits those that do not exist.
+	BatchGetItems(ctx context.Context, in *BatchGetItemsRequest, opts ...grpc.CallOption) (*BatchGetItemsResponse, error)
 	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
 	WatchItems(ctx context.Context, in *WatchItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchItemsResponse], error)
 	// List calls page through one snapshot, as ListOrders does.
@@ -803,6 +806,16 @@ func (c *catalogServiceClient) GetItem(ctx context.Context, in *GetItemRequest, 
 	return out, nil
 }
 
+func (c *catalogServiceClient) BatchGetItems(ctx context.Context, in *BatchGetItemsRequest, opts ...grpc.CallOption) (*BatchGetItemsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchGetItemsResponse)
+	err := c.cc.Invoke(ctx, CatalogService_BatchGetItems_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogServiceClient) WatchItems(ctx context.Context, in *WatchItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchItemsResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &CatalogService_ServiceDesc.Streams[0], CatalogService_WatchItems_FullMethodName, cOpts...)
@@ -874,6 +887,8 @@ type CatalogServiceServer interface {
 	SetAvailability(context.Context, *SetAvailabilityRequest) (*SetAvailabilityResponse, error)
 	// GetItem is ReadSnapshot for one item. An absent item gives NOT_FOUND.
 	GetItem(context.Context, *GetItemRequest) (*Item, error)
+	// BatchGetItems is GetItem for up to 10,000 items. It omits those that do not exist.
+	BatchGetItems(context.Context, *BatchGetItemsRequest) (*BatchGetItemsResponse, error)
 	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
 	WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error
 	// List calls page through one snapshot, as ListOrders does.
@@ -910,6 +925,9 @@ func (UnimplementedCatalogServiceServer) SetAvailability(context.Context, *SetAv
 }
 func (UnimplementedCatalogServiceServer) GetItem(context.Context, *GetItemRequest) (*Item, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetItem not implemented")
+}
+func (UnimplementedCatalogServiceServer) BatchGetItems(context.Context, *BatchGetItemsRequest) (*BatchGetItemsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchGetItems not implemented")
 }
 func (UnimplementedCatalogServiceServer) WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchItems not implemented")
@@ -1070,6 +1088,24 @@ func _CatalogService_GetItem_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CatalogService_BatchGetItems_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchGetItemsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServiceServer).BatchGetItems(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CatalogService_BatchGetItems_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServiceServer).BatchGetItems(ctx, req.(*BatchGetItemsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CatalogService_WatchItems_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchItemsRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1169,6 +1205,10 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetItem",
 			Handler:    _CatalogService_GetItem_Handler,
+		},
+		{
+			MethodName: "BatchGetItems",
+			Handler:    _CatalogService_BatchGetItems_Handler,
 		},
 		{
 			MethodName: "ListItems",

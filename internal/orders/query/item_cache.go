@@ -21,7 +21,10 @@ const (
 
 // itemCache serves reads that allow staleness. It has at most one read of an item in
 // progress, so the servers' load does not grow with the number of callers.
-type itemCache [itemCachePartitionCount]itemCachePartition
+type itemCache struct {
+	partitions [itemCachePartitionCount]itemCachePartition
+	refreshes  refreshSchedule
+}
 
 type itemCachePartition struct {
 	mutex   sync.Mutex
@@ -35,11 +38,19 @@ type itemResult struct {
 	requestedAt loop.Instant
 }
 
+func (r *itemResult) hasFailed() bool { return r.err != nil && status.Code(r.err) != codes.NotFound }
+
+// cachedItem is guarded by the mutex of its partition.
 type cachedItem struct {
+	partition *itemCachePartition
+	itemID    string
 	// latest is nil until a read has succeeded.
 	latest    *itemResult
 	isReading bool
 	waiters   []itemWaiter
+	demand    itemDemand
+	// refreshAt is the tick of the next refresh, or zero. The mutex of refreshSchedule guards it instead.
+	refreshAt time.Duration
 }
 
 type itemWaiter struct {
@@ -55,27 +66,38 @@ func (r *Reader) GetRecentItem(request *jorvikv1.GetItemRequest, done func(item 
 		done(nil, 0, err)
 		return
 	}
-	now, staleness := loop.GetInstant(r.Runtime), time.Duration(request.MaxStalenessMs)*time.Millisecond
-	partition := &r.items[xxhash.Sum64String(request.ItemId)%itemCachePartitionCount]
-	partition.mutex.Lock()
-	entry := partition.getEntry(request.ItemId)
-	latest := entry.latest
-	isHit := latest != nil && now.Since(latest.requestedAt) <= staleness
-	if !isHit {
-		entry.waiters = append(entry.waiters, itemWaiter{now, staleness, func(result *itemResult) {
-			done(result.item, max(staleness-loop.GetInstant(r.Runtime).Since(result.requestedAt), 0), result.err)
-		}})
+	staleness := time.Duration(request.MaxStalenessMs) * time.Millisecond
+	respond := func(result *itemResult) {
+		done(result.item, max(staleness-loop.GetInstant(r.Runtime).Since(result.requestedAt), 0), result.err)
 	}
-	// A read from half of the limit on keeps the callers of a popular item from ever waiting.
-	startsRead := !entry.isReading && (!isHit || now.Since(latest.requestedAt) > staleness/2)
+	getWaiter := func() func(*itemResult) { return respond }
+	if result := r.lookUpItem(request.ItemId, loop.GetInstant(r.Runtime), staleness, getWaiter); result != nil {
+		respond(result)
+	}
+}
+
+// lookUpItem returns a result that is at most staleness older than now. If there is none, it starts a read and
+// returns nil. The function that getWaiter returns, unless it is nil, then gets the result.
+func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Duration, getWaiter func() func(*itemResult)) *itemResult {
+	partition := &r.items.partitions[xxhash.Sum64String(itemID)%itemCachePartitionCount]
+	partition.mutex.Lock()
+	entry := partition.getEntry(itemID)
+	entry.demand.recordCall(now.Monotonic(), staleness)
+	latest := entry.latest
+	if latest == nil || now.Since(latest.requestedAt) > staleness {
+		latest = nil
+		if done := getWaiter(); done != nil {
+			entry.waiters = append(entry.waiters, itemWaiter{now, staleness, done})
+		}
+	}
+	// A read from half of the limit on keeps later callers from waiting.
+	startsRead := !entry.isReading && (latest == nil || now.Since(latest.requestedAt) > staleness/2)
 	entry.isReading = entry.isReading || startsRead
 	partition.mutex.Unlock()
 	if startsRead {
-		r.refreshItem(partition, entry, strings.Clone(request.ItemId))
+		r.refreshItem(entry)
 	}
-	if isHit {
-		done(latest.item, staleness-now.Since(latest.requestedAt), latest.err)
-	}
+	return latest
 }
 
 func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
@@ -86,20 +108,33 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 	if p.entries == nil {
 		p.entries = map[string]*cachedItem{}
 	} else if len(p.entries) >= maxItemsPerPartition {
-		maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool { return !each.isReading })
+		p.evictEntries()
 	}
-	entry = &cachedItem{}
-	p.entries[strings.Clone(itemID)] = entry
+	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID)}
+	p.entries[entry.itemID] = entry
 	return entry
 }
 
-func (r *Reader) refreshItem(partition *itemCachePartition, entry *cachedItem, itemID string) {
+// evictEntries keeps the popular items, unless they fill half of the partition.
+func (p *itemCachePartition) evictEntries() {
+	maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool { return !each.isReading && each.demand.refreshCount == 0 })
+	if len(p.entries) > maxItemsPerPartition/2 {
+		maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool {
+			each.demand = itemDemand{}
+			return !each.isReading
+		})
+	}
+}
+
+// refreshItem reads an entry whose isReading the caller has set. Each item has its own read, so that a
+// lock or an unavailable shard delays no other. Reads that start together share their messages.
+func (r *Reader) refreshItem(entry *cachedItem) {
 	result := &itemResult{requestedAt: loop.GetInstant(r.Runtime)}
-	r.GetItem(&jorvikv1.GetItemRequest{ItemId: itemID}, func(item *jorvikv1.Item, err error) {
+	r.GetItem(&jorvikv1.GetItemRequest{ItemId: entry.itemID}, func(item *jorvikv1.Item, err error) {
 		result.item, result.err = item, err
-		hasFailed := err != nil && status.Code(err) != codes.NotFound
+		hasFailed := result.hasFailed()
 		var answered, remaining []itemWaiter
-		partition.mutex.Lock()
+		entry.partition.mutex.Lock()
 		for _, waiter := range entry.waiters {
 			if hasFailed || waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
 				answered = append(answered, waiter)
@@ -110,9 +145,12 @@ func (r *Reader) refreshItem(partition *itemCachePartition, entry *cachedItem, i
 		if entry.waiters, entry.isReading = remaining, len(remaining) > 0; !hasFailed {
 			entry.latest = result
 		}
-		partition.mutex.Unlock()
+		interval := entry.demand.takeRefresh()
+		entry.partition.mutex.Unlock()
 		if len(remaining) > 0 {
-			r.refreshItem(partition, entry, itemID)
+			r.refreshItem(entry)
+		} else if interval > 0 && !hasFailed {
+			r.scheduleRefresh(entry, result.requestedAt.Monotonic()+interval)
 		}
 		for _, waiter := range answered {
 			waiter.done(result)

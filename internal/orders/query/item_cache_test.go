@@ -125,5 +125,5 @@ func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {
 		}
 		return c.keyCount
 	}
-	require.Equal(t, countKeys(1), countKeys(300))
+	require.InDelta(t, countKeys(1), countKeys(300), schema.LedgerKeyCount, "many callers make an item popular one read earlier")
 }

@@ -23,8 +23,7 @@ import (
 const itemHeartbeatInterval = 5 * time.Second
 
 func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
-	// Before the cluster is open, a cached read could have overlapped a restore.
-	if request.MaxStalenessMs == 0 || s.phase.openState.Load() == nil {
+	if !s.canUseItemCache(request.MaxStalenessMs) {
 		return invokeRead(ctx, s.Gateway, security.RoleStock, s.orders.GetItem, request)
 	}
 	var lifetime time.Duration
@@ -38,6 +37,18 @@ func (s catalogServer) GetItem(ctx context.Context, request *jorvikv1.GetItemReq
 		err = grpc.SetHeader(ctx, metadata.Pairs(httpapi.CacheControlKey, fmt.Sprintf("max-age=%d", lifetime/time.Second)))
 	}
 	return item, err
+}
+
+func (s catalogServer) BatchGetItems(ctx context.Context, request *jorvikv1.BatchGetItemsRequest) (*jorvikv1.BatchGetItemsResponse, error) {
+	if !s.canUseItemCache(request.MaxStalenessMs) {
+		return invokeRead(ctx, s.Gateway, security.RoleStock, s.orders.BatchGetItems, request)
+	}
+	return invokeRead(ctx, s.Gateway, security.RoleStock, s.orders.BatchGetRecentItems, request)
+}
+
+// canUseItemCache is false before the cluster is open, when a cached read could have overlapped a restore.
+func (g *Gateway) canUseItemCache(maxStalenessMs uint32) bool {
+	return maxStalenessMs != 0 && g.phase.openState.Load() != nil
 }
 
 func (s catalogServer) WatchItems(request *jorvikv1.WatchItemsRequest, stream jorvikv1.CatalogService_WatchItemsServer) error {

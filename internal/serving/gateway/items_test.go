@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,24 @@ func TestOnlyAReadThatAllowsStalenessUsesTheCache(t *testing.T) {
 
 	requireCode(f, codes.NotFound, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "desk", MaxStalenessMs: 1})
 	requireCode(f, codes.InvalidArgument, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 1, SnapshotTs: 1 << 62})
+}
+
+func TestBatchGetItems(t *testing.T) {
+	f := startFixture(t)
+	f.createCatalog(5, 100)
+	itemIDs := []string{"desk", "lamp"}
+	cached := &jorvikv1.BatchGetItemsRequest{ItemIds: itemIDs, MaxStalenessMs: 3_600_000, CachedOnly: true}
+	require.Equal(t, itemIDs, callOK(f, f.BatchGetItems, cached).UncachedItemIds)
+	require.Len(t, callOK(f, f.BatchGetItems, &jorvikv1.BatchGetItemsRequest{ItemIds: itemIDs, MaxStalenessMs: 3_600_000}).Items, 1)
+	f.placeOrder(newOrder("o"))
+	response := callOK(f, f.BatchGetItems, cached)
+	require.Empty(t, response.UncachedItemIds)
+	require.EqualValues(t, 5, response.Items[0].Stock)
+	require.EqualValues(t, 4, callOK(f, f.BatchGetItems, &jorvikv1.BatchGetItemsRequest{ItemIds: itemIDs}).Items[0].Stock)
+	require.Equal(t, http.StatusOK, f.sendHTTP("POST", "/v1/items:batchGet", `{"item_ids": ["lamp"], "max_staleness_ms": 200}`).statusCode)
+
+	requireCode(f, codes.InvalidArgument, f.BatchGetItems, &jorvikv1.BatchGetItemsRequest{ItemIds: itemIDs, CachedOnly: true})
+	requireCode(f, codes.InvalidArgument, f.BatchGetItems, &jorvikv1.BatchGetItemsRequest{ItemIds: []string{""}, MaxStalenessMs: 1})
 }
 
 func TestWatchItemsSendsHeartbeatsOnlyOnRequest(t *testing.T) {

@@ -37,7 +37,7 @@ func getRequiredRole(method string) security.Role {
 	if method == "ListCoupons" {
 		return security.RoleAdmin
 	}
-	if method == "GetItem" || method == "WatchItems" || method == "ListItems" {
+	if method == "GetItem" || method == "BatchGetItems" || method == "WatchItems" || method == "ListItems" {
 		return security.RoleStock
 	}
 	for prefix, role := range map[string]security.Role{

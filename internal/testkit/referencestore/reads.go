@@ -62,6 +62,12 @@ func (s *Store) GetItem(_ context.Context, request *jorvikv1.GetItemRequest) (*j
 	return getRow(s, s.items, request.ItemId, request.SnapshotTs)
 }
 
+// BatchGetItems implements CatalogService. Its items are always fresh.
+func (s *Store) BatchGetItems(ctx context.Context, request *jorvikv1.BatchGetItemsRequest) (*jorvikv1.BatchGetItemsResponse, error) {
+	snapshot, err := s.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{ItemIds: request.ItemIds})
+	return &jorvikv1.BatchGetItemsResponse{Items: snapshot.GetItems()}, err
+}
+
 func getRow[Row any](s *Store, t table[Row], key string, requestedTS uint64) (*Row, error) {
 	defer s.lock()()
 	ts, err := s.selectSnapshot(requestedTS)

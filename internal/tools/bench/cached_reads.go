@@ -13,8 +13,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
-// cachedReaderRate is the rate at which a connection's goroutines are mostly idle, in the gateway too.
-const cachedReaderRate = 50_000
+// At these rates of reads a connection's goroutines are mostly idle, in the gateway too.
+const unaryReaderRate, batchReaderRate = 50_000, 250_000
 
 // cachedRead is a GetItem call that allows staleness.
 type cachedRead struct {
@@ -22,10 +22,11 @@ type cachedRead struct {
 	before *stockBaseline // From at least max_staleness_ms before the send.
 }
 
-// cachedReads sends the calls of cached_read_rate. The API has no batch for them, so each is a unary call.
+func (r cachedRead) newCall(err error) call { return call{number: int64(r.due), due: r.due, err: err} }
+
+// cachedReads sends the calls of cached_read_rate, as the interface does: in batches, through the Go client, or each alone.
 type cachedReads struct {
 	*run
-	requests  [][]byte // The encoded request of each item.
 	baselines atomic.Pointer[[]stockBaseline]
 	log       intervalBuffers
 	openCalls sync.WaitGroup
@@ -33,9 +34,6 @@ type cachedReads struct {
 
 func (r *run) repeatCachedReads() {
 	c := &cachedReads{run: r, log: intervalBuffers{recorder: r.recorder, name: "cached_read"}}
-	for _, itemID := range r.itemIDs {
-		c.requests = append(c.requests, appendMessage(nil, &jorvikv1.GetItemRequest{ItemId: itemID, MaxStalenessMs: r.Spec.MaxStalenessMs}))
-	}
 	initial := make([]stockBaseline, r.Spec.Items)
 	for item := range initial {
 		initial[item] = stockBaseline{item: item, stockLimit: math.MaxInt64}
@@ -44,11 +42,19 @@ func (r *run) repeatCachedReads() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	r.background.Go(func() { c.advanceBaselines(ctx) })
+	sendScheduled, readerRate := c.sendUnaryCalls, float64(unaryReaderRate)
+	switch {
+	case r.callClient != nil:
+		r.repeatOperation(operation{name: c.log.name, batchSize: 1, send: sendEach(c.readThroughClient)}, r.Spec.CachedReadRate)
+		return
+	case r.Spec.BatchStockReads && r.Interface == InterfaceStream:
+		sendScheduled, readerRate = c.sendBatches, batchReaderRate
+	}
 	var readers sync.WaitGroup
-	readerCount := int64(r.countConnections(float64(r.Spec.CachedReadRate) / float64(r.WorkerCount) / cachedReaderRate))
+	readerCount := int64(r.countConnections(float64(r.Spec.CachedReadRate) / float64(r.WorkerCount) / readerRate))
 	for number := range readerCount {
 		readers.Go(func() {
-			c.sendScheduled(callSchedule{rate: r.Spec.CachedReadRate, first: number, step: readerCount, minInterval: sendInterval})
+			sendScheduled(callSchedule{rate: r.Spec.CachedReadRate, first: number, step: readerCount, minInterval: sendInterval})
 		})
 	}
 	readers.Wait()
@@ -68,20 +74,46 @@ func (c *cachedReads) advanceBaselines(ctx context.Context) {
 	}
 }
 
-func (c *cachedReads) sendScheduled(schedule callSchedule) {
+// followReads passes the reads of schedule to send, which may retain them, once they are due.
+func (c *cachedReads) followReads(schedule callSchedule, send func([]cachedRead)) {
+	c.followSchedule(schedule, func(calls []call) {
+		reads := make([]cachedRead, len(calls))
+		for index := range calls {
+			reads[index] = c.newRead(&calls[index])
+		}
+		c.openCalls.Add(len(reads))
+		send(reads)
+	}, func(calls []call) { c.skipCalls(&c.log, calls) })
+}
+
+func (c *cachedReads) newRead(each *call) cachedRead {
+	return cachedRead{due: each.due, before: &(*c.baselines.Load())[c.pickItemAt(each.number, each.due)]}
+}
+
+func (c *cachedReads) newRequest(item int) *jorvikv1.GetItemRequest {
+	return &jorvikv1.GetItemRequest{ItemId: c.itemIDs[item], MaxStalenessMs: c.Spec.MaxStalenessMs}
+}
+
+func (c *cachedReads) readThroughClient(ctx context.Context, _ *gatewaypool.Gateway, each *call) error {
+	read := c.newRead(each)
+	item, err := c.callClient.GetItem(context.WithoutCancel(ctx), c.newRequest(read.before.item)) // See sendRead.
+	if err != nil {
+		return err
+	}
+	return c.ledger.checkStock(read.before, item)
+}
+
+func (c *cachedReads) sendUnaryCalls(schedule callSchedule) {
 	connection := unaryClient[cachedRead]{
 		run: c.run, method: jorvikv1.CatalogService_GetItem_FullMethodName, gatewayIndex: int(schedule.first), handle: c.handleResults,
 	}
-	var reads []cachedRead
-	c.followSchedule(schedule, func(calls []call) {
-		baselines := *c.baselines.Load()
-		reads = reads[:0]
-		for _, each := range calls {
-			reads = append(reads, cachedRead{due: each.due, before: &baselines[c.pickItemAt(each.number, each.due)]})
-		}
-		c.openCalls.Add(len(reads))
-		connection.startCalls(reads, func(read cachedRead) []byte { return c.requests[read.before.item] })
-	}, func(calls []call) { c.skipCalls(&c.log, calls) })
+	requests := make([][]byte, len(c.itemIDs))
+	for item := range requests {
+		requests[item] = appendMessage(nil, c.newRequest(item))
+	}
+	c.followReads(schedule, func(reads []cachedRead) {
+		connection.startCalls(reads, func(read cachedRead) []byte { return requests[read.before.item] })
+	})
 }
 
 func (c *cachedReads) handleResults(results []unaryResult[cachedRead]) {
@@ -92,7 +124,7 @@ func (c *cachedReads) handleResults(results []unaryResult[cachedRead]) {
 		result := &results[index]
 		item.Reset()
 		result.decode(&item)
-		calls[index] = call{number: int64(result.tag.due), due: result.tag.due, err: status.Error(result.code, result.message)}
+		calls[index] = result.tag.newCall(status.Error(result.code, result.message))
 		if calls[index].err == nil {
 			calls[index].err = c.ledger.checkStock(result.tag.before, &item)
 		}

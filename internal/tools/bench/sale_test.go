@@ -228,6 +228,11 @@ func TestSaleDetectsWrongAnswers(t *testing.T) {
 				item.Stock = item.TotalSupplied
 			}
 		}},
+		{"batch of cached reads that never changes", "cached_read: test-item-0 has stock 100", func(response proto.Message) {
+			if batch, ok := response.(*jorvikv1.BatchGetItemsResponse); ok && batch.Items[0].ItemId == "test-item-0" {
+				batch.Items[0].Stock = batch.Items[0].TotalSupplied
+			}
+		}},
 		{"list without orders", "its shopper's only page", func(response proto.Message) {
 			if page, ok := response.(*jorvikv1.ListOrdersResponse); ok {
 				page.Orders = nil
@@ -247,6 +252,7 @@ func TestSaleDetectsWrongAnswers(t *testing.T) {
 			})
 			config.Spec = config.Spec.Scale(250, 4*time.Second)
 			config.Spec.HoldTimeoutMs, config.Spec.Accounts, config.Spec.StockReadRate = 3_600_000, 1000, 100
+			config.Spec.BatchStockReads = strings.HasPrefix(test.name, "batch")
 			report := runWorkload(t, config)
 			assert.Contains(t, strings.Join(report.Violations, "\n"), test.expected)
 			assert.False(t, report.Summary.SalePassed)

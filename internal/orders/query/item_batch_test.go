@@ -1,0 +1,117 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+const testStalenessMs = 200
+
+func newSteadyStore() *clockStore {
+	return newClockStore(func() time.Duration { return 30 * time.Millisecond })
+}
+
+// readCached requires an immediate answer, and items within the limit.
+func (c *clockStore) readCached(t *testing.T, itemIDs ...string) (uncachedIDs []string) {
+	var response *jorvikv1.BatchGetItemsResponse
+	request := &jorvikv1.BatchGetItemsRequest{ItemIds: itemIDs, MaxStalenessMs: testStalenessMs, CachedOnly: true}
+	c.service.BatchGetRecentItems(request, func(actual *jorvikv1.BatchGetItemsResponse, err error) {
+		require.NoError(t, err)
+		response = actual
+	})
+	require.Len(t, response.GetItems(), len(itemIDs)-len(response.GetUncachedItemIds()))
+	for _, item := range response.Items {
+		require.GreaterOrEqual(t, time.Duration(item.Stock), c.Now()-testStalenessMs*time.Millisecond)
+	}
+	return response.UncachedItemIds
+}
+
+func TestBatchOfRecentItemsKeepsTheOrderAndTheLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	c := newClockStore(func() time.Duration { return time.Duration(random.Int64N(int64(300 * time.Millisecond))) })
+	const callCount = 5000
+	answeredCount, failedCount := 0, 0
+	for range callCount {
+		if c.failure = nil; random.IntN(20) == 0 {
+			c.failure = txn.ErrUnavailable
+		}
+		request := &jorvikv1.BatchGetItemsRequest{MaxStalenessMs: 1 + random.Uint32N(400)}
+		for range random.IntN(5) {
+			request.ItemIds = append(request.ItemIds, fmt.Sprint("item", random.IntN(20)))
+		}
+		oldestTime := c.Now() - time.Duration(request.MaxStalenessMs)*time.Millisecond
+		c.service.BatchGetRecentItems(request, func(response *jorvikv1.BatchGetItemsResponse, err error) {
+			if answeredCount++; err != nil {
+				require.Equal(t, codes.Unavailable, status.Code(err))
+				failedCount++
+				return
+			}
+			require.Len(t, response.Items, len(request.ItemIds))
+			for index, item := range response.Items {
+				require.Equal(t, request.ItemIds[index], item.ItemId)
+				require.GreaterOrEqual(t, time.Duration(item.Stock), oldestTime)
+			}
+		})
+		c.RunFor(time.Duration(random.Int64N(int64(20 * time.Millisecond))))
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, callCount, answeredCount)
+	require.Positive(t, failedCount)
+}
+
+func TestPopularItemStaysCachedBetweenCallsAndIsThenForgotten(t *testing.T) {
+	c := newSteadyStore()
+	for callIndex := range 20 {
+		require.Equal(t, callIndex < 2, len(c.readCached(t, "lamp")) == 1, "call %d", callIndex)
+		c.RunFor(900 * time.Millisecond)
+	}
+	require.LessOrEqual(t, c.keyCount/schema.LedgerKeyCount, int(c.Now()/(90*time.Millisecond)), "reads")
+	c.RunFor(maxRefreshCount * testStalenessMs / 2 * time.Millisecond)
+	keyCount := c.keyCount
+	c.RunFor(time.Minute)
+	require.Equal(t, keyCount, c.keyCount)
+	require.Empty(t, c.service.items.refreshes.ticks)
+}
+
+func TestItemsThatAreAskedForOnceAreNotRefreshedAndEvictNoPopularOne(t *testing.T) {
+	const itemCount, batchSize = 100_000, 5000
+	c := newSteadyStore()
+	c.readCached(t, "lamp", "lamp")
+	for first := 0; first < itemCount; first += batchSize {
+		c.RunFor(50 * time.Millisecond)
+		itemIDs := []string{"lamp"}
+		for index := range batchSize {
+			itemIDs = append(itemIDs, fmt.Sprint("item", first+index))
+		}
+		require.Len(t, c.readCached(t, itemIDs...), batchSize)
+	}
+	c.RunFor(time.Second)
+	require.Less(t, c.keyCount, (itemCount+30)*schema.LedgerKeyCount)
+}
+
+func TestRefreshesHaveALimitAndEndWithAFailure(t *testing.T) {
+	c := newSteadyStore()
+	var itemIDs []string
+	for index := range 3 * maxRefreshesPerTick {
+		itemIDs = append(itemIDs, fmt.Sprint("item", index))
+	}
+	c.readCached(t, itemIDs...)
+	c.readCached(t, itemIDs...)
+	c.RunFor(500 * time.Millisecond)
+	c.failure = txn.ErrOverloaded
+	keyCount := c.keyCount
+	c.RunFor(time.Second)
+	require.Positive(t, c.keyCount-keyCount)
+	require.LessOrEqual(t, c.keyCount-keyCount, maxRefreshesPerTick*schema.LedgerKeyCount)
+	require.Len(t, c.readCached(t, itemIDs...), len(itemIDs))
+}

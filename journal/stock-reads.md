@@ -1,0 +1,41 @@
+# Stock reads in a sale
+
+## Problem
+
+A sale has 1,000,000 stock reads a second that may be 200 ms stale, with a p99 of 20 ms. As unary calls they took about 45 µs each, half of the gateways' CPU on 90 servers, and missed by seconds.
+
+The cache had a second fault. It read an item again only if a call arrived in the second half of the limit. With 5,000 items and 62,500 reads a second at a gateway, a quarter of the reads are
+for items with fewer than 10 calls a second (calculated). Many of those wait for the servers, and in a batch every read would wait with them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `max_staleness_ms` in `ReadSnapshot` | Rejected. That call promises one snapshot, and needs the read role, which a storefront should not have. |
+| A stream of reads | Rejected without a build: it needs its own memory accounting and has no HTTP form. |
+| A cache in the client | Rejected. The client would have to know an answer's age, and other languages would gain nothing. |
+| **`BatchGetItems`, with `cached_only`** | Chosen. The first call never waits, and only the uncached items take a second one. The Go client and `bench` do that. |
+| Refresh every cached item | Rejected. One crawl of the catalog would load the servers until the items were evicted. |
+| **A repeated call earns 16 refreshes, up to 64** | Chosen. An item with one call a second stays cached, and one that is asked for once costs one read. |
+
+## Measurements
+
+Three servers, one gateway and the generator on six vCPUs, whose threads waited for a core two to three times as long as they ran, because other work loaded the machine.
+Each run has 8 s of 500 orders/s and 62,500 stale reads/s (Zipf 0.9 over 5,000 items), cold start included. Without those reads the gateway used 3.0 to 3.4 s, which is subtracted.
+
+| Build | Gateway, µs a read | p50 / p99, ms |
+|---|---|---|
+| Unary calls | 38 | 132 / 860 |
+| Batches, and one read for each refresh | 9; 12; 10 | **494 / 1,131**; 2.4 / 23; 2.3 / 19 |
+| Batches, and refreshes in groups of up to 16 items of one shard | 8; 7 | 2.1 / 27; 1.9 / 13 |
+
+With a round trip of 10 ms and a load average of 300, unary calls had a median of 8 and 11 s and lost 18% and 29% of the reads. The second build had 0.3 to 0.5 s, and lost none.
+
+**The limit of the design** is the bold run. Once a fresh read takes more than half of the staleness, nearly every batch has uncached items, and those wait.
+Refreshes cost by the item and not by the call: up to 50,000 item reads a second for each gateway here. So the cost of a read falls as a gateway's rate rises.
+
+We expected a refresh to cost the gateway 2 µs, and estimated 11 from a profile. That is why refreshes are grouped. A group never spans shards, so an unavailable one delays no other.
+
+## Tests that changed
+
+`TestReadsDoNotGrowWithTheNumberOfCallers` allows one more read for 300 callers than for one, because they make the item popular before its first read has ended.
