@@ -36,6 +36,20 @@ Refreshes cost by the item and not by the call: up to 50,000 item reads a second
 
 We expected a refresh to cost the gateway 2 µs, and estimated 11 from a profile. That is why refreshes are grouped. A group never spans shards, so an unavailable one delays no other.
 
+## Fresh reads
+
+An item is three rows: its stock, the sum of its adjustments, and its starting stock. The last is created with the stock and never changes, so a gateway now remembers it for up to 65,536 items.
+The figures are for `ReadSnapshot` calls of 500 items over HTTP, 200,000 items a run, on the same machine.
+
+| Build | Servers, µs an item |
+|---|---|
+| Before [resident rows](batch-path.md) | 9.1; 11.2; 9.8 |
+| With them | 7.5; 6.8; 5.6; and 9.1; 9.4; 8.5 between the runs below |
+| Without the third row | 5.7; 5.8; 4.3; and 7.6; 5.8; 7.7 |
+
+So the runs that alternated fell by about a third, as the number of rows did. The goal of 3 µs is missed. The sum of the adjustments must be read at the same snapshot, and the gateway cannot know that it is unchanged.
+One command for both rows, or that sum in the stock's row, would remove it. Neither is built.
+
 ## Tests that changed
 
 `TestReadsDoNotGrowWithTheNumberOfCallers` allows one more read for 300 callers than for one, because they make the item popular before its first read has ended.

@@ -12,7 +12,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
-	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const testStalenessMs = 200
@@ -75,11 +74,11 @@ func TestPopularItemStaysCachedBetweenCallsAndIsThenForgotten(t *testing.T) {
 		require.Equal(t, callIndex < 2, len(c.readCached(t, "lamp")) == 1, "call %d", callIndex)
 		c.RunFor(900 * time.Millisecond)
 	}
-	require.LessOrEqual(t, c.keyCount/schema.LedgerKeyCount, int(c.Now()/(90*time.Millisecond)), "reads")
+	require.LessOrEqual(t, c.readCount, int(c.Now()/(90*time.Millisecond)), "reads")
 	c.RunFor(maxRefreshCount * testStalenessMs / 2 * time.Millisecond)
-	keyCount := c.keyCount
+	readCount := c.readCount
 	c.RunFor(time.Minute)
-	require.Equal(t, keyCount, c.keyCount)
+	require.Equal(t, readCount, c.readCount)
 	require.Empty(t, c.service.items.refreshes.ticks)
 }
 
@@ -96,7 +95,7 @@ func TestItemsThatAreAskedForOnceAreNotRefreshedAndEvictNoPopularOne(t *testing.
 		require.Len(t, c.readCached(t, itemIDs...), batchSize)
 	}
 	c.RunFor(time.Second)
-	require.Less(t, c.keyCount, (itemCount+30)*schema.LedgerKeyCount)
+	require.Less(t, c.readCount, itemCount+30)
 }
 
 func TestRefreshesHaveALimitAndEndWithAFailure(t *testing.T) {
@@ -109,9 +108,9 @@ func TestRefreshesHaveALimitAndEndWithAFailure(t *testing.T) {
 	c.readCached(t, itemIDs...)
 	c.RunFor(500 * time.Millisecond)
 	c.failure = txn.ErrOverloaded
-	keyCount := c.keyCount
+	readCount := c.readCount
 	c.RunFor(time.Second)
-	require.Positive(t, c.keyCount-keyCount)
-	require.LessOrEqual(t, c.keyCount-keyCount, maxRefreshesPerTick*schema.LedgerKeyCount)
+	require.Positive(t, c.readCount-readCount)
+	require.LessOrEqual(t, c.readCount-readCount, maxRefreshesPerTick)
 	require.Len(t, c.readCached(t, itemIDs...), len(itemIDs))
 }

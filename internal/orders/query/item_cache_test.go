@@ -24,7 +24,7 @@ type clockStore struct {
 	service   *Reader
 	drawDelay func() time.Duration
 	failure   error
-	keyCount  int
+	readCount int
 }
 
 func newClockStore(drawDelay func() time.Duration) *clockStore {
@@ -36,12 +36,15 @@ func newClockStore(drawDelay func() time.Duration) *clockStore {
 }
 
 func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
-	c.keyCount += len(keys)
 	result := txn.ReadResult{SnapshotTS: keyspace.Timestamp(c.Now()), Err: c.failure}
 	for _, key := range keys {
 		row := kv.Row{Key: key, Kind: kv.RowValue, Value: []byte{0}}
-		if _, tag, _ := schema.SplitKey(key); tag != schema.TagInitial {
+		_, tag, _ := schema.SplitKey(key)
+		if tag != schema.TagInitial {
 			row = kv.Row{Key: key, Kind: kv.RowCounter, Counter: int64(c.Now())}
+		}
+		if tag == schema.TagNone {
+			c.readCount++
 		}
 		result.Rows = append(result.Rows, row)
 	}
@@ -104,7 +107,7 @@ func TestItemFromBeforeASuspendIsNotRecent(t *testing.T) {
 }
 
 func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {
-	countKeys := func(callerCount int) int {
+	countReads := func(callerCount int) int {
 		c := newClockStore(func() time.Duration { return 10 * time.Millisecond })
 		var poll func(*jorvikv1.WatchItemsResponse, error)
 		poll = func(response *jorvikv1.WatchItemsResponse, err error) {
@@ -123,7 +126,7 @@ func TestReadsDoNotGrowWithTheNumberOfCallers(t *testing.T) {
 			}
 			c.RunFor(20 * time.Millisecond)
 		}
-		return c.keyCount
+		return c.readCount
 	}
-	require.InDelta(t, countKeys(1), countKeys(300), schema.LedgerKeyCount, "many callers make an item popular one read earlier")
+	require.InDelta(t, countReads(1), countReads(300), 1, "many callers make an item popular one read earlier")
 }

@@ -39,7 +39,8 @@ func (r *Reader) ReadSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*
 }
 
 func (r *Reader) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*jorvikv1.ReadSnapshotResponse, error)) {
-	r.Coordinator.Read(keyspace.Timestamp(request.SnapshotTs), buildReadKeys(request), func(result txn.ReadResult) {
+	initialRows := r.initialRows.findRows(request.ItemIds)
+	r.Coordinator.Read(keyspace.Timestamp(request.SnapshotTs), buildReadKeys(request, initialRows), func(result txn.ReadResult) {
 		if result.Err != nil {
 			done(nil, apierror.ConvertError(result.Err))
 			return
@@ -60,7 +61,10 @@ func (r *Reader) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done f
 		}
 		var response *jorvikv1.ReadSnapshotResponse
 		var err error
-		r.RunDecoder(len(result.Rows), func() { response, err = decodeReadResult(request, result) }, func() { done(response, err) })
+		r.RunDecoder(len(result.Rows), func() {
+			result.Rows = r.initialRows.completeRows(request.ItemIds, initialRows, result.Rows)
+			response, err = decodeReadResult(request, result)
+		}, func() { done(response, err) })
 	})
 }
 
@@ -140,7 +144,8 @@ func validateRead(request *jorvikv1.ReadSnapshotRequest) error {
 	return err
 }
 
-func buildReadKeys(request *jorvikv1.ReadSnapshotRequest) [][]byte {
+// buildReadKeys leaves out the initial row of each item that has one in initialRows.
+func buildReadKeys(request *jorvikv1.ReadSnapshotRequest, initialRows []*kv.Row) [][]byte {
 	const typicalKeySize = 48
 	keyCount := schema.LedgerKeyCount*(len(request.ItemIds)+len(request.ShopperIds)) + len(
 		request.CouponCodes,
@@ -151,8 +156,10 @@ func buildReadKeys(request *jorvikv1.ReadSnapshotRequest) [][]byte {
 	)
 	keys := make([][]byte, 0, keyCount)
 	a := schema.Arena{Buffer: make([]byte, 0, keyCount*typicalKeySize)}
-	for _, itemID := range request.ItemIds {
-		keys = schema.AppendLedgerKeys(keys, &a, schema.TableStock, itemID)
+	for index, itemID := range request.ItemIds {
+		if keys = schema.AppendLedgerKeys(keys, &a, schema.TableStock, itemID); initialRows[index] != nil {
+			keys = keys[:len(keys)-1]
+		}
 	}
 	for _, shopperID := range request.ShopperIds {
 		keys = schema.AppendLedgerKeys(keys, &a, schema.TableShopper, shopperID)
@@ -169,7 +176,7 @@ func buildReadKeys(request *jorvikv1.ReadSnapshotRequest) [][]byte {
 	return keys
 }
 
-// decodeReadResult decodes rows that are in the order of buildReadKeys.
+// decodeReadResult decodes rows that are in the order of buildReadKeys, with every initial row.
 func decodeReadResult(request *jorvikv1.ReadSnapshotRequest, result txn.ReadResult) (*jorvikv1.ReadSnapshotResponse, error) {
 	takeRows := func(count int) (rows []kv.Row) {
 		rows, result.Rows = result.Rows[:count], result.Rows[count:]

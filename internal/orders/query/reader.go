@@ -32,11 +32,12 @@ type Config struct {
 	Metadata    Metadata
 }
 
-// Reader implements the calls that read a snapshot. Only a read that allows staleness depends on its state.
+// Reader implements the calls that read a snapshot. Only a read that allows staleness gets an answer that depends on its state.
 type Reader struct {
 	Config
 
-	items itemCache
+	items       itemCache
+	initialRows initialRowCache
 	// Loop owns these two.
 	itemPolls     []itemPoll
 	itemsPolledAt time.Duration
