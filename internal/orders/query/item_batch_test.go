@@ -12,6 +12,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const testStalenessMs = 200
@@ -96,6 +97,25 @@ func TestItemsThatAreAskedForOnceAreNotRefreshedAndEvictNoPopularOne(t *testing.
 	}
 	c.RunFor(time.Second)
 	require.Less(t, c.readCount, itemCount+30)
+}
+
+func TestRefreshesShareReadsWithinAShard(t *testing.T) {
+	c := newSteadyStore()
+	var itemIDs, unavailableIDs []string
+	for index := range 200 {
+		itemID := fmt.Sprint("item", index)
+		if itemIDs = append(itemIDs, itemID); schema.GetStockPosition(itemID) >= secondShardStart {
+			unavailableIDs = append(unavailableIDs, itemID)
+		}
+	}
+	c.readCached(t, itemIDs...)
+	c.readCached(t, itemIDs...)
+	c.callCount, c.readCount = 0, 0
+	c.RunFor(500 * time.Millisecond)
+	require.Less(t, 10*c.callCount, c.readCount)
+	c.unavailableFrom = secondShardStart
+	c.RunFor(500 * time.Millisecond)
+	require.Equal(t, unavailableIDs, c.readCached(t, itemIDs...))
 }
 
 func TestRefreshesHaveALimitAndEndWithAFailure(t *testing.T) {

@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
@@ -44,6 +46,7 @@ func (r *itemResult) hasFailed() bool { return r.err != nil && status.Code(r.err
 type cachedItem struct {
 	partition *itemCachePartition
 	itemID    string
+	position  keyspace.Position
 	// latest is nil until a read has succeeded.
 	latest    *itemResult
 	isReading bool
@@ -95,7 +98,7 @@ func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Dura
 	entry.isReading = entry.isReading || startsRead
 	partition.mutex.Unlock()
 	if startsRead {
-		r.refreshItem(entry)
+		r.refreshItems(entry)
 	}
 	return latest
 }
@@ -110,7 +113,7 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 	} else if len(p.entries) >= maxItemsPerPartition {
 		p.evictEntries()
 	}
-	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID)}
+	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID), position: schema.GetStockPosition(itemID)}
 	p.entries[entry.itemID] = entry
 	return entry
 }
@@ -126,34 +129,49 @@ func (p *itemCachePartition) evictEntries() {
 	}
 }
 
-// refreshItem reads an entry whose isReading the caller has set. Each item has its own read, so that a
-// lock or an unavailable shard delays no other. Reads that start together share their messages.
-func (r *Reader) refreshItem(entry *cachedItem) {
-	result := &itemResult{requestedAt: loop.GetInstant(r.Runtime)}
-	r.GetItem(&jorvikv1.GetItemRequest{ItemId: entry.itemID}, func(item *jorvikv1.Item, err error) {
-		result.item, result.err = item, err
-		hasFailed := result.hasFailed()
-		var answered, remaining []itemWaiter
-		entry.partition.mutex.Lock()
-		for _, waiter := range entry.waiters {
-			if hasFailed || waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
-				answered = append(answered, waiter)
-			} else {
-				remaining = append(remaining, waiter)
+// refreshItems reads entries whose isReading the caller has set, at one snapshot.
+func (r *Reader) refreshItems(entries ...*cachedItem) {
+	requestedAt, request := loop.GetInstant(r.Runtime), &jorvikv1.ReadSnapshotRequest{ItemIds: make([]string, len(entries))}
+	for index, entry := range entries {
+		request.ItemIds[index] = entry.itemID
+	}
+	r.readValidSnapshot(request, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+		items := snapshot.GetItems()
+		for _, entry := range entries {
+			result := &itemResult{err: err, requestedAt: requestedAt}
+			if len(items) > 0 && items[0].ItemId == entry.itemID {
+				result.item, items = items[0], items[1:]
+			} else if err == nil {
+				result.err = newAbsenceError("item_id", entry.itemID, snapshot.SnapshotTs)
 			}
-		}
-		if entry.waiters, entry.isReading = remaining, len(remaining) > 0; !hasFailed {
-			entry.latest = result
-		}
-		interval := entry.demand.takeRefresh()
-		entry.partition.mutex.Unlock()
-		if len(remaining) > 0 {
-			r.refreshItem(entry)
-		} else if interval > 0 && !hasFailed {
-			r.scheduleRefresh(entry, result.requestedAt.Monotonic()+interval)
-		}
-		for _, waiter := range answered {
-			waiter.done(result)
+			r.finishRefresh(entry, result)
 		}
 	})
+}
+
+// finishRefresh answers the waiters that result satisfies, and starts or schedules the next read.
+func (r *Reader) finishRefresh(entry *cachedItem, result *itemResult) {
+	hasFailed := result.hasFailed()
+	var answered, remaining []itemWaiter
+	entry.partition.mutex.Lock()
+	for _, waiter := range entry.waiters {
+		if hasFailed || waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
+			answered = append(answered, waiter)
+		} else {
+			remaining = append(remaining, waiter)
+		}
+	}
+	if entry.waiters, entry.isReading = remaining, len(remaining) > 0; !hasFailed {
+		entry.latest = result
+	}
+	interval := entry.demand.takeRefresh()
+	entry.partition.mutex.Unlock()
+	if len(remaining) > 0 {
+		r.refreshItems(entry)
+	} else if interval > 0 && !hasFailed {
+		r.scheduleRefresh(entry, result.requestedAt.Monotonic()+interval)
+	}
+	for _, waiter := range answered {
+		waiter.done(result)
+	}
 }

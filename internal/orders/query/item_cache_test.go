@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,26 +17,45 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
+var secondShardStart = schema.TableStock.Range().Start + 1<<31
+
 // clockStore is a coordinator in which every item's stock is the time at which it was read.
 type clockStore struct {
 	Coordinator
+	Metadata
 	*simenv.Simulator
 	host      *simenv.Host
 	service   *Reader
 	drawDelay func() time.Duration
 	failure   error
 	readCount int
+	// callCount counts the calls of Read. Those with a key from unavailableFrom on get no answer, unless it is zero.
+	callCount       int
+	unavailableFrom keyspace.Position
 }
 
 func newClockStore(drawDelay func() time.Duration) *clockStore {
 	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay}
 	c.host = c.AddHost("gateway")
 	runtime := c.host.Start()
-	c.service = &Reader{Config: Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: c}}
+	c.service = &Reader{Config: Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: c, Metadata: c}}
 	return c
 }
 
+// GetRoutes gives the items two shards.
+func (c *clockStore) GetRoutes() (routes []keyspace.Route, version uint64) {
+	table := schema.TableStock.Range()
+	for _, positions := range []keyspace.Range{{Start: table.Start, End: secondShardStart}, {Start: secondShardStart, End: table.End}} {
+		routes = append(routes, keyspace.Route{Descriptor: keyspace.Descriptor{Range: positions}})
+	}
+	return routes, 1
+}
+
 func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	c.callCount++
+	if c.unavailableFrom != 0 && slices.ContainsFunc(keys, func(key []byte) bool { return keyspace.GetPosition(key) >= c.unavailableFrom }) {
+		return
+	}
 	result := txn.ReadResult{SnapshotTS: keyspace.Timestamp(c.Now()), Err: c.failure}
 	for _, key := range keys {
 		row := kv.Row{Key: key, Kind: kv.RowValue, Value: []byte{0}}

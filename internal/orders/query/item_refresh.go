@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 )
@@ -11,6 +12,8 @@ const (
 	refreshTick = 10 * time.Millisecond
 	// maxRefreshesPerTick bounds the servers' load. Further items are read when a call needs them.
 	maxRefreshesPerTick = 1024
+	// A group is read with its slowest item, which may wait for a lock.
+	maxRefreshGroupSize = 16
 	// The least limit leaves a refresh two ticks. The greatest bounds the schedule's memory.
 	minRefreshedStaleness, maxRefreshedStaleness = 4 * refreshTick, 5 * time.Second
 	// A call that follows another within popularAgeFactor times its staleness earns refreshesPerCall.
@@ -74,15 +77,26 @@ func (r *Reader) scheduleRefresh(entry *cachedItem, dueAt time.Duration) {
 	}
 }
 
+// startRefreshes reads the items of tick in groups. A group has one shard, so that an unavailable one delays no other.
 func (r *Reader) startRefreshes(tick time.Duration) {
-	for _, entry := range r.items.refreshes.takeEntries(tick) {
+	entries := slices.DeleteFunc(r.items.refreshes.takeEntries(tick), func(entry *cachedItem) (wasReading bool) {
 		entry.partition.mutex.Lock()
-		wasReading := entry.isReading
-		entry.isReading = true
-		entry.partition.mutex.Unlock()
-		if !wasReading {
-			r.refreshItem(entry)
+		defer entry.partition.mutex.Unlock()
+		wasReading, entry.isReading = entry.isReading, true
+		return wasReading
+	})
+	slices.SortStableFunc(entries, func(a, b *cachedItem) int { return cmp.Compare(a.position, b.position) })
+	routes, _ := r.Metadata.GetRoutes()
+	for len(entries) > 0 {
+		for len(routes) > 0 && routes[0].Range.End <= entries[0].position {
+			routes = routes[1:]
 		}
+		count := 1
+		for len(routes) > 0 && count < min(len(entries), maxRefreshGroupSize) && entries[count].position < routes[0].Range.End {
+			count++
+		}
+		r.refreshItems(entries[:count]...)
+		entries = entries[count:]
 	}
 }
 

@@ -121,11 +121,15 @@ func readOne[T any](
 		case err != nil:
 			done(nil, err)
 		case len(elements) == 0:
-			done(nil, status.Errorf(codes.NotFound, "%s %q does not exist at snapshot_ts %d", field, identifier, response.SnapshotTs))
+			done(nil, newAbsenceError(field, identifier, response.SnapshotTs))
 		default:
 			done(elements[0], nil)
 		}
 	})
+}
+
+func newAbsenceError(field, identifier string, snapshotTS uint64) error {
+	return status.Errorf(codes.NotFound, "%s %q does not exist at snapshot_ts %d", field, identifier, snapshotTS)
 }
 
 func validateRead(request *jorvikv1.ReadSnapshotRequest) error {

@@ -21,6 +21,7 @@ type Metadata interface {
 	HoldSnapshot(snapshotTS keyspace.Timestamp, done func(error))
 	GetClusterID() meta.ClusterID
 	GetFirstTaggedTS() keyspace.Timestamp
+	GetRoutes() (routes []keyspace.Route, version uint64)
 }
 
 // Config holds a Reader's dependencies.
