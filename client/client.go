@@ -41,7 +41,8 @@ type Config struct {
 	// FailoverTimeout is how long a gateway may respond to neither requests nor health checks before
 	// its requests move to another gateway. The default is 1 s.
 	FailoverTimeout time.Duration
-	// MaxPendingOrders bounds memory: further orders are refused with codes.ResourceExhausted.
+	// MaxPendingOrders bounds memory: further orders are refused with codes.ResourceExhausted. Asynchronous
+	// captures and cancellations each have the same limit.
 	// The default is 262,144, which is about 70 MB of typical orders.
 	MaxPendingOrders int
 	// ListConcurrency is how many parts of a table an iterator reads at once, up to 256. The default

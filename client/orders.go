@@ -42,6 +42,12 @@ func (c *Client) CaptureOrder(ctx context.Context, orderID string) (*jorvikv1.Or
 	return c.captures.call(ctx, orderID)
 }
 
+// CaptureOrderAsync is CaptureOrder without a waiting goroutine. It never blocks, and calls done once, within
+// Config.Timeout, on a goroutine of the client. done must not block. Close ends the call, and does not wait for done.
+func (c *Client) CaptureOrderAsync(orderID string, done func(*jorvikv1.Order, error)) {
+	c.captures.start(orderID, done)
+}
+
 func (c *Client) captureAlone(ctx context.Context, orderID string) (*jorvikv1.Order, error) {
 	response, err := c.orderService.CaptureOrder(ctx, &jorvikv1.CaptureOrderRequest{OrderId: orderID}, writeCall{})
 	return response.GetOrder(), err
@@ -51,6 +57,11 @@ func (c *Client) captureAlone(ctx context.Context, orderID string) (*jorvikv1.Or
 // allowance. The coupon stays redeemed. A captured order gives codes.FailedPrecondition.
 func (c *Client) CancelOrder(ctx context.Context, orderID string) (*jorvikv1.CancelOrderResponse, error) {
 	return c.cancellations.call(ctx, orderID)
+}
+
+// CancelOrderAsync is CaptureOrderAsync for CancelOrder.
+func (c *Client) CancelOrderAsync(orderID string, done func(*jorvikv1.CancelOrderResponse, error)) {
+	c.cancellations.start(orderID, done)
 }
 
 func (c *Client) cancelAlone(ctx context.Context, orderID string) (*jorvikv1.CancelOrderResponse, error) {

@@ -25,6 +25,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The feed as a pipeline](feed-pipeline.md)
 - [Slow loads made holds expire late](expiry-parts.md)
 - [Stock reads in a sale](stock-reads.md)
+- [Captures through the Go client](async-captures.md)
 - [Reading whole tables](bulk-reads.md)
 - [Validating a large CSV file before importing it](csv-import.md)
 - [Answers that were true and misled](misleading-answers.md)

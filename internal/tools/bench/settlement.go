@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -47,7 +48,11 @@ func (r *run) newSettlements(kind settlement, batchSize int) operation {
 	})
 	if batchSize > 1 {
 		op.send = func(ctx context.Context, gateway *gatewaypool.Gateway, calls []call) {
-			r.sendSettlementBatch(ctx, gateway, kind, calls)
+			if r.callClient != nil {
+				r.sendSettlementsAsync(kind, calls)
+			} else {
+				r.sendSettlementBatch(ctx, gateway, kind, calls)
+			}
 		}
 	}
 	return op
@@ -82,6 +87,30 @@ func (r *run) sendSettlement(ctx context.Context, gateway *gatewaypool.Gateway, 
 	default:
 		response, err := gateway.CancelOrder(ctx, &jorvikv1.CancelOrderRequest{OrderId: orderID})
 		return response.GetOrder(), err
+	}
+}
+
+// sendSettlementsAsync makes each call through the Go client, and waits for all. Each counts as answered with the last.
+func (r *run) sendSettlementsAsync(kind settlement, calls []call) {
+	records := make([]*jorvikv1.Order, len(calls))
+	var pending sync.WaitGroup
+	pending.Add(len(calls))
+	for index := range calls {
+		done := func(record *jorvikv1.Order, err error) {
+			records[index], calls[index].err = record, err
+			pending.Done()
+		}
+		if orderID := r.getOrderID(calls[index].order.index); kind == settlementCapture {
+			r.callClient.CaptureOrderAsync(orderID, done)
+		} else {
+			r.callClient.CancelOrderAsync(orderID, func(response *jorvikv1.CancelOrderResponse, err error) { done(response.GetOrder(), err) })
+		}
+	}
+	pending.Wait()
+	var o order
+	now := r.getElapsed()
+	for index, record := range records {
+		calls[index].err = r.checkSettlement(kind, &calls[index], &o, record, calls[index].err, now)
 	}
 }
 

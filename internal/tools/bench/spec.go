@@ -2,8 +2,8 @@ package bench
 
 import (
 	"bytes"
-	"embed"
 	"cmp"
+	"embed"
 	"errors"
 	"fmt"
 	"io/fs"
