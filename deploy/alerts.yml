@@ -122,6 +122,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} met an I/O error or corrupt data. Read its log and check its disk."
+      - alert: JorvikDamageNotRepaired
+        expr: jorvik_scrub_damaged_replicas > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged replicas that are not rebuilt yet. Erase no disk until jorvik node verify --all exits with 0."
+      - alert: JorvikScrubOverdue
+        expr: jorvik_scrub_age_ratio > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read all its blocks within --scrub-interval. Read its log, and run jorvik node verify."
       - alert: JorvikWriteStalls
         expr: increase(jorvik_storage_write_stalls_total[5m]) > 0
         for: 5m30s

@@ -35,10 +35,13 @@ type storedOrders struct {
 }
 
 func startWithStoredOrders(t *testing.T, orderCount int) *storedOrders {
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	return startCluster(t, localcluster.Config{NodeCount: 3}).storeOrders(orderCount)
+}
+
+func (c *testCluster) storeOrders(orderCount int) *storedOrders {
 	c.createCatalog("stored", int64(orderCount)+100)
 	outcomes := c.placeConcurrently(orderCount, func(index int) *jorvikv1.PlaceOrderRequest { return newOrder("stored", index) })
-	require.Equal(t, map[string]int{"committed": orderCount}, countOutcomes(outcomes))
+	require.Equal(c.t, map[string]int{"committed": orderCount}, countOutcomes(outcomes))
 	c.waitUntilCheckpointed()
 	return &storedOrders{c, outcomes}
 }

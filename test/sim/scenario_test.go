@@ -32,6 +32,7 @@ type scenario struct {
 	checkpointBytes, writeBufferBytes, snapshotChunkBytes int
 	idleCheckpointDelay                                   time.Duration
 	segmentSize, logSizeBudget, logCacheSize              int64
+	scrubInterval                                         time.Duration
 
 	itemCount, shopperCount, couponCount int
 	maxStock, maxBalance                 int64
@@ -110,6 +111,7 @@ func drawScenario(seed uint64) scenario {
 		classicGatewayRate:     drawElement(random, 0, 0, 0.5, 1),
 		maxScanRows:            drawElement(random, 0, 1, 5),
 		maxHoldTimeout:         drawElement(random, 0, 50*millisecond, 2*second, 25*second),
+		scrubInterval:          drawElement(random, 0, 0, 2*second, 20*second),
 	}
 }
 
@@ -135,5 +137,6 @@ func (s scenario) tuneHost(config *replica.Config) {
 	config.WriteBufferBytes = s.writeBufferBytes
 	config.SnapshotChunkBytes = s.snapshotChunkBytes
 	config.IdleCheckpointDelay = s.idleCheckpointDelay
+	config.ScrubInterval = s.scrubInterval
 	config.Log = raftlog.Config{SegmentSize: s.segmentSize, SizeBudget: s.logSizeBudget, CacheSize: s.logCacheSize}
 }

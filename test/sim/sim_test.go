@@ -53,6 +53,7 @@ var requiredPaths = []string{
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
 	"replica_lost", "recovery_voter_demoted", "recovery_send_suppressed", "recovery_damaged_stop", "recovery_retired_store_deleted",
 	"recovery_log_retained", "recovery_retained_log_deleted",
+	"scrub_damage_found",
 	"sim_old_disk", "sim_empty_disk", "sim_declare_lost", "sim_restart_beside_dead_server",
 	"sim_damage_flipped_bit", "sim_damage_zeroed_block", "sim_damage_truncation", "sim_damage_deletion", "sim_damage_misplacement",
 	"sim_damage_unreadable_sector", "sim_damage_transient_read_errors", "sim_damage_stores_of_many_servers",

@@ -158,14 +158,16 @@ func (c stopCheck) findLeader(shard keyspace.ShardID) (address keyspace.Address,
 // findFault returns why the shard cannot rely on voter, or an empty string.
 func (c stopCheck) findFault(voter keyspace.Replica, led *meta.LeadershipReport) string {
 	inspected, isInspected := c.inspections[voter.Address]
-	isHosted := slices.ContainsFunc(inspected.Report.Replicas, func(r meta.ReplicaReport) bool {
+	index := slices.IndexFunc(inspected.Report.Replicas, func(r meta.ReplicaReport) bool {
 		return r.ShardID == led.Descriptor.ID && r.ReplicaID == voter.ID
 	})
 	switch {
 	case !isInspected:
 		return "does not answer"
-	case inspected.NodeID != voter.NodeID || !isHosted || slices.Contains(led.Lost, voter.ID):
+	case inspected.NodeID != voter.NodeID || index < 0 || slices.Contains(led.Lost, voter.ID):
 		return "is lost, and waits to be rebuilt"
+	case inspected.Report.Replicas[index].IsDamaged:
+		return "has a damaged store, and waits to be rebuilt"
 	case inspected.UnreadyReason != "":
 		return "is not ready: " + inspected.UnreadyReason
 	case slices.Contains(led.Lagging, voter.ID):

@@ -205,6 +205,7 @@ func (a *agent) buildReport() NodeReport {
 	report.Health = a.server.buildHealthReport()
 	for _, status := range host.GetReplicas() {
 		hosted := ReplicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
+		hosted.IsDamaged = status.IsDamaged
 		if status.BlockingError != nil {
 			hosted.BlockingError = fmt.Sprintf("%v; %s", status.BlockingError, recovery.GetRemedy(status.BlockingError))
 		}

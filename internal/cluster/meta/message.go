@@ -41,12 +41,13 @@ type request struct {
 	ClusterID ClusterID `json:",omitzero"`
 
 	// Any server answers these.
-	Locate    *locateRequest    `json:",omitzero"`
-	Probe     bool              `json:",omitzero"`
-	Inspect   bool              `json:",omitzero"`
-	Bootstrap *ClusterIdentity  `json:",omitzero"`
-	Recovery  *recovery.Request `json:",omitzero"`
-	Change    *replica.Change   `json:",omitzero"`
+	Locate    *locateRequest        `json:",omitzero"`
+	Probe     bool                  `json:",omitzero"`
+	Inspect   bool                  `json:",omitzero"`
+	Bootstrap *ClusterIdentity      `json:",omitzero"`
+	Verify    *replica.VerifyTicket `json:",omitzero"`
+	Recovery  *recovery.Request     `json:",omitzero"`
+	Change    *replica.Change       `json:",omitzero"`
 
 	// These are the steps of an accepted loss (S32), which a suspended server answers too.
 	LossSurvey *recovery.SurveyRequest `json:",omitzero"`
@@ -83,6 +84,7 @@ type reply struct {
 
 	Probe              ProbeReply             `json:",omitzero"`
 	Inspection         Inspection             `json:",omitzero"`
+	Verification       replica.VerifyReport   `json:",omitzero"`
 	Heartbeat          heartbeatReply         `json:",omitzero"`
 	Directory          directoryReply         `json:",omitzero"`
 	Status             Status                 `json:",omitzero"`
@@ -166,6 +168,7 @@ type ReplicaReport struct {
 	ShardID    keyspace.ShardID
 	ReplicaID  keyspace.ReplicaID
 	Leadership *LeadershipReport `json:",omitzero"`
+	IsDamaged  bool              `json:",omitzero"`
 	IsCorrupt  bool              `json:",omitzero"`
 	// BlockingError says why the shard cannot recover by itself, and what helps.
 	BlockingError string `json:",omitzero"`

@@ -153,6 +153,8 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		s.handleRecovery(*r.Recovery, respond)
 	case r.Inspect:
 		respond(reply{Inspection: s.inspect()})
+	case r.Verify != nil:
+		s.host.VerifyStores(*r.Verify, func(report replica.VerifyReport) { respond(reply{Verification: report}) })
 	case r.Change != nil:
 		s.applyChange(*r.Change)
 	case m != nil:

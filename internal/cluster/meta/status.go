@@ -44,7 +44,7 @@ type NodeStatus struct {
 	IsDegraded bool `json:",omitzero"`
 	// Suspects are the servers that answer this node late or not at all.
 	Suspects []keyspace.Address `json:",omitzero"`
-	// CorruptShards lists the shards whose replica on this node has unusable data.
+	// CorruptShards lists the shards whose replica on this node has damaged or unusable data.
 	CorruptShards []keyspace.ShardID `json:",omitzero"`
 	// HasDiskFault reports a disk that is slow, stalled, full or failing.
 	HasDiskFault bool `json:",omitzero"`
@@ -118,7 +118,7 @@ func (l *leader) getStatus() Status {
 			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects
 			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
 			for _, hosted := range s.report.Replicas {
-				if hosted.IsCorrupt {
+				if hosted.IsCorrupt || hosted.IsDamaged {
 					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)
 				}
 			}

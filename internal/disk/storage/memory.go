@@ -173,12 +173,12 @@ func (s *memoryStore) Export() (io.ReadCloser, error) {
 // ExportSegments sends everything, because the store has one file.
 func (s *memoryStore) ExportSegments([]byte) (io.ReadCloser, error) { return s.Export() }
 
-func (s *memoryStore) Verify(afterRead func(byteCount int) error) error {
+func (s *memoryStore) Verify(VerifyCursor, int64) (VerifyProgress, error) {
 	stored, err := s.engine.readStore(s.directory, s.owner)
 	if err != nil {
-		return err
+		return VerifyProgress{}, err
 	}
-	return afterRead(int(stored.Size()))
+	return VerifyProgress{ByteCount: stored.Size()}, nil
 }
 
 func (s *memoryStore) Size() int64 { return s.size.Load() }

@@ -54,7 +54,7 @@ func generateSegmentFrames(m manifest, runs []*run, isReceived map[segmentIdenti
 				continue
 			}
 			// The sender must learn of its own damage, or it would send it again.
-			if err := segment.verifyPartitions(ignoreRead); err != nil {
+			if err := segment.verifyAllPartitions(); err != nil {
 				yield(nil, err)
 				return
 			}
@@ -138,7 +138,7 @@ func (r *segmentReceiver) receiveBytes(number uint64, data []byte) error {
 	if err := written.openFile(); err != nil {
 		return err
 	}
-	if err := written.verifyFile(false, ignoreRead); err != nil {
+	if err := written.verifyFile(); err != nil {
 		return err
 	}
 	r.received[number], writer.segments = record, nil

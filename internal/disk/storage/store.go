@@ -41,7 +41,7 @@ type Checkpoint struct {
 }
 
 // Store is one replica's directory. Its methods block on the disk, so they
-// belong in background work; the caller runs one at a time, except Size and Verify.
+// belong in background work; the caller runs one at a time, except Size.
 type Store interface {
 	// Commit makes checkpoint durable atomically and returns a view that holds it.
 	// After a background merge has met ErrCorrupt or ErrUnreadable, it returns that
@@ -65,10 +65,10 @@ type Store interface {
 	// ExportSegments is Export with the files as they are stored, apart from those that the
 	// receiver has: progress is nil, or the result of its Importer.Restart.
 	ExportSegments(progress []byte) (io.ReadCloser, error)
-	// Verify reads the store's files from the disk, and verifies every checksum. It calls afterRead
-	// about every 128 KiB, which may wait, and ends with the error that this returns. Damage is
-	// ErrCorrupt or ErrUnreadable, which Commit then returns too. It holds one file at a time.
-	Verify(afterRead func(byteCount int) error) error
+	// Verify continues a pass that reads the store's files past the operating system's cache, and verifies
+	// every checksum. It returns after about byteLimit bytes, which must be positive, or at the end of a file.
+	// Damage is ErrCorrupt or ErrUnreadable, and has no effect on other calls.
+	Verify(cursor VerifyCursor, byteLimit int64) (VerifyProgress, error)
 	// Size estimates the bytes on disk within the store's range, without blocking.
 	Size() int64
 	// Close releases the store once its last view is released.

@@ -1,37 +1,56 @@
 package storage
 
 import (
-	"cmp"
-	"errors"
+	"math"
 	"slices"
 )
 
-func (s *runStore) Verify(afterRead func(byteCount int) error) error {
-	// A later segment is a checkpoint's, or the output of a merge that has verified its inputs.
-	for number, lastNumber := uint64(0), s.lastNumber.Load(); ; {
-		next, err := s.openNextSegment(number, lastNumber)
-		if next != nil {
-			number, err = next.number, next.verifyFile(true, afterRead)
-		}
-		if err != nil || next == nil {
-			s.recordDamage(err)
-			return err
-		}
-	}
+// VerifyCursor is a position in a pass over a store's files. The zero value starts a pass.
+// It stays valid across checkpoints, merges and restarts.
+type VerifyCursor struct {
+	// The pass continues at PartitionIndex of the segment with SegmentNumber, or else at the start of the next segment.
+	SegmentNumber  uint64
+	PartitionIndex int
+	// The pass omits the segments from EndNumber on. Each is a checkpoint's that is newer
+	// than the pass, or the output of a merge that has verified its inputs.
+	EndNumber uint64
 }
 
-// recordDamage makes the next Commit fail if err is about the store's files.
-func (s *runStore) recordDamage(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) {
-		s.err = cmp.Or(s.err, err)
-	}
+// VerifyProgress is the result of one Store.Verify.
+type VerifyProgress struct {
+	// Next is the zero cursor once the pass has ended.
+	Next      VerifyCursor
+	ByteCount int64
 }
 
-// openNextSegment opens by its path the listed segment with the lowest number in (number, lastNumber].
+func (s *runStore) Verify(cursor VerifyCursor, byteLimit int64) (VerifyProgress, error) {
+	if cursor.EndNumber == 0 {
+		cursor.EndNumber = s.lastNumber.Load() + 1
+	}
+	opened, err := s.openNextSegment(cursor)
+	if opened == nil {
+		return VerifyProgress{}, err
+	}
+	defer opened.file.Close()
+	dropCachedPages(opened.file)
+	defer dropCachedPages(opened.file)
+	if opened.partitions, err = opened.readPartitions(nil); err != nil {
+		return VerifyProgress{}, err
+	}
+	if opened.number != cursor.SegmentNumber {
+		cursor.SegmentNumber, cursor.PartitionIndex = opened.number, 0
+	}
+	var byteCount int64
+	cursor.PartitionIndex, byteCount, err = opened.verifyPartitions(max(cursor.PartitionIndex, 0), byteLimit)
+	if cursor.PartitionIndex >= len(opened.partitions) {
+		cursor.SegmentNumber, cursor.PartitionIndex = opened.number+1, 0
+	}
+	return VerifyProgress{cursor, byteCount}, err
+}
+
+// openNextSegment opens by its path the first listed segment that cursor has yet to pass.
 // If there is none, it verifies the manifest. The mutex keeps a merge from changing either meanwhile.
-func (s *runStore) openNextSegment(number, lastNumber uint64) (*segment, error) {
+func (s *runStore) openNextSegment(cursor VerifyCursor) (*segment, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
@@ -39,8 +58,8 @@ func (s *runStore) openNextSegment(number, lastNumber uint64) (*segment, error) 
 	}
 	var next *segment
 	for listed := range iterateSegments(s.view.runs) {
-		if number < listed.number && listed.number <= lastNumber {
-			next, lastNumber = listed, listed.number
+		if cursor.SegmentNumber <= listed.number && listed.number < cursor.EndNumber {
+			next, cursor.EndNumber = listed, listed.number
 		}
 	}
 	if next == nil {
@@ -60,45 +79,48 @@ func (s *runStore) openNextSegment(number, lastNumber uint64) (*segment, error) 
 }
 
 // verifyFile verifies the footer and all partitions of a segment that has just been opened, and closes it.
-// With isFromDisk it reads past the operating system's cache, and leaves nothing there.
-func (s *segment) verifyFile(isFromDisk bool, afterRead func(byteCount int) error) (err error) {
+func (s *segment) verifyFile() (err error) {
 	defer s.file.Close()
-	if isFromDisk {
-		dropCachedPages(s.file)
-		defer dropCachedPages(s.file)
-	}
 	if s.partitions, err = s.readPartitions(nil); err != nil {
 		return err
 	}
-	return s.verifyPartitions(afterRead)
+	return s.verifyAllPartitions()
 }
 
-// verifyPartitions verifies the checksum of every index page, block and key list.
-func (s *segment) verifyPartitions(afterRead func(byteCount int) error) error {
+func (s *segment) verifyAllPartitions() error {
+	_, _, err := s.verifyPartitions(0, math.MaxInt64)
+	return err
+}
+
+// verifyPartitions verifies the checksum of every index page, block and key list from the
+// partition at index on, until it has read byteLimit bytes. It returns the index of the next partition.
+func (s *segment) verifyPartitions(index int, byteLimit int64) (nextIndex int, byteCount int64, err error) {
 	var page indexPage
 	var buffer []byte
-	for index := range s.partitions {
+	for ; index < len(s.partitions) && byteCount < byteLimit; index++ {
 		next := &s.partitions[index]
 		buffer = slices.Grow(buffer[:0], int(max(next.dataSize, next.keyListSize)))
-		if err := next.readIndexPage(&page); err != nil {
-			return err
+		if err := next.verifyChecksums(buffer, &page); err != nil {
+			return index, byteCount, err
 		}
-		if err := next.readBlocks(buffer[:next.dataSize], &page); err != nil {
-			return err
-		}
-		if list := buffer[:next.keyListSize]; s.format >= firstKeyListFormat {
-			if err := s.readBytes(list, next.keyListOffset); err != nil {
-				return err
-			}
-			if _, err := s.verifyChecksum(list, next.keyListOffset); err != nil {
-				return err
-			}
-		}
-		if err := afterRead(int(next.getSize())); err != nil {
-			return err
-		}
+		byteCount += next.getSize()
 	}
-	return nil
+	return index, byteCount, nil
+}
+
+// verifyChecksums overwrites page, and buffer, which must have capacity for the blocks and for the key list.
+func (p *partition) verifyChecksums(buffer []byte, page *indexPage) error {
+	if err := p.readIndexPage(page); err != nil {
+		return err
+	}
+	if err := p.readBlocks(buffer[:p.dataSize], page); err != nil || p.segment.format < firstKeyListFormat {
+		return err
+	}
+	if err := p.segment.readBytes(buffer[:p.keyListSize], p.keyListOffset); err != nil {
+		return err
+	}
+	_, err := p.segment.verifyChecksum(buffer[:p.keyListSize], p.keyListOffset)
+	return err
 }
 
 // readBlocks fills data with all blocks of the partition, and verifies their checksums.
@@ -114,5 +136,3 @@ func (p *partition) readBlocks(data []byte, page *indexPage) error {
 	}
 	return nil
 }
-
-func ignoreRead(int) error { return nil }

@@ -122,7 +122,8 @@ func (r *replica) executeChange(c *pendingChange) error {
 }
 
 func (r *replica) transferForChange(c *pendingChange, target *follower) error {
-	if target == nil || !r.canSucceed(target) || c.Kind == TransferLeadership && r.isDegradedLeader(target.Address) {
+	if target == nil || !r.canSucceed(target) || r.isDamaged(target) ||
+		c.Kind == TransferLeadership && r.isDegradedLeader(target.Address) {
 		return fmt.Errorf("%w: no suitable voter can take over shard %d", ErrNotCaughtUp, r.shard)
 	}
 	c.stage = stageTransferring
@@ -176,7 +177,8 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 		next.Replicas = slices.Delete(next.Replicas, index, index+1)
 	}
 	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.peers.GetStatus(f.Replica).IsLive }
-	if c.Kind == Promote && (!isCurrent(f) || !r.getMemberCondition(f.Replica).CanLead()) || !r.hasFollowerQuorum(next.Descriptor, isCurrent) {
+	if c.Kind == Promote && (!isCurrent(f) || r.isDamaged(f) || !r.getMemberCondition(f.Replica).CanLead()) ||
+		!r.hasFollowerQuorum(next.Descriptor, isCurrent) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
 	if c.Kind != Promote && !f.IsLearner {

@@ -71,6 +71,8 @@ type Config struct {
 	DemotionDelay time.Duration
 	// RecoveryDelay is how long a group has no leader before this node surveys it (S27). Default 2 s.
 	RecoveryDelay time.Duration
+	// ScrubInterval is the time within which every block of every store is read. Default DefaultScrubInterval.
+	ScrubInterval time.Duration
 }
 
 func (c *Config) setDefaults() {
@@ -92,6 +94,7 @@ func (c *Config) setDefaults() {
 	c.ChangeTimeout = cmp.Or(c.ChangeTimeout, 10*time.Second)
 	c.DemotionDelay = cmp.Or(c.DemotionDelay, 3*time.Second)
 	c.RecoveryDelay = cmp.Or(c.RecoveryDelay, 2*time.Second)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 }
 
 // getRetryInterval returns the period of a replica's timer while it has

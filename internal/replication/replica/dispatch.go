@@ -100,6 +100,8 @@ func (r *replica) receiveMessage(e envelope) {
 		})
 	case kindMembershipRequest:
 		r.sendMembership(sender)
+	case kindDamageReport:
+		r.receiveDamageReport(sender.ID)
 	case kindGone:
 		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveGone(sender, m, attached) })
 	case kindMembership:

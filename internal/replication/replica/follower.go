@@ -25,6 +25,8 @@ const (
 // follower is a leader's state for one other member.
 type follower struct {
 	keyspace.Replica
+	// damageExpiryTick is the host tick until which its last kindDamageReport holds.
+	damageExpiryTick int64
 	// match, next and isReplicating mirror Raft's progress as of the last Ready.
 	match, next   uint64
 	isReplicating bool

@@ -45,6 +45,7 @@ type Host struct {
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor
+	scrubber        scrubber
 	unsplit         unsplitRanges
 	commitRecords   commitRecordCache
 	healthView      atomic.Pointer[health.View]
@@ -223,6 +224,8 @@ func (h *Host) tick() {
 	h.superviseGroups()
 	h.superviseRetainedLogs()
 	h.scheduleCheckpoints()
+	h.superviseDamage()
+	h.superviseScrubbing()
 	h.scheduleTick()
 }
 

@@ -218,7 +218,7 @@ func (r *replica) chooseSuccessor() (successor *follower) {
 	followers := r.leadership.followers
 	for i := range followers {
 		if f := followers[(uint64(i)+uint64(r.shard))%uint64(len(followers))]; r.canSucceed(f) {
-			if successor = f; !r.isDegradedLeader(f.Address) {
+			if successor = f; !r.isDegradedLeader(f.Address) && !r.isDamaged(f) {
 				break
 			}
 		}

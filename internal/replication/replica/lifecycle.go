@@ -144,6 +144,9 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 		loaded, err = loadStore(r.store)
 		return err
 	}, func(err error) {
+		if replace != nil && replaceErr == nil {
+			r.damage = nil
+		}
 		if err == nil && needsVerification {
 			r.verificationExpiry = r.config.Runtime.Now() + verificationLifetime
 		}

@@ -24,6 +24,7 @@ const (
 	kindSplitChild                                                // membership: the first of a child that the recipient has yet to create, from its parent or from itself
 	kindLogRequest                                                // logChunk without entries
 	kindLogChunk                                                  // logChunk
+	kindDamageReport                                              // no body: scrubbing has found damage in the sender's store
 )
 
 func (k messageKind) getChannel() transport.Channel {

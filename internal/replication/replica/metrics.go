@@ -26,6 +26,15 @@ var (
 	writeBufferBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_replica_write_buffer_bytes", Help: "Applied data that no checkpoint holds yet.",
 	})
+	scrubReadBytes = metrics.Server.NewCounter(prometheus.CounterOpts{
+		Name: "jorvik_scrub_read_bytes_total", Help: "Bytes of the stores that scrubbing and node verify have read.",
+	})
+	scrubAgeRatio = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_scrub_age_ratio", Help: "Longest time since a store was last read whole, divided by --scrub-interval.",
+	})
+	damagedReplicas = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_scrub_damaged_replicas", Help: "Replicas on this node whose known damage is not repaired yet.",
+	})
 	checkpointSeconds = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_replica_checkpoint_duration_seconds", Help: "Duration of a checkpoint.",
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
@@ -90,5 +99,7 @@ var (
 	pathSlowDisk              = coverage.NewPath("replica_slow_disk")
 	pathStoreFailure          = coverage.NewPath("replica_store_failure")
 	pathReplicaLost           = coverage.NewPath("replica_lost")
+	pathDamageFound           = coverage.NewPath("scrub_damage_found")
+	pathDamagedDemoted        = coverage.NewPath("scrub_damaged_voter_demoted")
 	pathReplicaRemoved        = coverage.NewPath("replica_removed")
 )

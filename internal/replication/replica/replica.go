@@ -54,6 +54,10 @@ type replica struct {
 	// isLogReadable tells a damaged replica from the others in phaseLost.
 	isLogReadable bool
 	readFailures  readFailures
+	// damage is what scrubbing has found in the store, or nil. The replica runs on until its group can spare it.
+	damage error
+	// intactExpiry is until when the last requested pass of the scrubber counts as proof of an intact store.
+	intactExpiry time.Duration
 	// hasFailed reports that some store operation of this process has failed.
 	hasFailed bool
 	// Other loops may read registration.parent and registration.membership, which never change.

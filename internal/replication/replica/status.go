@@ -36,6 +36,8 @@ type Status struct {
 	IsOpening bool
 	// IsCorrupt reports that the replica's data is unusable.
 	IsCorrupt bool
+	// IsDamaged reports damage that scrubbing has found. The replica runs on until its group can spare it.
+	IsDamaged bool
 	// BlockingError is why a group without a leader cannot recover by itself, or nil.
 	// recovery.GetRemedy says what helps.
 	BlockingError error
@@ -67,6 +69,7 @@ type publishedState struct {
 	descriptor keyspace.Descriptor
 	leader     keyspace.Replica
 	hasLeader  bool
+	damage     error
 	// divergence is the result of CheckDivergences.
 	divergence error
 	// conflict and isGivenUp are the results of CheckConflict and IsGivenUp.
@@ -91,6 +94,8 @@ type publishedState struct {
 	bufferedBytes                                    int
 	storeSize                                        int64
 }
+
+func (s *publishedState) isCorrupt() bool { return s.phase.isUnusable() && s.phase != phaseExcluded }
 
 type publishedFollower struct {
 	keyspace.Replica
@@ -129,7 +134,7 @@ func (r *replica) publishState() {
 		required:          r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
-		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize,
+		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize, damage: r.damage,
 	}
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
@@ -187,7 +192,8 @@ func (h *Host) GetReplicas() []Status {
 			CommitIndex: state.commitIndex, AppliedIndex: state.appliedIndex,
 			SizeBytes:     state.storeSize + int64(state.bufferedBytes),
 			ProposalCount: state.proposalCount, ProposalBytes: state.proposalBytes,
-			AwaitedVoters: r.listAwaitedVoters(state), IsCorrupt: state.phase.isUnusable() && state.phase != phaseExcluded, BlockingError: r.getBlockingError(state),
+			AwaitedVoters: r.listAwaitedVoters(state), BlockingError: r.getBlockingError(state),
+			IsCorrupt: state.isCorrupt(), IsDamaged: state.damage != nil,
 		}
 		status.Descriptor.ID, status.IsRejoining, status.IsOpening = r.shard, len(state.required) > 0, state.isOpening
 		if status.IsLeader {

@@ -55,6 +55,8 @@ type Config struct {
 	MemoryBudget process.ByteSize
 	Meta         meta.Config
 	Credentials  security.Credentials
+	// ScrubInterval is replica.Config.ScrubInterval.
+	ScrubInterval time.Duration
 	// AbandonRate is node.Config.AbandonRate. It is zero except in fault tests.
 	AbandonRate float64
 	// Authenticator guards the profile endpoints. It may be nil.
@@ -120,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		// The log's loop blocks in fsync, so it stays outside the group.
 		TuneHost: func(host *replica.Config) {
 			host.Log.Runtime, host.Log.BeforeWrite = runtime.System, runtime.WaitUntilIdle
+			host.ScrubInterval = config.ScrubInterval
 		},
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },
 	})

@@ -13,7 +13,8 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "Stop, remove or give up storage nodes", newCheckStopCommand(), newDecommissionCommand(), newDeclareLostCommand())
+	return newGroupCommand("node", "Verify, stop, remove or give up storage nodes",
+		newNodeVerifyCommand(), newCheckStopCommand(), newDecommissionCommand(), newDeclareLostCommand())
 }
 
 func newDecommissionCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 	"github.com/jorvik-market/jorvik/internal/serving/server"
@@ -18,12 +19,14 @@ import (
 
 const minDeadNodeDelay = 5 * time.Second
 
+const minScrubInterval = 10 * time.Second
+
 type serverFlags struct {
 	dataDirectory, zone, tokenFile               string
 	listenAddress, httpAddress, advertiseAddress string
 	joinAddresses                                []string
 	clusterID                                    clusterIDFlag
-	deadNodeDelay                                time.Duration
+	deadNodeDelay, scrubInterval                 time.Duration
 	splitSize                                    process.ByteSize
 	abandonRate                                  float64
 	process                                      process.Options
@@ -68,6 +71,8 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 	set.StringSliceVar(&flags.joinAddresses, "join", nil, "`addresses` of some of the cluster's servers, which may include this one")
 	set.StringVar(&flags.zone, "zone", "", "failure domain's `name`; a shard's replicas go to different zones")
 	set.DurationVar(&flags.deadNodeDelay, "dead-node-delay", meta.DefaultDeadNodeDelay, "silence after which a node's replicas are rebuilt elsewhere")
+	set.DurationVar(&flags.scrubInterval, "scrub-interval", replica.DefaultScrubInterval,
+		"time within which every stored block is read and verified")
 	set.Var(&flags.splitSize, "split-size", "size above which a shard splits")
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; profiles then need an admin token")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of recoveries of order attempts that stop midway, and are repeated")
@@ -90,6 +95,8 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 		return config, newUsageError("--data-dir is empty")
 	case f.process.Memory < node.MinMemoryBudget:
 		return config, newUsageError("--memory is %v, and must be at least %v", f.process.Memory, process.ByteSize(node.MinMemoryBudget))
+	case f.scrubInterval < minScrubInterval:
+		return config, newUsageError("--scrub-interval is %v, and must be at least %v", f.scrubInterval, minScrubInterval)
 	case f.deadNodeDelay < minDeadNodeDelay:
 		return config, newUsageError("--dead-node-delay is %v, and must be at least %v", f.deadNodeDelay, minDeadNodeDelay)
 	case f.splitSize < process.MiB:
@@ -99,7 +106,8 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 	}
 	config = server.Config{
 		DataDirectory: f.dataDirectory, Advertise: keyspace.Address(advertised), Zone: f.zone, MemoryBudget: f.process.Memory, AbandonRate: f.abandonRate,
-		Meta: meta.Config{DeadNodeDelay: f.deadNodeDelay, SplitSizeBytes: int64(f.splitSize)},
+		Meta:          meta.Config{DeadNodeDelay: f.deadNodeDelay, SplitSizeBytes: int64(f.splitSize)},
+		ScrubInterval: f.scrubInterval,
 	}
 	if config.Seeds, err = parseJoinAddresses(f.joinAddresses); err != nil {
 		return config, err
