@@ -37,5 +37,6 @@ The simulation starts all gateways but the first after the initialization.
 ## The split of `meta`
 
 `bootstrap` and `admin` hold the commands, and reach the servers through typed calls of `meta.Client`, so the shared request type stays private. The stall detector and the
-index of nodes moved to `placement`. The client, its locator and its directory cache stay in `meta`: a server's agent shares their state, and every other group imports them.
+index of nodes moved to `placement`. `directory` has the replicated list of shards and a process's cache of it, with their three unit tests, which now build their own shards.
+The client and its locator stay in `meta`, because a server's agent shares their state.
 The case of `check-stop` beside older servers that report only suspects is deleted, with its code.

@@ -64,7 +64,7 @@ survivor under the same ID may have missed a recovery that skipped terms. `Histo
 
 Deleting all of it was a mistake: an entry of 09c3f79 unlists a given-up child as it applies, and the upgrade replays that entry unless a checkpoint covers it. On real processes of
 that release, two given-up children were listed, then unlisted by their parents' reports, and the cluster was killed. After the upgrade `status` listed both again, over their parents' keys.
-A replica with a later checkpoint would have had another directory. So `meta/reclamation.go` applies stored reclamations as before, and the same disks then list neither child. No leader proposes one.
+A replica with a later checkpoint would have had another directory. So `directory/reclamation.go` applies stored reclamations as before, and the same disks then list neither child. No leader proposes one.
 
 | Test | Change |
 |---|---|

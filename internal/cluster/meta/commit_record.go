@@ -95,7 +95,7 @@ func (l *leader) acceptCommits(address keyspace.Address, commits recovery.Commit
 func (l *leader) proposeCommits() {
 	commits := recovery.CommitRecords{}
 	for id, reported := range l.commitRecorder.reported {
-		shard := l.state.findShard(id)
+		shard := l.state.FindShard(id)
 		if shard == nil || shard.Term < reported.entry.Term {
 			continue
 		}
@@ -113,7 +113,7 @@ func (l *leader) proposeCommits() {
 // recordCommits raises the records of the listed shards. It leaves DirectoryVersion as it is, since no route changes.
 func (s *state) recordCommits(commits recovery.CommitRecords) {
 	for id, commit := range commits {
-		if shard := s.findShard(id); shard != nil && recovery.CompareEntries(commit, shard.Commit) > 0 {
+		if shard := s.FindShard(id); shard != nil && recovery.CompareEntries(commit, shard.Commit) > 0 {
 			shard.Commit = commit
 		}
 	}

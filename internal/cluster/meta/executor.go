@@ -117,7 +117,7 @@ func (l *leader) limitRate(step *placement.Step, now time.Duration) {
 		delay /= 4
 		l.getSession(step.Address).nextBalancingAt = now + delay
 	}
-	for _, member := range l.state.findShard(step.ShardID).Replicas {
+	for _, member := range l.state.FindShard(step.ShardID).Replicas {
 		l.getSession(member.Address).nextBalancingAt = now + delay
 	}
 	l.group.Loop().After(delay, l.whileLeading(l.requestPlan))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -219,5 +220,5 @@ func (l *leader) hasLeft(node NodeRecord) bool {
 		return slices.ContainsFunc(descriptor.Replicas, func(r keyspace.Replica) bool { return r.NodeID == node.ID })
 	}
 	return node.IsDecommissioning && !hasMember(l.group.Descriptor()) &&
-		!slices.ContainsFunc(l.state.Shards, func(shard shardRecord) bool { return hasMember(shard.Descriptor) })
+		!slices.ContainsFunc(l.state.Shards, func(shard directory.Record) bool { return hasMember(shard.Descriptor) })
 }

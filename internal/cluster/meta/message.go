@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -208,9 +209,7 @@ type directoryRequest struct {
 }
 
 type directoryReply struct {
-	Routes  []keyspace.Route `json:",omitzero"`
-	Version uint64
-	HasMore bool `json:",omitzero"`
+	directory.Changes
 	// Term is one in which the leader has committed. HasLostTerm reports that its history lacks the request's ServedTerm.
 	Term        uint64 `json:",omitzero"`
 	HasLostTerm bool   `json:",omitzero"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 )
@@ -83,11 +84,11 @@ func (l *leader) acceptReport(from keyspace.Address, s *session, beat *heartbeat
 
 func (l *leader) mergeLeaderships(from keyspace.Address, s *session) {
 	s.hasDeferredShard = false
-	var changed []shardRecord
+	var changed []directory.Record
 	for _, hosted := range s.report.Replicas {
-		if led := hosted.Leadership; led != nil && l.state.mayFollow(led.Descriptor) {
-			switch record := (shardRecord{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
-			case !l.state.isNewer(record):
+		if led := hosted.Leadership; led != nil && l.state.MayFollow(led.Descriptor) {
+			switch record := (directory.Record{Route: keyspace.Route{Descriptor: led.Descriptor, Leader: from}, Term: led.Term}); {
+			case !l.state.IsNewer(record):
 			case l.supersedesQuorum(led.Descriptor):
 				s.hasDeferredShard = true
 			default:
@@ -125,13 +126,13 @@ func (s *session) findReplica(id keyspace.ShardID) *ReplicaReport {
 // findObsoleteReplicas returns the shards that have removed a reported replica.
 func (l *leader) findObsoleteReplicas(s *session) (obsolete []keyspace.Descriptor) {
 	for _, hosted := range s.report.Replicas {
-		shard := l.state.findShard(hosted.ShardID)
+		shard := l.state.FindShard(hosted.ShardID)
 		if shard != nil && shard.HasRemoved(hosted.ReplicaID) {
 			obsolete = append(obsolete, shard.Descriptor)
 		}
 	}
 	for _, id := range s.report.Retired {
-		if shard := l.state.findShard(id); shard != nil {
+		if shard := l.state.FindShard(id); shard != nil {
 			obsolete = append(obsolete, shard.Descriptor)
 		}
 	}
@@ -188,7 +189,7 @@ func (l *leader) getHealth(node NodeRecord) placement.Health {
 }
 
 // findLeadership returns the report of the shard's leader, if that is live.
-func (l *leader) findLeadership(shard *shardRecord) *LeadershipReport {
+func (l *leader) findLeadership(shard *directory.Record) *LeadershipReport {
 	if s := l.sessions[shard.Leader]; l.isLive(s) {
 		if hosted := s.findReplica(shard.ID); hosted != nil {
 			return hosted.Leadership

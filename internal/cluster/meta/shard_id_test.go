@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 )
 
 func TestShardIDIsNotReusedAfterLostCommits(t *testing.T) {
@@ -22,7 +23,7 @@ func TestShardIDIsNotReusedAfterLostCommits(t *testing.T) {
 	} {
 		l := &leader{
 			executor: executor{nextShardID: 14},
-			state:    &state{Shards: []shardRecord{{Route: keyspace.Route{Descriptor: keyspace.Descriptor{ID: testCase.inDirectory}}}}},
+			state:    &state{Directory: directory.Directory{Shards: []directory.Record{{Route: keyspace.Route{Descriptor: keyspace.Descriptor{ID: testCase.inDirectory}}}}}},
 			sessions: map[keyspace.Address]*session{"s1": {report: NodeReport{Replicas: []ReplicaReport{{ShardID: testCase.hostedByServer}}}}},
 		}
 		assert.Equal(t, testCase.expected, l.allocateShardID(testCase.term), name)

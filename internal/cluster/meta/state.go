@@ -5,13 +5,10 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
-
-// directoryPageSize bounds the routes in one reply, and with that the time for
-// which a client's first fetch occupies the oracle's connection.
-const directoryPageSize = 256
 
 // TableSpec says how finely a table is split.
 type TableSpec = placement.TableSpec
@@ -23,16 +20,14 @@ type state struct {
 	InitCallID   uint64
 	Tables       []TableSpec
 	IsForRestore bool `json:",omitzero"`
-	// Nodes is sorted by address, and Shards by ID.
-	Nodes  []NodeRecord
-	Shards []shardRecord
-	// DirectoryVersion is the highest Version in Shards.
-	DirectoryVersion uint64
-	NextShardID      keyspace.ShardID
-	TimestampBound   keyspace.Timestamp
-	TimestampBand    keyspace.Band `json:",omitzero"`
-	SafePoint        keyspace.Timestamp
-	Versions         storedVersion `json:",omitzero"`
+	// Nodes is sorted by address.
+	Nodes []NodeRecord
+	directory.Directory
+	NextShardID    keyspace.ShardID
+	TimestampBound keyspace.Timestamp
+	TimestampBand  keyspace.Band `json:",omitzero"`
+	SafePoint      keyspace.Timestamp
+	Versions       storedVersion `json:",omitzero"`
 	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
 }
@@ -53,25 +48,13 @@ func (n NodeRecord) ToPlacement() placement.Node {
 	return placement.Node{ID: n.ID, Address: n.Address, Zone: n.Zone, IsDecommissioning: n.IsDecommissioning}
 }
 
-type shardRecord struct {
-	keyspace.Route
-	// Term is that of Leader, or zero if no leader has reported yet.
-	Term uint64
-	// Commit is the newest commit that a listed leader has reported, or zero.
-	Commit recovery.EntryID `json:",omitzero"`
-	// Version is unique, and higher for a later change.
-	Version uint64 `json:",omitzero"`
-	// Reclaimed is set only by the entries and checkpoints of release 09c3f79.
-	Reclaimed reclamation `json:",omitzero"`
-}
-
 // command is one log entry. Its fields apply independently.
 type command struct {
 	Initialize *initialization `json:",omitzero"`
 	// Register sets the identity, zone and version at an address.
 	Register       *NodeRecord            `json:",omitzero"`
 	Decommission   *decommissionRequest   `json:",omitzero"`
-	Shards         []shardRecord          `json:",omitzero"`
+	Shards         []directory.Record     `json:",omitzero"`
 	Commits        recovery.CommitRecords `json:",omitzero"`
 	NextShardID    keyspace.ShardID       `json:",omitzero"`
 	TimestampBound keyspace.Timestamp     `json:",omitzero"`
@@ -103,7 +86,7 @@ func (s *state) apply(c command) {
 		}
 	}
 	for _, reported := range c.Shards {
-		s.mergeShard(reported)
+		s.MergeShard(reported)
 	}
 	s.recordCommits(c.Commits)
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
@@ -129,7 +112,7 @@ func (s *state) initialize(initial *initialization) {
 		s.Versions.Cluster = oldest.Version
 	}
 	for _, descriptor := range initial.Shards {
-		s.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})
+		s.MergeShard(directory.Record{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})
 		s.NextShardID = max(s.NextShardID, descriptor.ID+1)
 	}
 }
@@ -156,92 +139,14 @@ func (s *state) registerNode(node NodeRecord) {
 	s.Nodes[index] = node
 }
 
-func (s *state) searchShards(id keyspace.ShardID) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s.Shards, id, func(r shardRecord, id keyspace.ShardID) int { return cmp.Compare(r.ID, id) })
-}
-
-func (s *state) findShard(id keyspace.ShardID) *shardRecord {
-	if index, isFound := s.searchShards(id); isFound {
-		return &s.Shards[index]
-	}
-	return nil
-}
-
-// mayFollow reports whether a leader with the reported descriptor can belong to the directory's history. A replica
-// on another history's disk leads only if every other voter of its membership is on one too, so above all if it has none.
-func (s *state) mayFollow(reported keyspace.Descriptor) bool {
-	if known := s.findShard(reported.ID); known != nil && reported.Epoch < known.Epoch {
-		return false
-	}
-	// No group returns to one voter.
-	return len(reported.ListVoters()) > 1 || !slices.ContainsFunc(s.Shards, func(known shardRecord) bool {
-		return (known.ID == reported.ID || known.Range.Overlaps(reported.Range)) && len(known.ListVoters()) > 1
-	})
-}
-
-// isNewer reports whether mergeShard would change the directory.
-func (s *state) isNewer(reported shardRecord) bool {
-	known := s.findShard(reported.ID)
-	return (known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term) && !s.isGivenUp(reported)
-}
-
-// mergeShard takes the newer descriptor and the newer leader, so reports may
-// arrive in any order.
-func (s *state) mergeShard(reported shardRecord) {
-	if !s.isNewer(reported) {
-		return
-	}
-	s.unlistGivenUpChildren(reported)
-	index, isFound := s.searchShards(reported.ID)
-	if !isFound {
-		s.Shards = slices.Insert(s.Shards, index, reported)
-	}
-	known := &s.Shards[index]
-	if reported.Epoch > known.Epoch {
-		known.Descriptor = reported.Descriptor
-	}
-	if reported.Term > known.Term {
-		known.Leader, known.Term = reported.Leader, reported.Term
-	}
-	known.Reclaimed = cmp.Or(reported.Reclaimed, known.Reclaimed)
-	s.DirectoryVersion++
-	known.Version = s.DirectoryVersion
-}
-
 // getDirectoryChanges returns the oldest page of the changes after afterVersion.
 func (s *state) getDirectoryChanges(afterVersion uint64) directoryReply {
-	changes := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
-	if afterVersion >= s.DirectoryVersion {
-		return changes
-	}
-	var changed []*shardRecord
-	for i := range s.Shards {
-		if shard := &s.Shards[i]; shard.Version > afterVersion && shard.ID != keyspace.MetaShardID {
-			changed = append(changed, shard)
-		}
-	}
-	if len(changed) > directoryPageSize {
-		slices.SortFunc(changed, func(a, b *shardRecord) int { return cmp.Compare(a.Version, b.Version) })
-		changed = changed[:directoryPageSize]
-		changes.Version, changes.HasMore = changed[directoryPageSize-1].Version, true
-	}
-	for _, shard := range changed {
-		changes.Routes = append(changes.Routes, shard.Route)
-	}
-	return changes
+	return directoryReply{Changes: s.GetChanges(afterVersion), IsForRestore: s.IsForRestore, FirstTaggedTS: s.FirstTaggedTS}
 }
 
 // findRoutes returns the routes that hold positions, which it sorts.
 func (s *state) findRoutes(positions []keyspace.Position) directoryReply {
-	slices.Sort(positions)
-	found := directoryReply{Version: s.DirectoryVersion, IsForRestore: s.IsForRestore}
-	for i := range s.Shards {
-		shard := &s.Shards[i]
-		if index, _ := slices.BinarySearch(positions, shard.Range.Start); index < len(positions) && shard.Range.Contains(positions[index]) {
-			found.Routes = append(found.Routes, shard.Route)
-		}
-	}
-	return found
+	return directoryReply{Changes: s.FindRoutes(positions), IsForRestore: s.IsForRestore}
 }
 
 // countActiveNodes returns the number of nodes that are not being decommissioned.

@@ -44,21 +44,6 @@ func TestStateSurvivesEncoding(t *testing.T) {
 	require.Equal(t, *expected, actual)
 }
 
-func TestReportsMergeInAnyOrder(t *testing.T) {
-	var reports []shardRecord
-	for i := range uint64(5) {
-		descriptor := keyspace.Descriptor{ID: 2, Epoch: 2 + i/2, NextReplicaID: keyspace.ReplicaID(4 + i/2)}
-		reports = append(reports, shardRecord{Route: keyspace.Route{Descriptor: descriptor, Leader: keyspace.Address(fmt.Sprint("node-", i))}, Term: 1 + i})
-	}
-	expected := reports[len(reports)-1].Route
-	for seed := range uint64(20) {
-		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
-		s := newState(3)
-		s.apply(command{Shards: reports})
-		require.Equal(t, expected, s.findShard(2).Route)
-	}
-}
-
 func TestDecommissionEndsWithTheIdentity(t *testing.T) {
 	s := newState(4)
 	s.apply(command{Decommission: &decommissionRequest{Address: "node-0"}})
@@ -66,43 +51,6 @@ func TestDecommissionEndsWithTheIdentity(t *testing.T) {
 	require.Equal(t, 3, s.countActiveNodes())
 	s.apply(command{Register: &NodeRecord{Address: "node-0", ID: 77}})
 	require.Equal(t, 4, s.countActiveNodes())
-}
-
-func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
-	s := newState(384)
-	var cache directoryCache
-	firstPage := s.getDirectoryChanges(0)
-	require.Len(t, firstPage.Routes, directoryPageSize)
-	cache.merge(firstPage)
-	require.Nil(t, cache.published.Load())
-	cache.merge(s.getDirectoryChanges(cache.version))
-	require.Len(t, cache.published.Load().routes, 288)
-
-	// The child of a split reports before its parent.
-	child := *s.findShard(2)
-	child.ID, child.Epoch, child.Range.Start = s.NextShardID, 2, child.Range.Start+10
-	s.apply(command{Shards: []shardRecord{child}})
-	changes := s.getDirectoryChanges(cache.version)
-	require.Equal(t, []keyspace.Route{child.Route}, changes.Routes)
-	cache.merge(changes)
-	cache.merge(firstPage)
-	routes := cache.published.Load().routes
-	require.Len(t, routes, 289)
-	for i := 1; i < len(routes); i++ {
-		require.Equal(t, routes[i-1].Range.End, routes[i].Range.Start)
-	}
-}
-
-func TestLazyCacheHoldsOnlyTheRequestedRoutes(t *testing.T) {
-	s := newState(10)
-	first, second := s.findShard(3).Route, s.findShard(15).Route
-	var cache directoryCache
-	cache.merge(s.findRoutes([]keyspace.Position{second.Range.End - 1}))
-	before := cache.published.Load()
-	require.Equal(t, []keyspace.Route{second}, before.routes)
-	cache.merge(s.findRoutes([]keyspace.Position{first.Range.Start + 1, first.Range.Start}))
-	require.Equal(t, []keyspace.Route{first, second}, cache.published.Load().routes)
-	require.NotEqual(t, before.version, cache.published.Load().version)
 }
 
 func TestSafePointRespectsRetentionAndHolds(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 )
 
@@ -11,7 +12,7 @@ import (
 // its keys, although these may still have intact replicas. Its leader may then run on a copy of the cluster (S28).
 // A removal by the shard itself deletes those replicas, which ends the condition.
 func (l *leader) supersedesQuorum(reported keyspace.Descriptor) bool {
-	return slices.ContainsFunc(l.state.Shards, func(known shardRecord) bool {
+	return slices.ContainsFunc(l.state.Shards, func(known directory.Record) bool {
 		return (known.ID == reported.ID || known.Range.Overlaps(reported.Range)) && known.HasQuorum(func(voter keyspace.Replica) bool {
 			member, _ := reported.FindMember(voter.ID)
 			return member.NodeID != voter.NodeID && l.mayHoldReplica(known.ID, voter)

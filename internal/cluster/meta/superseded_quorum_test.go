@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -37,22 +38,22 @@ type copyScenario struct {
 
 func newCopyScenario(t *testing.T) copyScenario {
 	var members []keyspace.Replica
-	directory := &state{}
+	initial := &state{}
 	for i, address := range []keyspace.Address{"a", "b", "c", "d"} {
 		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(i + 1), NodeID: keyspace.NodeID(i + 1), Address: address})
-		directory.registerNode(NodeRecord{Address: address, ID: members[i].NodeID})
+		initial.registerNode(NodeRecord{Address: address, ID: members[i].NodeID})
 	}
 	s := copyScenario{
 		simulator: simenv.New(1, simenv.Config{}),
 		own:       keyspace.Descriptor{ID: 2, Range: keyspace.Range{End: 8}, Epoch: 5, Replicas: members[:2], NextReplicaID: 3},
 		copied:    keyspace.Descriptor{ID: 2, Range: keyspace.Range{End: 8}, Epoch: 9, Replicas: members[2:], NextReplicaID: 5},
 	}
-	directory.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2})
+	initial.MergeShard(directory.Record{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2})
 	config := &Config{}
 	config.setDefaults()
 	s.leader = &leader{
 		runtime: s.simulator.AddHost("leader").Start(), logger: slog.New(slog.DiscardHandler), config: config,
-		state: directory, group: applyingGroup{t: t, state: directory}, sessions: map[keyspace.Address]*session{},
+		state: initial, group: applyingGroup{t: t, state: initial}, sessions: map[keyspace.Address]*session{},
 	}
 	s.executor.isPlanning = true
 	return s
@@ -87,13 +88,13 @@ func TestDirectoryRefusesACopyWhileItsOwnQuorumMayRun(t *testing.T) {
 			for range 2 {
 				s.reportLeader(child)
 				s.reportLeader(s.copied)
-				require.Equal(t, []shardRecord{{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2, Version: 1}}, s.state.Shards)
+				require.Equal(t, []directory.Record{{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: 2, Version: 1}}, s.state.Shards)
 				s.sendHeartbeat("a", []ReplicaReport{{ShardID: 2, ReplicaID: 1}})
 				s.sendHeartbeat("b", []ReplicaReport{{ShardID: 2, ReplicaID: 2}})
 			}
 			endQuorum(s)
 			s.sendHeartbeat("c", nil)
-			require.Equal(t, s.copied, s.state.findShard(2).Descriptor)
+			require.Equal(t, s.copied, s.state.FindShard(2).Descriptor)
 		})
 	}
 }
@@ -102,7 +103,7 @@ func TestDirectoryTakesTheReplacementOfOneVoterAtOnce(t *testing.T) {
 	s := newCopyScenario(t)
 	s.copied.Replicas = []keyspace.Replica{s.own.Replicas[0], s.copied.Replicas[0]}
 	s.reportLeader(s.copied)
-	require.Equal(t, s.copied, s.state.findShard(2).Descriptor)
+	require.Equal(t, s.copied, s.state.FindShard(2).Descriptor)
 }
 
 func (s copyScenario) reportShard(from keyspace.Address, descriptor keyspace.Descriptor, term uint64) {
@@ -116,7 +117,7 @@ func TestChildOfASilentParentWithAnAcceptedLossIsListed(t *testing.T) {
 	child := s.own
 	child.ID, child.Range.Start, child.Epoch = 4, 4, 7
 	s.reportShard("b", child, recovery.UnseenTermCount+4)
-	require.NotNil(t, s.state.findShard(child.ID))
+	require.NotNil(t, s.state.FindShard(child.ID))
 }
 
 // It passes only while the bug exists. Release 838b2c3 has listed shard 3, whose split an accepted loss had undone, beside its parent.
@@ -125,9 +126,9 @@ func TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement(t 
 	s := newCopyScenario(t)
 	child := s.copied
 	child.ID, child.Range.Start = 3, 4
-	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
-	s.state.mergeShard(shardRecord{Route: keyspace.Route{Descriptor: child, Leader: "c"}, Term: 5})
+	s.state.MergeShard(directory.Record{Route: keyspace.Route{Descriptor: s.own, Leader: "a"}, Term: forcedTerm})
+	s.state.MergeShard(directory.Record{Route: keyspace.Route{Descriptor: child, Leader: "c"}, Term: 5})
 	s.reportShard("a", s.own, forcedTerm+1)
-	require.EqualValues(t, forcedTerm, s.state.findShard(2).Term, "the directory has taken the parent's new leader")
+	require.EqualValues(t, forcedTerm, s.state.FindShard(2).Term, "the directory has taken the parent's new leader")
 	require.True(t, s.sessions["a"].hasDeferredShard)
 }

@@ -1,4 +1,4 @@
-package meta
+package directory
 
 import (
 	"slices"
@@ -16,16 +16,16 @@ type reclamation struct {
 	Term  uint64
 }
 
-func (r reclamation) excludes(record shardRecord) bool {
+func (r reclamation) excludes(record Record) bool {
 	return record.ID != keyspace.MetaShardID && record.Term < r.Term && r.Range.Contains(record.Range.Start)
 }
 
 // isGivenUp reports whether a stored reclamation excludes reported.
-func (s *state) isGivenUp(reported shardRecord) bool {
-	return slices.ContainsFunc(s.Shards, func(known shardRecord) bool { return known.Reclaimed.excludes(reported) })
+func (d *Directory) isGivenUp(reported Record) bool {
+	return slices.ContainsFunc(d.Shards, func(known Record) bool { return known.Reclaimed.excludes(reported) })
 }
 
 // unlistGivenUpChildren deletes the other shards that parent.Reclaimed excludes.
-func (s *state) unlistGivenUpChildren(parent shardRecord) {
-	s.Shards = slices.DeleteFunc(s.Shards, func(known shardRecord) bool { return known.ID != parent.ID && parent.Reclaimed.excludes(known) })
+func (d *Directory) unlistGivenUpChildren(parent Record) {
+	d.Shards = slices.DeleteFunc(d.Shards, func(known Record) bool { return known.ID != parent.ID && parent.Reclaimed.excludes(known) })
 }

@@ -1,15 +1,14 @@
 package meta
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 )
 
 const (
@@ -19,10 +18,10 @@ const (
 	maxRequestedPositions = 64
 )
 
-// directoryCache is a client's copy of the directory, kept current by fetching
+// directoryCache keeps a client's directory.Cache current by fetching
 // the changes after its version. A lazy client holds only the routes that it has used.
 type directoryCache struct {
-	published   atomic.Pointer[routeTable]
+	directory.Cache
 	isRequested atomic.Bool
 	// isForRestore is set before the first route is published.
 	isForRestore  atomic.Bool
@@ -32,25 +31,15 @@ type directoryCache struct {
 	requestedPositions []keyspace.Position
 
 	// The client's loop owns the remaining fields.
-	routes map[keyspace.ShardID]keyspace.Route
-	// version is comparable only within term of the metadata group, because old copies of its disks take it back.
-	version, term  uint64
-	publishedCount uint64
-	isFetching     bool
-	nextFetchAt    time.Duration
-}
-
-type routeTable struct {
-	routes  []keyspace.Route
-	version uint64
+	// term is that of the metadata group. The cache's version is comparable only within it, because old copies of its disks take it back.
+	term        uint64
+	isFetching  bool
+	nextFetchAt time.Duration
 }
 
 // GetRoutes implements router.Directory.
 func (c *Client) GetRoutes() (routes []keyspace.Route, version uint64) {
-	if table := c.directory.published.Load(); table != nil {
-		return table.routes, table.version
-	}
-	return nil, 0
+	return c.directory.GetRoutes()
 }
 
 // IsForRestore reports whether `init --for-restore` created the cluster.
@@ -95,7 +84,7 @@ func (c *Client) requestFetch() {
 
 // CheckReady returns nil once the directory has been fetched.
 func (c *Client) CheckReady() error {
-	if c.directory.published.Load() == nil {
+	if _, version := c.GetRoutes(); version == 0 {
 		return fmt.Errorf("the shard directory has not been fetched; %w", c.ExplainSilence("check --join, --cluster-id and that `jorvik init` has finished"))
 	}
 	return nil
@@ -117,7 +106,7 @@ func (c *Client) scheduleFetch() {
 func (c *Client) fetchDirectory() {
 	cache := &c.directory
 	cache.isRequested.Store(false)
-	query := directoryRequest{AfterVersion: cache.version}
+	query := directoryRequest{AfterVersion: cache.GetVersion()}
 	if c.config.IsDirectoryLazy {
 		query = directoryRequest{IsPartial: true, Positions: cache.takePositions()}
 	}
@@ -144,54 +133,27 @@ func (c *Client) fetchDirectory() {
 // reports whether r holds only the changes after the former version.
 func (c *Client) observeDirectoryTerm(r reply) (isRestarted bool) {
 	cache := &c.directory
-	isOlder := r.Directory.Version < cache.version
+	isOlder := r.Directory.Version < cache.GetVersion()
 	if isOlder && r.Hint.Term == cache.term {
-		c.ReportRollback(fmt.Errorf("the shard directory has version %d, but has had version %d in the same term %d", r.Directory.Version, cache.version, cache.term))
+		c.ReportRollback(fmt.Errorf("the shard directory has version %d, but has had version %d in the same term %d", r.Directory.Version, cache.GetVersion(), cache.term))
 	}
 	if r.Hint.Term <= cache.term {
 		return false
 	}
 	if isOlder {
 		c.config.Logger.Warn("the metadata group has lost changes of the shard directory, as after a start on old copies of its disks; fetching it again",
-			"version", r.Directory.Version, "former_version", cache.version)
+			"version", r.Directory.Version, "former_version", cache.GetVersion())
 	}
-	isRestarted = cache.version != 0 && !c.config.IsDirectoryLazy
-	cache.version, cache.term = 0, r.Hint.Term
+	isRestarted = cache.GetVersion() != 0 && !c.config.IsDirectoryLazy
+	cache.ResetVersion()
+	cache.term = r.Hint.Term
 	return isRestarted
 }
 
 func (d *directoryCache) merge(changes directoryReply) {
 	d.firstTaggedTS.Store(max(d.firstTaggedTS.Load(), uint64(changes.FirstTaggedTS)))
-	// A deposed leader may answer with an older version.
-	if changes.Version < d.version || changes.Version == d.version && len(changes.Routes) == 0 {
-		return
-	}
 	if changes.IsForRestore {
 		d.isForRestore.Store(true)
 	}
-	if d.routes == nil {
-		d.routes = map[keyspace.ShardID]keyspace.Route{}
-	}
-	for _, route := range changes.Routes {
-		d.routes[route.ID] = route
-	}
-	d.version = changes.Version
-	if !changes.HasMore {
-		d.publishRoutes()
-	}
-}
-
-func (d *directoryCache) publishRoutes() {
-	d.publishedCount++
-	d.published.Store(&routeTable{routes: sortRoutes(slices.Collect(maps.Values(d.routes))), version: d.publishedCount})
-}
-
-// sortRoutes orders routes by range and makes them disjoint. A split keeps the
-// parent's start, so an overlap is a parent that has yet to report its new end.
-func sortRoutes(routes []keyspace.Route) []keyspace.Route {
-	slices.SortFunc(routes, func(a, b keyspace.Route) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
-	for i := 1; i < len(routes); i++ {
-		routes[i-1].Range.End = min(routes[i-1].Range.End, routes[i].Range.Start)
-	}
-	return routes
+	d.Merge(changes.Changes)
 }
