@@ -40,7 +40,10 @@ So the ratios mean more than the figures. The four changes were measured togethe
 The 128 shards came from a build with another shard count in `init`. The feed has not run on 90 machines again, so 450,000 changes a second beside a sale are not shown.
 At 1.5 µs a change, one core that decodes and encodes would carry about 650,000 (calculated).
 
-## Wrong guess
+## Wrong guesses
+
+A stream's first pages had 64 rows, since it knew no rate yet. `TestConsumerCatchesUpAlthoughItsStreamsEndEarly` then failed with the race detector: a stream that ends at its first response made
+too little progress. The first pass now assumes 1,000 changes a second in each range, as far as the window holds them. The measurements above precede that.
 
 We took 90 servers to mean 90 order shards, and so blamed the steps of 32 first. `init` gives them 22, so cause 1 is the likely one there.
 

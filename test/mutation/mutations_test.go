@@ -118,7 +118,7 @@ var mutations = []mutation{
 		{"cluster/tso/clock.go", "member == o.config.Network.LocalAddress() {", "true {"},
 	}},
 	{"feed resolves before its last page", []edit{
-		{"orders/feed/pass.go", "len(p.queuedRanges) == 0 && ", ""},
+		{"orders/feed/pass.go", " && len(p.queuedRanges) == 0 && p.runningBytes == 0", ""},
 	}},
 	{"feed resolves its newest snapshot", []edit{
 		{"orders/feed/watch.go", "w.passes = first.endTS,", "w.passes = max(first.endTS, first.snapshotTS),"},

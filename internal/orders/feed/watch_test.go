@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
@@ -59,12 +60,12 @@ func TestConsumerWithoutACursorYieldsToOrders(t *testing.T) {
 	follower := c.startConsumer(0)
 	follower.afterResponse = func() {
 		if follower.last.ResolvedTs == 0 {
-			require.Less(t, c.returnedCount, 1000+c.bulkCount*4096, "rows of urgent scans")
+			require.LessOrEqual(t, c.returnedCount, (len(c.routes)+c.bulkCount)*flow.MaxScanRows, "only each range's first scan is urgent")
 		}
 	}
 	c.RunFor(2 * time.Second)
 	follower.requireComplete()
-	require.GreaterOrEqual(t, c.bulkCount, 100_000/4096)
+	require.GreaterOrEqual(t, c.bulkCount, 100_000/flow.MaxScanRows-len(c.routes))
 }
 
 func TestWatchHoldsAtMostItsWindow(t *testing.T) {

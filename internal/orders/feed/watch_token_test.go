@@ -24,16 +24,13 @@ func TestResumeTokenAdvancesWithEverySentRow(t *testing.T) {
 	const orderCount = 50_000
 	c := newMockCluster(t, 3, time.Millisecond)
 	c.addChanges(orderCount, orderCount, -time.Second, -time.Millisecond)
-	follower, resumedCount := c.startConsumer(c.getTimestamp(-2*time.Second)), 0
-	// Large pages make responses end within them.
-	follower.watch.sizer.rowsPerSecond = orderCount
+	follower, resumedCount := c.startConsumer(c.getTimestamp(-5*time.Second)), 0
 	follower.afterResponse = func() {
-		sizer := follower.watch.sizer
 		follower.watch.Close()
 		var err error
 		follower.watch, err = c.feed.WatchOrders(&jorvikv1.WatchOrdersRequest{AfterTs: follower.last.ResolvedTs, ResumeToken: follower.last.ResumeToken})
 		require.NoError(t, err)
-		follower.watch.sizer, follower.sendTime = sizer, watchInterval
+		follower.sendTime = watchInterval
 		if follower.last.ResumeToken != "" {
 			resumedCount++
 		}
@@ -41,5 +38,6 @@ func TestResumeTokenAdvancesWithEverySentRow(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	follower.requireComplete()
 	require.Greater(t, resumedCount, 3)
+	require.Less(t, resumedCount, 20, "a stream's first response has whole pages")
 	require.Equal(t, orderCount, follower.receivedCount)
 }

@@ -14,6 +14,8 @@ const (
 	// The row limit of an urgent scan counts against flow.MaxReadKeys, so it follows the rate of changes.
 	minPageRows, maxPageRows = 64, 16_384
 	typicalRowBytes          = 128
+	// assumedRowsPerSecond is the rate of changes in a range until a pass has measured it.
+	assumedRowsPerSecond = 1000
 )
 
 // window is the memory of a watch. Its throughput is at most size per round trip.
@@ -49,8 +51,9 @@ func (w *OrderWatch) ResizeWindow(canGrow func(size int) bool) int {
 // pageSizer chooses limits with which one scan usually reads a whole range, so that a pass takes one round trip.
 // Larger ones would fill the window with fewer scans, and make a shard sort rows that it does not return.
 type pageSizer struct {
-	// rowsPerSecond is the recent rate of changes in the busiest range.
+	// rowsPerSecond is the recent rate of changes in the busiest range, once hasRate is set.
 	rowsPerSecond float64
+	hasRate       bool
 	// rowBytes is the recent size of a row, or zero.
 	rowBytes int
 }
@@ -62,7 +65,7 @@ func (s *pageSizer) recordPage(rowCount, byteCount int) {
 }
 
 func (s *pageSizer) recordPass(p *pass) {
-	s.rowsPerSecond /= 2
+	s.rowsPerSecond, s.hasRate = s.rowsPerSecond/2, true
 	for _, each := range p.ranges {
 		s.rowsPerSecond = max(s.rowsPerSecond, float64(each.rowCount)/max(p.getSpan(), watchInterval).Seconds())
 	}
@@ -71,7 +74,12 @@ func (s *pageSizer) recordPass(p *pass) {
 // getLimits returns the limits of the next scan of source.
 func (s *pageSizer) getLimits(p *pass, source *scanRange, windowSize int) (rowLimit, byteLimit int) {
 	const margin, growthFactor = 1.5, 4
-	expectedRows := s.rowsPerSecond * min(p.getSpan(), time.Hour).Seconds()
+	seconds := min(p.getSpan(), time.Hour).Seconds()
+	expectedRows := s.rowsPerSecond * seconds
+	if !s.hasRate {
+		// A stream that ends early must have made progress too. Every range still fits into the window at once.
+		expectedRows = min(assumedRowsPerSecond*seconds, float64(windowSize/(2*len(p.ranges)*typicalRowBytes)))
+	}
 	rowLimit = min(max(int(margin*expectedRows)+minPageRows, growthFactor*source.lastRowLimit), maxPageRows)
 	byteLimit = s.getByteLimit(rowLimit, windowSize)
 	return min(rowLimit, byteLimit/cmp.Or(s.rowBytes, typicalRowBytes)+1), byteLimit
