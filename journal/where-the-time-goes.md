@@ -138,3 +138,8 @@ Cost, with the sale's other calls.
 | CPU of workers, µs per attempt | 56 | 65 |
 | Disk bytes per attempt | 2,883 | 4,224 |
 | Disk bytes per committed order | 4,835 | 7,082 |
+
+## The next questions for separate machines
+
+- With batched stale reads, the pipelined feed, fast captures, one-round rejections and fewer oracle requests, how far are both sales from their limits on 90 servers?
+- Do nine servers of four cores have the CPU for the whole sale? One machine shares its cores with the gateways and the generator, and has no cost for a packet.
