@@ -36,6 +36,18 @@ Refreshes cost by the item and not by the call: up to 50,000 item reads a second
 
 We expected a refresh to cost the gateway 2 µs, and estimated 11 from a profile. That is why refreshes are grouped. A group never spans shards, so an unavailable one delays no other.
 
+### Beside a whole sale
+
+The same processes ran the whole sale at 10,000 attempts/s for 10 s, with holds of 5 s. Two runs each, alternately, with a load average of about 80. Latencies are p99, in ms.
+
+| Stale reads | Their latency | Orders | The feed | Gateway's CPU, s |
+|---|---|---|---|---|
+| None | | 54; 70 | 158; 209 | 11.7; 11.6 |
+| 40,000/s in batches | 26; 66 | 77; 112 | 155; 253 | 16.3; 16.3 |
+| 40,000/s as unary calls, which also makes the fresh reads unary | 4,489; 3,211 | 401; 668 | not recorded; 864 | 34.5; 31.1 |
+
+So the limit of 20 ms is missed on this machine, and the refreshes still cost the orders something. An earlier run of 20 s had a p99 of 676 ms for batched reads, and 369 for orders.
+
 ## Fresh reads
 
 An item is three rows: its stock, the sum of its adjustments, and its starting stock. The last is created with the stock and never changes, so a gateway now remembers it for up to 65,536 items.
