@@ -46,16 +46,17 @@ const (
 	// OpCheck answers as OpPrewrite would, with StatusBlocked in place of any wait. It takes no lock.
 	OpCheck
 	// OpPrewriteFast is OpPrewrite for a fast attempt. The reply's CommitTS is the
-	// lock's MinCommitTS, which is zero if the leader has made it classic (S19).
+	// lock's MinCommitTS, which is zero if the leader has made it classic (S19). A failed reply
+	// has a Slot if the leader has logged the failure (S35).
 	OpPrewriteFast
 	// OpCommitAnswered commits the primaries in the CommitList in Value, for which no caller waits. The
 	// reply's Value has the index of each whose lock is not there, as a uvarint. Key is their highest position.
 	OpCommitAnswered
-	// OpAbort is an OpRollbackPrimary that also removes a fast lock. Only the
+	// OpAbort is an OpRollbackPrimary that also removes a fast lock, and returns any fence. Only the
 	// attempt's coordinator (S22) and its recovery (S24) may use it.
 	OpAbort
 	// OpCloseAttempt lets attempt StartTS get no further fast lock in the shard. The
-	// reply's CommitTS is the MinCommitTS of its lock on Key, or zero (S24).
+	// reply's CommitTS is the MinCommitTS of its lock on Key, or zero (S24). Its Status is that of a logged failure, if there is one.
 	OpCloseAttempt
 	// OpCloseOldAttempts closes every attempt up to StartTS, and returns the end of
 	// the shard's range once none of them has a lock (S25).
@@ -69,6 +70,9 @@ const (
 	OpCommitAwaited
 	// OpCommitSecondaries is an OpCommitSecondary for each lock in the CommitList in Value. Key is their highest position.
 	OpCommitSecondaries
+	// OpReject replaces the attempt's primary lock with the fence in Value. Without that lock it answers as
+	// OpAbort does. It is for a rejection that the votes have decided, so no caller waits for it (S35).
+	OpReject
 	opCount
 )
 
@@ -98,7 +102,7 @@ func (o Op) IsSecondary() bool {
 
 // IsBackground reports whether the operation follows its transaction's answer.
 func (o Op) IsBackground() bool {
-	return o.IsSecondary() && o != OpCommitAwaited || o.IsCommitList()
+	return o.IsSecondary() && o != OpCommitAwaited || o.IsCommitList() || o == OpReject
 }
 
 // IsRead reports whether the operation returns rows of a snapshot.

@@ -10,7 +10,7 @@ import (
 
 // A command is a header of fixed fields, and a body that no attempt changes:
 //
-//	header = id:u64 start_ts:u64 op:u8 flags:u8 [commit_ts:u64] [batch_id:u64] [priority:u64 retry_count:u8]
+//	header = id:u64 start_ts:u64 op:u8 flags:u8 [commit_ts:u64] [batch_id:u64 leading_key_index] [priority:u64 retry_count:u8]
 //	body   = EncodedMutation [expected:bytes]
 //
 // An operation without a mutation has the kind 0, and only CompareAndPut and SetGate have expected.
@@ -62,7 +62,7 @@ func AppendMutationHeader(buffer []byte, id RequestID, op Op, attempt *Attempt, 
 	flags := encodeFlag(commandAwaitsYounger, awaitsYoungerLocks) | encodeFlag(commandHasBatch, attempt.BatchID != 0) |
 		encodeFlag(commandHasPriority, hasPriority)
 	if buffer = appendHeader(buffer, id, op, attempt.StartTS, flags); attempt.BatchID != 0 {
-		buffer = wire.AppendUint64(buffer, attempt.BatchID)
+		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, attempt.BatchID), uint64(attempt.LeadingKeyIndex))
 	}
 	if hasPriority {
 		buffer = append(wire.AppendUint64(buffer, attempt.Priority), attempt.RetryCount)
@@ -134,14 +134,14 @@ func (c *Command) decodeHeader(reader *wire.Reader) {
 	}
 	flags := header[17]
 	c.ID, c.Op = RequestID(binary.LittleEndian.Uint64(header)), GetEncodedOp(header)
-	c.StartTS, c.BatchID, c.MinCommitTS, c.RetryCount = keyspace.Timestamp(binary.LittleEndian.Uint64(header[8:])), 0, 0, 0
+	c.Attempt = Attempt{StartTS: keyspace.Timestamp(binary.LittleEndian.Uint64(header[8:]))}
 	c.Priority, c.CommitTS, c.IsPushed, c.QueuedAtSlot = c.getDefaultPriority(), 0, false, 0
 	c.HasWaited, c.AwaitsYoungerLocks = flags&commandHasWaited != 0, flags&commandAwaitsYounger != 0
 	if flags&commandHasCommitTS != 0 {
 		c.CommitTS = keyspace.Timestamp(reader.Uint64())
 	}
 	if flags&commandHasBatch != 0 {
-		c.BatchID = keyspace.Timestamp(reader.Uint64())
+		c.BatchID, c.LeadingKeyIndex = keyspace.Timestamp(reader.Uint64()), uint16(reader.Uvarint())
 	}
 	if flags&commandHasPriority != 0 {
 		c.Priority, c.RetryCount = keyspace.Timestamp(reader.Uint64()), reader.Byte()

@@ -26,9 +26,20 @@ type Attempt struct {
 	// RetryCount is the number of earlier attempts. Each doubles the lock's
 	// minimum timeout.
 	RetryCount uint8
+	// Failure, unless zero, makes the lock a logged failure: the failed condition of a fast attempt's
+	// secondary. It is settled as a lock is, but blocks nothing and never commits (S35).
+	Failure Status
+	// LeadingKeyIndex is set with BatchID. It is the index of the mutation whose key votes first (S35).
+	LeadingKeyIndex uint16
 }
 
-// IsFastPrimary reports whether the lock's attempt may have been answered as committed.
+// Settlement is how an attempt ends: with a commit, with a fence at its primary, or with a rollback if it is zero.
+type Settlement struct {
+	CommitTS keyspace.Timestamp
+	Fence    []byte
+}
+
+// IsFastPrimary reports whether the lock's attempt may have been answered.
 func (l *Lock) IsFastPrimary() bool { return l.MinCommitTS != 0 && len(l.Primary) == 0 }
 
 // GetPrimary returns the key that decides the attempt.

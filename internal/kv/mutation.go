@@ -37,8 +37,8 @@ func (k MutationKind) hasExpected() bool { return k == CompareAndPut || k == Set
 type Mutation struct {
 	Kind MutationKind
 	// MayExhaust marks a counter that stays at its bound for many transactions.
-	// After its condition fails, the coordinator checks it before any prewrite,
-	// so a rejected transaction locks nothing.
+	// After its condition fails, the coordinator asks for it before the other
+	// secondaries, which a rejected transaction then never locks.
 	MayExhaust bool
 	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34).
 	IsAwaited bool

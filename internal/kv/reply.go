@@ -15,7 +15,7 @@ type Reply struct {
 	// WasResent is set by the router, and is not encoded. Another copy of the command may still reach the shard.
 	WasResent bool
 	CommitTS  keyspace.Timestamp
-	// Slot is that of the lock that a prewrite holds.
+	// Slot is that of the lock that a prewrite holds, or of its logged failure.
 	Slot  LockSlot
 	Value []byte
 }

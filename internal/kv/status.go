@@ -1,6 +1,6 @@
 package kv
 
-// Status is a shard's answer to a command.
+// Status is a shard's answer to a command. A logged failure stores one, so the values must not change.
 type Status uint8
 
 const (
@@ -43,3 +43,8 @@ const (
 	// settle in its favor, and does not wait for them (S34).
 	StatusReserved
 )
+
+// IsFailedCondition reports whether a secondary's prewrite with this status breaks a rule of its transaction.
+func (s Status) IsFailedCondition() bool {
+	return s == StatusOutOfBounds || s == StatusReserved || s == StatusNotFound || s == StatusMismatch || s == StatusClosed
+}

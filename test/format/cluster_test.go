@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -49,7 +50,7 @@ func startCluster(t *testing.T, directory string, metaConfig meta.Config) *clust
 	process := c.server.Start()
 	var err error
 	c.node, err = node.Open(node.Config{
-		FastLayout: schema.FastLayout,
+		FastLayout: rules.FastLayout,
 		Runtime:    process, Network: process, FS: vfs.Default, Directory: directory, Meta: metaConfig,
 		Engine:  storage.NewEngine(storage.Config{FS: vfs.Default, IsSynchronous: true}),
 		Seeds:   []keyspace.Address{serverAddress},

@@ -11,14 +11,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
 
-// fastLockCount is two sales of an answered and an unanswered order with six keys, and of
-// a sold-out one without its stock.
-const fastLockCount = 2 * (6 + 6 + 5)
+// fastLockCount is two sales of an answered, an unanswered and a sold-out order with six keys.
+const fastLockCount = 2 * 3 * 6
 
 func TestNewDirectoryWithFastLocks(t *testing.T) {
 	directory := createFixtureDirectory(t, "-fast")
 	writeFastFixture(t, directory)
-	checkFastFixture(t, directory)
+	checkFastLocks(t, directory, fastLockCount, jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED)
 }
 
 // writeFastFixture leaves orders that exist only as fast locks and batch records, in
@@ -39,16 +38,21 @@ func writeFastFixture(t *testing.T, directory string) {
 	writeOutcomes(t, directory, outcomes)
 }
 
+// checkFastFixture is for formats 2 and 3, which log no failure of the sold-out order's stock.
 func checkFastFixture(t *testing.T, directory string) {
+	checkFastLocks(t, directory, fastLockCount-len(sales), jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)
+}
+
+func checkFastLocks(t *testing.T, directory string, expectedLockCount int, soldOutStatus jorvikv1.OutcomeStatus) {
 	c, outcomes := openFixture(t, directory)
-	require.Equal(t, fastLockCount, c.countLocks())
+	require.Equal(t, expectedLockCount, c.countLocks())
 	for _, s := range sales {
 		resolve := func(role orderRole) *jorvikv1.Outcome {
 			return callOK(c, c.service.ResolveOrder, &jorvikv1.ResolveOrderRequest{OrderId: s.getOrderID(role)}).Outcome
 		}
 		requireEqualMessages(c.t, outcomes[s.getOrderID(roleHeld)], resolve(roleHeld))
 		require.Equal(t, jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, resolve(roleUndecided).Status)
-		require.Equal(t, jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED, resolve(roleSoldOut).Status)
+		require.Equal(t, soldOutStatus, resolve(roleSoldOut).Status)
 	}
 	report := c.runAudit()
 	require.Empty(t, report.Violations)

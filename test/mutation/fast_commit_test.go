@@ -8,19 +8,21 @@ import (
 var fastCommitFlag = flag.Bool("fast-commit", false, "weaken each rule of fast commit, and require its test to fail")
 
 const (
-	onlyPlacementsTest  = "internal/orders/write/TestOnlyPlacementsAndTimelyCapturesMayCommitFast"
-	deadlineTest        = "internal/kv/txn/TestCaptureCommitsOnlyBelowItsDeadline"
-	answeredCaptureTest = "internal/kv/txn/TestEveryReplyWithTheRecordShowsAnAnsweredCapture"
-	arrivalTest         = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
-	snapshotsTest       = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
-	lockKindTest        = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
-	leaderWaitTest      = "internal/kv/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
-	leaderCoverTest     = "internal/kv/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
-	answeredOrderTest   = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
-	failedPrewriteTest  = "internal/kv/txn/TestFenceAfterARecoveryReportsTheCommit"
-	collectionTest      = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
-	withdrawalTest      = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
-	expiryTest          = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
+	onlyPlacementsTest    = "internal/orders/write/TestOnlyPlacementsAndTimelyCapturesMayCommitFast"
+	deadlineTest          = "internal/kv/txn/TestCaptureCommitsOnlyBelowItsDeadline"
+	answeredCaptureTest   = "internal/kv/txn/TestEveryReplyWithTheRecordShowsAnAnsweredCapture"
+	arrivalTest           = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
+	snapshotsTest         = "internal/kv/txn/TestOrderCommitsAboveEverySnapshotThatLacksIt"
+	lockKindTest          = "internal/kv/mvcc/TestLockKindFollowsTheLastCommit"
+	leaderWaitTest        = "internal/kv/shard/TestLeaderGrantsClassicLocksUntilItsTimestampArrives"
+	leaderCoverTest       = "internal/kv/shard/TestLeaderTimestampCoversTheReadsAndChecksOfEarlierLeaders"
+	answeredOrderTest     = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredOrderAtItsTimestamp"
+	answeredRejectionTest = "internal/kv/txn/TestEveryRequestRecoversAnAnsweredRejection"
+	voteOrderTest         = "internal/kv/txn/TestFirstKeyWithoutAFastLockDecidesARecovery"
+	closedFailureTest     = "internal/kv/shard/TestFailureIsNotLoggedIfARecoveryMayHaveFoundNothing"
+	collectionTest        = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
+	withdrawalTest        = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
+	expiryTest            = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
 	raiseCommitFloor = "f.Push(pushTS)"
@@ -35,9 +37,18 @@ const (
 // The simulation detects these too.
 var (
 	deadlineAtBatchTS       = edit{"kv/txn/fast_commit.go", "hasMissedDeadline(a.commitTS,", "hasMissedDeadline(a.batch.timestamp,"}
-	recoveryIgnoresDeadline = edit{"kv/txn/recovery.go", "hasMissedDeadline(r.commitTS, r.commitDeadline)", "false"}
+	recoveryIgnoresDeadline = edit{"kv/txn/recovery.go", "hasMissedDeadline(commitTS, r.layout.GetCommitDeadline(r.primary.Value))", "false"}
 	fenceIgnoresCapture     = edit{"kv/mvcc/fence.go", "row.hasVersion() && row.hasFastLock()", "false"}
 	insertIgnoresCapture    = edit{"kv/mvcc/prewrite.go", "row.hasVersion() && row.hasFastLock()", "false"}
+
+	closedAttemptVotes        = edit{"kv/mvcc/prewrite.go", " && e.Floors.isOpen(command.StartTS)", ""}
+	failureIsReevaluated      = edit{"kv/mvcc/prewrite.go", "if lock == nil {", "if lock != nil && lock.Failure != 0 { e.rollbackLock(lock); lock = nil }; if lock == nil {"}
+	anyFailureAnswers         = edit{"kv/txn/fast_rejection.go", "case a.missingLocks == 0:", "case a.states[0].mayBeLocked():"}
+	classicLockVotes          = edit{"kv/txn/fast_rejection.go", "case a.hasClassicLock:", "case false:"}
+	earlierKeysReleased       = edit{"kv/txn/fast_rejection.go", "pathFastRejection.Record()", "for i := 1; i < len(a.states); i++ { a.rollBackKey(i) }"}
+	recoveryIgnoresFailure    = edit{"kv/txn/recovery.go", "case r.votes[first].Status == kv.StatusOK:", "case true:"}
+	anyVoteDecides            = edit{"kv/txn/recovery.go", "return !v.isFast() }", "return !v.isFast() && (v.hasArrived || added.isFast()) }"}
+	recoveryIgnoresLeadingKey = edit{"kv/txn/recovery.go", "int(primary.LeadingKeyIndex)", "1"}
 )
 
 // Each name starts with the rule of docs/protocol.md that the edits weaken.
@@ -78,7 +89,7 @@ var fastCommitRules = []weakenedRule{
 		{"kv/mvcc/fast_lock.go", "pathClassicByCommit.Record()", "return max(lastCommitTS, f.commitFloor)"},
 	}},
 	{"S19 a repeated prewrite recomputes its reply", "internal/kv/mvcc/TestLockKeepsItsKindAndMinCommitTS", []edit{
-		{"kv/mvcc/prewrite.go", "kv.StatusOK, lock.MinCommitTS,", "kv.StatusOK, e.Floors.chooseMinCommitTS(row, &command.Lock),"},
+		{"kv/mvcc/prewrite.go", "lock.getStatus(), lock.MinCommitTS,", "lock.getStatus(), e.Floors.chooseMinCommitTS(row, &command.Lock),"},
 	}},
 
 	{"S20 a new leader restores only the commit floor", leaderCoverTest, []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(timestamp)", "f.commitFloor = max(f.commitFloor, timestamp)"}}},
@@ -109,14 +120,14 @@ var fastCommitRules = []weakenedRule{
 	{"S22 secondaries roll back beside the primary", "internal/kv/txn/TestRollbackAfterARecoveryReportsTheCommit", []edit{
 		{"kv/txn/attempt_outcome.go", "a.firstKey = firstKey", "a.firstKey = firstKey; a.rollBack()"},
 	}},
-	{"S22 secondaries roll back beside the fence", failedPrewriteTest, []edit{{"kv/txn/attempt_outcome.go", "if !a.isFast() {", "if true {"}}},
+	{"S22 secondaries roll back beside the fence", "internal/kv/txn/TestFailureStaysUntilThePrimaryHasAnswered", []edit{{"kv/txn/fast_rejection.go", "if !a.isFast() {", "if true {"}}},
 	{"S22 secondaries commit at the coordinator's timestamp", "internal/kv/txn/TestFallbackTakesTheTimestampOfAnEarlierRecovery", []edit{
 		{"kv/txn/attempt_outcome.go", "a.commitTS = reply.CommitTS", ""},
 	}},
 	{"S22 an acknowledgement after the own rollback counts", "internal/kv/txn/TestLastAcknowledgementAfterTheOwnRollbackIsNoAnswer", []edit{
 		{"kv/txn/attempt.go", "a.retry(noKey)", "a.retry(noKey); a.send(kv.OpPrewriteFast, index, a.getDeadline())"},
 	}},
-	{"S22 a fence takes the own commit for another's", failedPrewriteTest, []edit{{"kv/mvcc/fence.go", "reply.Status == kv.StatusCommitted", "reply.Status == 0"}}},
+	{"S22 a fence takes the own commit for another's", "internal/kv/shard/TestFenceOfACommittedAttemptReportsTheCommit", []edit{{"kv/mvcc/fence.go", "reply.Status == kv.StatusCommitted", "reply.Status == 0"}}},
 	{"S22 a prewrite takes the own commit for another's", "internal/kv/txn/TestRepeatedPrewriteAfterARecoveryReportsTheCommit", []edit{
 		{"kv/mvcc/prewrite.go", "case own.commitTS != 0:", "case own.commitTS != 0 && request.Kind != kv.Insert:"},
 	}},
@@ -135,11 +146,11 @@ var fastCommitRules = []weakenedRule{
 		{"kv/mvcc/fast_lock.go", closeAttempt, "if e.FindLock(row, startTS) == nil { " + closeAttempt + " }"},
 	}},
 	{"S24 a check counts a classic lock", "internal/kv/txn/TestRecoveryRollsBackAnAttemptWithAClassicLock", []edit{
-		{"kv/mvcc/fast_lock.go", "reply.CommitTS = lock.MinCommitTS", "reply.CommitTS = max(lock.MinCommitTS, startTS)"},
+		{"kv/mvcc/fast_lock.go", "lock.getStatus(), lock.MinCommitTS", "lock.getStatus(), max(lock.MinCommitTS, startTS)"},
 	}},
 	{"S24 recovery commits at a fresh timestamp", answeredOrderTest, []edit{{"kv/txn/recovery.go", "GetBatchTimestamp(primary.BatchID, true,", "GetTimestamps(1,"}}},
-	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"kv/txn/recovery.go", "commitTS: primary.MinCommitTS, ", ""}}},
-	{"S24 recovery rolls back without an answer", "internal/kv/txn/TestRecoveryOutlastsAShardOutage", []edit{{"kv/txn/recovery.go", "r.done(0, err)", "r.done(0, nil)"}}},
+	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"kv/txn/recovery.go", "commitTS := r.primary.MinCommitTS", "var commitTS keyspace.Timestamp"}}},
+	{"S24 recovery rolls back without an answer", "internal/kv/txn/TestRecoveryOutlastsAShardOutage", []edit{{"kv/txn/recovery.go", "kv.Settlement{}, r.votes[first].Err", "kv.Settlement{}, nil"}}},
 	{"S24 a check below the safe point is refused", collectionTest, []edit{
 		{"kv/mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusInvalid} }; " + closeAttempt},
 	}},
@@ -159,7 +170,7 @@ var fastCommitRules = []weakenedRule{
 	{"S25 expiry does not wait for fast primary locks", expiryTest, []edit{
 		{"kv/shard/read.go", "!isAboveSnapshot", "!isAboveSnapshot && r.Op != kv.OpCloseOldAttempts"},
 	}},
-	{"S25 expiry skips a lock that was pushed above X", expiryTest, []edit{{"kv/shard/read.go", "r.Op.IsRead() && lock.MinCommitTS", "r.Op != kv.OpSetSafePoint && lock.MinCommitTS"}}},
+	{"S25 expiry skips a lock that was pushed above X", expiryTest, []edit{{"kv/shard/read.go", "r.Op.IsRead() && (lock.MinCommitTS", "r.Op != kv.OpSetSafePoint && (lock.MinCommitTS"}}},
 	{"S25 expiry does not raise the start floor", "internal/kv/txn/TestAttemptOfAnExpiredBatchIsAnsweredByItsPrimary", []edit{
 		{"kv/shard/leader.go", "l.evaluator.Floors.RaiseStartFloor(r.StartTS)", ""},
 	}},
@@ -173,14 +184,41 @@ var fastCommitRules = []weakenedRule{
 		{"cluster/tso/batch_oracle.go", "query.id <= log.proposedExpiredID ||", "query.id <= log.proposedExpiredID || query.isRecovery && records.count > 0 && query.id < records.blocks[0].firstID ||"},
 	}},
 
-	{"S30 a withdrawal ignores a recovery's check", withdrawalTest, []edit{{"kv/mvcc/withdrawal.go", " && !floors.isClosed(startTS)", ""}}},
+	{"S30 a withdrawal ignores a recovery's check", withdrawalTest, []edit{{"kv/mvcc/fast_lock.go", " && !f.isClosed(startTS)", ""}}},
 	{"S30 a withdrawal ignores the start floor", withdrawalTest, []edit{
-		{"kv/mvcc/withdrawal.go", "startTS > floors.startFloor && ", ""},
+		{"kv/mvcc/fast_lock.go", "startTS > f.startFloor && ", ""},
 		{"kv/mvcc/fast_lock.go", "startTS <= f.startFloor || f.isClosed(startTS)", "f.isClosed(startTS)"},
 	}},
-	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"kv/mvcc/withdrawal.go", "floors.coversEarlierLeaders && ", ""}}},
+	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"kv/mvcc/fast_lock.go", "f.coversEarlierLeaders && ", ""}}},
 	{"S30 a refused withdrawal releases the secondaries", "internal/kv/txn/TestWithdrawalAfterARecoveryKeepsTheCommit", []edit{
 		{"kv/txn/attempt_withdrawal.go", "reply.Status != kv.StatusRolledBack", "reply.Status == 0"},
+	}},
+
+	{"S35 a closed attempt's failure is logged", closedFailureTest, []edit{closedAttemptVotes}},
+	{"S35 a repeated prewrite replaces a failure", answeredRejectionTest, []edit{failureIsReevaluated}},
+	{"S35 a new leader loses failures", "internal/kv/shard/TestLoggedFailureOutlastsARestockAndItsLeader", []edit{
+		{"kv/mvcc/evaluator.go", "row := e.Pin(request.Key)", "if request.Failure != 0 { e.lastSlot = slot; continue }; row := e.Pin(request.Key)"},
+	}},
+	{"S35 a failure blocks a scan", "internal/kv/shard/TestLoggedFailureBlocksNothingAndEndsAsALockDoes", []edit{
+		{"kv/shard/read.go", " || lock.Failure != 0", ""},
+	}},
+	{"S35 the answer precedes an earlier lock", "internal/kv/txn/TestRejectionWaitsForThePrimaryAndTheEarlierKeys", []edit{anyFailureAnswers}},
+	{"S35 a classic lock is a vote", "internal/kv/txn/TestRejectionBesideAClassicLockIsAnsweredByItsPrimary", []edit{classicLockVotes}},
+	{"S35 earlier keys are released with the answer", answeredRejectionTest, []edit{earlierKeysReleased}},
+	{"S35 an answered rejection is withdrawn", "internal/kv/txn/TestAnsweredRejectionIsNotWithdrawn", []edit{
+		{"kv/txn/attempt_outcome.go", "op == kv.OpAbort ||", "op == kv.OpAbort || op == kv.OpReject ||"},
+	}},
+	{"S35 recovery rolls back on a failure", answeredRejectionTest, []edit{recoveryIgnoresFailure}},
+	{"S35 recovery takes the first vote that arrives", voteOrderTest, []edit{anyVoteDecides}},
+	{"S35 recovery ignores the leading key", voteOrderTest, []edit{recoveryIgnoresLeadingKey}},
+	{"S35 recovery fences after its lock has gone", "internal/kv/shard/TestRejectionWithoutItsLockWritesNoFence", []edit{
+		{"kv/mvcc/evaluator.go", "e.FindLock(row, command.StartTS) == nil", "false"},
+	}},
+	{"S35 a flood logs its failures", "internal/kv/txn/TestFloodOfRejectionsChecksItsKeyInsteadOfLoggingFailures", []edit{
+		{"kv/txn/attempt_checks.go", " && w.admitLeadingPrewrite()", ""},
+	}},
+	{"S35 an abort hides a recovery's fence", "internal/kv/txn/TestAbortReportsTheFenceOfARecovery", []edit{
+		{"kv/mvcc/rollback.go", "if row.isFenced {", "if false {"},
 	}},
 }
 

@@ -4,7 +4,7 @@ package mutation
 var mutations = []mutation{
 	{"S1 commit_ts requested with the prewrites", []edit{
 		{"kv/txn/attempt.go", "type attempt struct {", "type attempt struct { earlyTS keyspace.Timestamp"},
-		{"kv/txn/attempt.go", "prewriteUnlockedKeys() {", "prewriteUnlockedKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
+		{"kv/txn/attempt.go", "prewriteUnsentKeys() {", "prewriteUnsentKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
 		{"kv/txn/attempt_outcome.go", "a.commitTS = commitTS", "a.commitTS = commitTS; if a.earlyTS != 0 && !a.isFast() { a.commitTS = a.earlyTS }"},
 	}},
 	{"S2 only the latest version counts as committed", []edit{
@@ -36,10 +36,10 @@ var mutations = []mutation{
 		{"kv/mvcc/fence.go", "lock != nil {", "lock != nil && lock.StartTS == ownStartTS {"},
 	}},
 	{"S7 rejection without a fence", []edit{
-		{"kv/txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
+		{"kv/txn/fast_rejection.go", "a.askPrimary(kv.OpFence, a.getDeadline())", "a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S7 rejection before its fence is durable", []edit{
-		{"kv/txn/attempt_outcome.go", "a.askPrimary(kv.OpFence, a.getDeadline())",
+		{"kv/txn/fast_rejection.go", "a.askPrimary(kv.OpFence, a.getDeadline())",
 			"a.askPrimary(kv.OpFence, a.getDeadline()); a.finish(Result{Status: kv.StatusFenced, Value: a.fence})"},
 	}},
 	{"S8 fingerprint without the lines", []edit{
@@ -130,6 +130,14 @@ var mutations = []mutation{
 	{"fast capture is recovered without its deadline", []edit{recoveryIgnoresDeadline}},
 	{"fast capture does not delay a fence", []edit{fenceIgnoresCapture}},
 	{"fast capture does not delay a repeated placement", []edit{insertIgnoresCapture}},
+	{"fast rejection by a closed attempt", []edit{closedAttemptVotes}},
+	{"fast rejection is evaluated again", []edit{failureIsReevaluated}},
+	{"fast rejection precedes an earlier lock", []edit{anyFailureAnswers}},
+	{"fast rejection beside a classic lock", []edit{classicLockVotes}},
+	{"fast rejection releases the earlier keys", []edit{earlierKeysReleased}},
+	{"fast rejection is recovered as a rollback", []edit{recoveryIgnoresFailure}},
+	{"fast rejection is recovered from any vote", []edit{anyVoteDecides}},
+	{"fast rejection is recovered in another order", []edit{recoveryIgnoresLeadingKey}},
 	{"a change of availability ignores a concurrent one", []edit{
 		{"orders/rules/availability.go", "Expected: current.Encode(), ", ""},
 	}},

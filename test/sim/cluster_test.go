@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -169,7 +170,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	process := s.Start()
 	prepare()
 	opened, err := node.Open(node.Config{
-		FastLayout: schema.FastLayout, AbandonRate: c.scenario.abandonRate,
+		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate,
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)

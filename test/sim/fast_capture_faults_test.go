@@ -5,7 +5,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -30,13 +29,8 @@ func (f *injector) sendStalledCapture(placement *jorvikv1.PlaceOrderRequest) {
 	delay := f.DrawDuration(0, 120*time.Millisecond)
 	f.logFault("stalled capture", "order_id", placement.OrderId, "delay", delay)
 	f.delayFastPrewrites(delay)
-	f.addMessageFilter(delay+100*time.Millisecond, func(message simenv.Message) (shouldSend bool) {
-		if shouldSend = true; message.Channel == transport.ChannelShardRequest {
-			visitCommands(message.Data, func(command *kv.Command) {
-				shouldSend = shouldSend && command.Op != kv.OpCommitAnswered && command.Op != kv.OpAbort
-			})
-		}
-		return shouldSend
+	f.addMessageFilter(delay+100*time.Millisecond, func(message simenv.Message) bool {
+		return !containsCommand(message, kv.OpCommitAnswered, kv.OpAbort)
 	})
 	f.workload.captureAndLookUp(placement)
 	f.runWhileActive(delay*9/10, func() { f.workload.readEffects(placement) })

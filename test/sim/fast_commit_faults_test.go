@@ -131,6 +131,14 @@ func TestLateLockCommitsAboveAnEarlierSnapshot(t *testing.T) {
 	}
 }
 
+// containsCommand reports whether message is a shard request with a command of one of ops.
+func containsCommand(message simenv.Message, ops ...kv.Op) (isFound bool) {
+	if message.Channel == transport.ChannelShardRequest {
+		visitCommands(message.Data, func(command *kv.Command) { isFound = isFound || slices.Contains(ops, command.Op) })
+	}
+	return isFound
+}
+
 // visitCommands calls visit with each command of a shard request.
 func visitCommands(message []byte, visit func(*kv.Command)) {
 	requireValue(message, kv.VisitBatches(message, func(_ kv.SessionID, _ keyspace.ShardID, commands []byte) {

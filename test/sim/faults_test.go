@@ -73,6 +73,7 @@ func (f *injector) injectRandomFaults() {
 		{2, f.splitAtFastPrewrite},
 		{3, f.injectRandomLateLock},
 		{3, f.stallCapture},
+		{3, f.stallRejection},
 		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},

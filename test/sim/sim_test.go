@@ -37,6 +37,7 @@ var requiredPaths = []string{
 	"fast_commit", "fast_attempt_fell_back", "fast_attempt_met_silent_shard", "fast_attempt_recovered_as_committed", "fast_attempt_recovered_as_rolled_back",
 	"fast_lock_refused_by_floor", "fast_lock_refused_to_closed_attempt", "fast_lock_refused_by_last_commit",
 	"fast_attempt_withdrawn", "withdrawal_refused",
+	"fast_rejection", "fast_rejection_fell_back", "fast_attempt_recovered_as_rejected", "exhausted_key_locked",
 	"fast_attempt_recovered_as_too_late", "fence_behind_fast_change", "insert_behind_fast_change",
 	"attempt_abandoned_before_batch_request", "attempt_abandoned_after_answer", "fast_attempt_recovery_abandoned",
 	"batch_recorded_for_recovery", "batch_expired_before_request", "scan_blocked_by_fast_lock", "scan_skipped_fast_lock",

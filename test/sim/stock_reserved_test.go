@@ -9,7 +9,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -97,11 +96,4 @@ func TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered(t *testing.T) {
 			})
 		})
 	}
-}
-
-func containsCommand(message simenv.Message, op kv.Op) (isFound bool) {
-	if message.Channel == transport.ChannelShardRequest {
-		visitCommands(message.Data, func(command *kv.Command) { isFound = isFound || command.Op == op })
-	}
-	return isFound
 }

@@ -15,6 +15,9 @@ import (
 // reservedID names an item and an account that only probe orders use.
 const reservedID = "reserved"
 
+// reservedAmount is their initial stock and balance.
+const reservedAmount = 1000
+
 var (
 	pathOrderCommitted = coverage.NewPath("sim_order_committed")
 	pathOrderRejected  = coverage.NewPath("sim_order_rejected")
@@ -95,7 +98,6 @@ func (w *workload) loadCatalog() {
 		_, err := waitForResult(w.simulation, w.cluster.gateways[0].service.OpenCluster)
 		return err
 	})
-	const reservedAmount = 1000
 	items := []*jorvikv1.Item{{ItemId: reservedID, Stock: reservedAmount}}
 	accounts := []*jorvikv1.Account{{ShopperId: reservedID, Balance: reservedAmount}}
 	var couponCodes []string
@@ -235,7 +237,9 @@ func (w *workload) recordOutcome(request *jorvikv1.PlaceOrderRequest, outcome *j
 			w.readEffects(request)
 		}
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED:
-		pathOrderRejected.Record()
+		if pathOrderRejected.Record(); w.isRunning && w.DrawBool(0.1) {
+			w.lookUpState(request) // The fence may still be unsent (S35).
+		}
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED:
 		pathOrderAborted.Record()
 	}

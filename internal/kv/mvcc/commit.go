@@ -29,6 +29,10 @@ func (e *Evaluator) commitSecondary(row *Row, startTS, commitTS keyspace.Timesta
 }
 
 func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) {
+	if lock.Failure != 0 { // Only a repeated prewrite that follows its own commit could have logged it.
+		e.rollbackLock(lock)
+		return
+	}
 	row := lock.row
 	if commitTS <= lock.StartTS {
 		panic(fmt.Sprintf("commit_ts %d of key %q is not above its start_ts %d", commitTS, row.key, lock.StartTS))

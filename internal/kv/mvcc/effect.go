@@ -31,6 +31,8 @@ const (
 	lockHasBatch
 	// lockHasPriority is set unless Priority is StartTS and RetryCount is zero.
 	lockHasPriority
+	lockIsFailure
+	lockHasLeadingKey
 )
 
 // storedLock is a lock as every replica holds it. It fills one cache line.
@@ -114,6 +116,12 @@ func (e *effects) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.Enc
 	}
 	if attempt.Priority != attempt.StartTS || attempt.RetryCount != 0 {
 		flags, data = flags|lockHasPriority, wire.AppendVarint(append(data, attempt.RetryCount), int64(attempt.Priority-attempt.StartTS))
+	}
+	if attempt.Failure != 0 {
+		flags, data = flags|lockIsFailure, append(data, byte(attempt.Failure))
+	}
+	if attempt.LeadingKeyIndex != 0 {
+		flags, data = flags|lockHasLeadingKey, wire.AppendUvarint(data, uint64(attempt.LeadingKeyIndex))
 	}
 	data[flagsOffset] = flags
 	e.locks = append(data, mutation...)
@@ -205,7 +213,7 @@ func (e *effect) decodeWithoutLock(reader *wire.Reader) {
 // decode reads the fields of a lock that follow its slot.
 func (l *storedLock) decode(reader *wire.Reader, previous *lockContext) {
 	flags, startTS := reader.Byte(), readDifference(reader, &previous.startTS)
-	l.StartTS, l.Priority, l.BatchID, l.MinCommitTS, l.RetryCount = startTS, startTS, 0, 0, 0
+	l.Attempt = kv.Attempt{StartTS: startTS, Priority: startTS}
 	if flags&lockIsFastAtStart != 0 {
 		l.MinCommitTS = startTS
 	} else if flags&lockHasMinCommit != 0 {
@@ -216,6 +224,12 @@ func (l *storedLock) decode(reader *wire.Reader, previous *lockContext) {
 	}
 	if flags&lockHasPriority != 0 {
 		l.RetryCount, l.Priority = reader.Byte(), startTS+keyspace.Timestamp(reader.Varint())
+	}
+	if flags&lockIsFailure != 0 {
+		l.Failure = kv.Status(reader.Byte())
+	}
+	if flags&lockHasLeadingKey != 0 {
+		l.LeadingKeyIndex = uint16(reader.Uvarint())
 	}
 	l.mutation = kv.ReadMutation(reader)
 }

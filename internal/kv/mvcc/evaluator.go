@@ -119,7 +119,12 @@ func (e *Evaluator) evaluateWithoutLocking(row *Row, command *kv.Command, now ti
 		}
 		return e.rollbackPrimary(row, command.StartTS)
 	case kv.OpAbort:
-		return e.rollbackPrimary(row, command.StartTS)
+		return e.abort(row, command.StartTS)
+	case kv.OpReject:
+		if e.FindLock(row, command.StartTS) == nil {
+			return e.abort(row, command.StartTS)
+		}
+		return e.fence(row, command.StartTS, command.Value)
 	case kv.OpCloseAttempt:
 		return e.closeAttempt(row, command.StartTS)
 	case kv.OpWithdraw:

@@ -59,6 +59,11 @@ func (f *Floors) isClosed(startTS keyspace.Timestamp) bool {
 	return isClosed
 }
 
+// isOpen reports whether no recovery or withdrawal can have closed the attempt, under any leader.
+func (f *Floors) isOpen(startTS keyspace.Timestamp) bool {
+	return f.coversEarlierLeaders && startTS > f.startFloor && !f.isClosed(startTS)
+}
+
 func (f *Floors) closeAttempt(startTS keyspace.Timestamp) {
 	if startTS <= f.startFloor || f.isClosed(startTS) {
 		return
@@ -99,10 +104,10 @@ func (e *Evaluator) closeAttempt(row *Row, startTS keyspace.Timestamp) kv.Reply 
 	e.Floors.closeAttempt(startTS)
 	reply := kv.Reply{Status: kv.StatusOK}
 	if lock := e.FindLock(row, startTS); lock != nil {
-		reply.CommitTS = lock.MinCommitTS
+		reply.Status, reply.CommitTS = lock.getStatus(), lock.MinCommitTS
 	}
 	return reply
 }
 
-// hasFastLock reports whether a primary's attempt may have been answered as committed (S23).
+// hasFastLock reports whether a primary's attempt may have been answered (S23).
 func (r *Row) hasFastLock() bool { return r.locks.first != nil && r.locks.first.IsFastPrimary() }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"time"
 	"unsafe"
 
@@ -31,6 +32,9 @@ const committedLockSize = int(unsafe.Offsetof(Lock{}.Lock) + unsafe.Offsetof(kv.
 // NextInRow returns the next younger lock on the same key, or nil.
 func (l *Lock) NextInRow() *Lock { return l.next }
 
+// getStatus returns the answer to the lock's prewrite.
+func (l *Lock) getStatus() kv.Status { return cmp.Or(l.Failure, kv.StatusOK) }
+
 type lockList struct {
 	first, last *Lock
 }
@@ -57,7 +61,7 @@ func (l *lockList) remove(lock *Lock) {
 	}
 }
 
-// FindLock returns the lock of the attempt startTS on row, or nil.
+// FindLock returns the lock or the logged failure of the attempt startTS on row, or nil.
 func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
 	if row.inlineLock != nil && row.inlineStartTS == startTS {
 		return row.inlineLock
@@ -82,7 +86,9 @@ func (e *Evaluator) addLock(row *Row, request *kv.Lock, slot kv.LockSlot, now ti
 		e.sharedLocks.add(lock)
 		row.sharedCount++
 	}
-	e.pinRow(row)
+	if e.pinRow(row); lock.Failure != 0 {
+		return lock // It is in no row's list, so it blocks nothing.
+	}
 	row.locks.add(lock)
 	if lock.Kind.IsEscrow() {
 		row.reserve.add(&lock.Mutation)
@@ -100,11 +106,12 @@ func (e *Evaluator) removeLock(lock *Lock) {
 		e.sharedLocks.remove(lock)
 		row.sharedCount--
 	}
-	if lock.Kind.IsEscrow() {
-		row.reserve.remove(&lock.Mutation)
-		row.addPrimaryUnits(lock, -lock.getDecrement())
+	if lock.Failure == 0 {
+		if row.locks.remove(lock); lock.Kind.IsEscrow() {
+			row.reserve.remove(&lock.Mutation)
+			row.addPrimaryUnits(lock, -lock.getDecrement())
+		}
 	}
-	row.locks.remove(lock)
 	e.locks.remove(lock.Slot)
 	e.lockCount--
 	e.Unpin(row)

@@ -22,7 +22,7 @@ var (
 	pathInsertBehindChange    = coverage.NewPath("insert_behind_fast_change")
 )
 
-// prewrite checks the command's condition and, if it holds, takes the lock.
+// prewrite checks the command's condition and, if it holds, takes the lock. A repetition gets the same lock or logged failure.
 func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, reply *kv.Reply) {
 	lock := e.FindLock(row, command.StartTS)
 	if lock == nil {
@@ -31,17 +31,28 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, r
 			pathBlockedByOlder.Record()
 			status = kv.StatusBlocked
 		}
-		if status != kv.StatusOK {
+		switch {
+		case status == kv.StatusOK:
+			if lock = e.addLock(row, &command.Lock, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
+				lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
+			}
+		case e.mayLogFailure(command, status):
+			failure := command.Lock
+			failure.Failure = status
+			lock = e.addLock(row, &failure, e.lastSlot+1, now)
+		default:
 			*reply = row.describeFailure(status, &command.Lock)
 			return
-		}
-		if lock = e.addLock(row, &command.Lock, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
-			lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
 		}
 		e.effects.addLock(lock.Slot, &lock.Attempt, command.Encoded)
 	}
 	*reply = kv.Reply{}
-	reply.Status, reply.CommitTS, reply.Slot = kv.StatusOK, lock.MinCommitTS, lock.Slot
+	reply.Status, reply.CommitTS, reply.Slot = lock.getStatus(), lock.MinCommitTS, lock.Slot
+}
+
+// mayLogFailure reports whether status is a vote. It is none if a recovery may have found nothing on this key (S35).
+func (e *Evaluator) mayLogFailure(command *kv.Command, status kv.Status) bool {
+	return command.Op == kv.OpPrewriteFast && len(command.Primary) > 0 && status.IsFailedCondition() && e.Floors.isOpen(command.StartTS)
 }
 
 // describeFailure adds to status the record, the fence or the commit_ts that it refers to.

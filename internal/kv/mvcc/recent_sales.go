@@ -47,7 +47,7 @@ func (s recentSales) addCommit(lock *Lock, now time.Duration) {
 }
 
 func (s recentSales) addRollback(lock *Lock) {
-	if !lock.IsStockDecrement() {
+	if !lock.IsStockDecrement() || lock.Failure != 0 {
 		return
 	}
 	if record := s[lock.row.hash]; record.score > 0 {

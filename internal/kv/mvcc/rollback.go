@@ -25,6 +25,15 @@ func (e *Evaluator) rollbackPrimary(row *Row, startTS keyspace.Timestamp) kv.Rep
 	return reply
 }
 
+// abort is rollbackPrimary, except that it returns a fence. A recovery may have written that for this very
+// attempt (S35), whose coordinator must then not refuse the order as one without any effect.
+func (e *Evaluator) abort(row *Row, startTS keyspace.Timestamp) kv.Reply {
+	if row.isFenced {
+		return row.inspect()
+	}
+	return e.rollbackPrimary(row, startTS)
+}
+
 // rollbackSecondary removes the lock of an attempt that can never commit. It
 // leaves no record: a delayed prewrite makes a lock that the primary refuses.
 func (e *Evaluator) rollbackSecondary(row *Row, startTS keyspace.Timestamp) kv.Reply {

@@ -12,7 +12,7 @@ var pathWithdrawalRefused = coverage.NewPath("withdrawal_refused")
 // on row, and none will. The attempt then cannot commit without its coordinator (S30).
 func (e *Evaluator) withdrawAttempt(row *Row, startTS keyspace.Timestamp) kv.Reply {
 	floors := &e.Floors
-	if floors.coversEarlierLeaders && startTS > floors.startFloor && !floors.isClosed(startTS) {
+	if floors.isOpen(startTS) {
 		floors.closeAttempt(startTS)
 		floors.closed[startTS] = true
 	}

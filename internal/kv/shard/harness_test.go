@@ -170,8 +170,10 @@ func (h *harness) ResolveLock(primary []byte, startTS keyspace.Timestamp, done f
 	h.resolutions = append(h.resolutions, resolution{startTS, done})
 }
 
-func (h *harness) RecoverAttempt(primary kv.Lock, done func(keyspace.Timestamp, error)) {
-	h.resolutions = append(h.resolutions, resolution{primary.StartTS, done})
+func (h *harness) RecoverAttempt(primary kv.Lock, done func(kv.Settlement, error)) {
+	h.resolutions = append(h.resolutions, resolution{primary.StartTS, func(commitTS keyspace.Timestamp, err error) {
+		done(kv.Settlement{CommitTS: commitTS}, err)
+	}})
 }
 
 func (h *harness) GetTimestamps(_ int, done func(keyspace.Timestamp, error)) {

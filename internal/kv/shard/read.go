@@ -67,7 +67,7 @@ func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 // isBlockedBy takes a lock that was granted before the read arrived.
 func (r *read) isBlockedBy(lock *mvcc.Lock) bool {
 	isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
-	isAboveSnapshot := r.Op.IsRead() && lock.MinCommitTS > r.StartTS
+	isAboveSnapshot := r.Op.IsRead() && (lock.MinCommitTS > r.StartTS || lock.Failure != 0)
 	if r.Op == kv.OpScan && isInScan {
 		recordScannedLock(lock, r.StartTS)
 	}

@@ -21,8 +21,8 @@ type Resolver interface {
 	// ResolveLock calls done once, on any loop. A zero commitTS is a rollback.
 	ResolveLock(primary []byte, startTS keyspace.Timestamp, done func(commitTS keyspace.Timestamp, err error))
 	// RecoverAttempt is called by the primary of a fast attempt, and returns in the
-	// same way what the attempt's other keys and its batch imply (S24).
-	RecoverAttempt(primary kv.Lock, done func(commitTS keyspace.Timestamp, err error))
+	// same way what the attempt's other keys and its batch imply (S24, S35).
+	RecoverAttempt(primary kv.Lock, done func(kv.Settlement, error))
 }
 
 // Oracle is the part of txn.Oracle that a leader uses.

@@ -124,25 +124,29 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	lock.IsSettling = true
 	l.settlingCount++
 	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
-	done := func(commitTS keyspace.Timestamp, err error) {
-		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, commitTS), CommitTS: commitTS}}
-		settle.Key, settle.StartTS = key, startTS
+	done := func(settlement kv.Settlement, err error) {
+		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, settlement), CommitTS: settlement.CommitTS}}
+		settle.Key, settle.StartTS, settle.Value = key, startTS, settlement.Fence
 		l.post(func() { l.finishSettlement(&settle, err) })
 	}
 	if isFastPrimary {
 		resolver.RecoverAttempt(lock.Lock, done)
 	} else {
-		resolver.ResolveLock(lock.GetPrimary(), startTS, done)
+		resolver.ResolveLock(lock.GetPrimary(), startTS, func(commitTS keyspace.Timestamp, err error) {
+			done(kv.Settlement{CommitTS: commitTS}, err)
+		})
 	}
 }
 
-func chooseSettlement(isFastPrimary bool, commitTS keyspace.Timestamp) kv.Op {
+func chooseSettlement(isFastPrimary bool, settlement kv.Settlement) kv.Op {
 	switch {
-	case isFastPrimary && commitTS != 0:
+	case settlement.Fence != nil:
+		return kv.OpReject
+	case isFastPrimary && settlement.CommitTS != 0:
 		return kv.OpCommitPrimary
 	case isFastPrimary:
 		return kv.OpAbort
-	case commitTS != 0:
+	case settlement.CommitTS != 0:
 		return kv.OpCommitSecondary
 	default:
 		return kv.OpRollbackSecondary

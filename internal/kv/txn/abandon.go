@@ -2,10 +2,8 @@ package txn
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -71,12 +69,12 @@ func (a *attempt) dropsCommand(op kv.Op, index int) bool {
 }
 
 // beginAbandonment stops the attempt at op. A fast attempt also requests its batch_ts with
-// its prewrites, and answers with its primary's commit; each of those happens by chance.
+// its prewrites, and answers with its primary's commit or rejection; each of those happens by chance.
 func (a *attempt) beginAbandonment(op kv.Op) {
 	pathAbandoned.Record()
 	a.abandonment.hasBegun = true
 	switch {
-	case op == kv.OpCommitAnswered && a.worker.random.IntN(2) == 0:
+	case (op == kv.OpCommitAnswered || op == kv.OpReject) && a.worker.random.IntN(2) == 0:
 		pathAnswerAbandoned.Record()
 		return
 	case op == kv.OpPrewriteFast && a.worker.random.IntN(2) == 0:
@@ -87,13 +85,11 @@ func (a *attempt) beginAbandonment(op kv.Op) {
 	a.finish(Result{Err: errAbandoned})
 }
 
-// abandonRecovery returns the keys that a recovery checks. If the fault strikes, that
-// is a random part of them, and the recovery fails.
-func (w *worker) abandonRecovery(keys [][]byte, fail func(keyspace.Timestamp, error)) [][]byte {
+// abandonsRecovery reports whether the fault strikes a recovery, which then fails and closes only some keys.
+func (w *worker) abandonsRecovery() bool {
 	if w.config.AbandonRate == 0 || w.random.Float64() >= w.config.AbandonRate {
-		return keys
+		return false
 	}
 	pathRecoveryAbandoned.Record()
-	fail(0, errAbandoned)
-	return slices.DeleteFunc(keys, func([]byte) bool { return w.random.IntN(2) == 0 })
+	return true
 }

@@ -82,13 +82,17 @@ const (
 	stateAwaitingStartTS
 	// stateLockingFirst has no lock, and waits in the queue of firstKey.
 	stateLockingFirst
+	// stateLockingLeading has sent fast prewrites only to the primary and to the leading key, which is likely to fail.
+	stateLockingLeading
 	stateLocking
+	// stateRejecting has a logged failure, and waits for the locks that precede it (S35).
+	stateRejecting
 	// stateLocked has every lock, and continues at the end of its worker's task.
 	stateLocked
 	// stateAwaitingBatchTS has a fast lock on every key.
 	stateAwaitingBatchTS
 	stateAwaitingCommitTS
-	// stateDeciding has sent the primary a commit, a fence or an abort, and goes by its reply alone (S22).
+	// stateDeciding has sent the primary a commit, a rejection, a fence or an abort, and goes by its reply alone (S22).
 	stateDeciding
 	// stateEnded ignores all replies.
 	stateEnded
@@ -119,6 +123,8 @@ type attempt struct {
 	startedAt, checkedAt time.Duration
 	// missingChecks counts the unanswered checks, and missingCommits the unanswered commits of IsAwaited keys.
 	missingChecks, missingCommits int32
+	// leadingIndex is the key that votes first. It is set before the attempt starts only if that key is exhausted.
+	leadingIndex uint16
 	// hasYielded is set once a prewrite has been answered StatusBlocked.
 	hasYielded bool
 	// awaitsRollback is set once a fast attempt has sent its primary an abort or a fence.
@@ -186,7 +192,7 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 	}
 	if a.firstKey == noKey {
 		a.joinBatch()
-		a.prewriteUnlockedKeys()
+		a.startPrewrites()
 		return
 	}
 	a.state, a.waitDeadline, a.spentKeyWait = stateLockingFirst, cmp.Or(a.waitDeadline, a.getWaitDeadline()), 0
@@ -194,14 +200,27 @@ func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
 	a.worker.watchAttempt(a)
 }
 
-func (a *attempt) prewriteUnlockedKeys() {
+// startPrewrites sends an exhausted key's prewrite before those of the other secondaries, which a rejection then never locks.
+func (a *attempt) startPrewrites() {
+	if a.leadingIndex == 0 {
+		a.chooseLeadingKey()
+		a.prewriteUnsentKeys()
+		return
+	}
+	a.state, a.waitDeadline = stateLockingLeading, 0
+	for _, index := range [...]int{0, int(a.leadingIndex)} {
+		a.states[index] = a.send(kv.OpPrewriteFast, index, a.getDeadline())
+	}
+}
+
+func (a *attempt) prewriteUnsentKeys() {
 	a.state, a.waitDeadline = stateLocking, 0
 	op := kv.OpPrewrite
 	if a.isFast() {
 		op = kv.OpPrewriteFast
 	}
 	for i := range a.states {
-		if !a.states[i].mayBeLocked() {
+		if a.states[i] == 0 {
 			a.states[i] = a.send(op, i, a.getDeadline())
 		}
 	}
@@ -216,6 +235,11 @@ func (a *attempt) handlePrewrite(index int, reply *kv.Reply) {
 	if reply.WasResent && index > 0 {
 		// Without a rollback, a copy that has crossed this reply would wait, and become an orphaned lock.
 		a.states[index] = keyLocked
+	}
+	if a.state == stateRejecting && !reply.Status.IsFailedCondition() && !isPrimaryDecided(index, reply) {
+		a.states[index] = keyLocked
+		a.awaitFence() // Another attempt would only find the same failure.
+		return
 	}
 	switch reply.Status {
 	case kv.StatusTimeout:
@@ -256,9 +280,15 @@ func (a *attempt) handleLock(index int, reply *kv.Reply) {
 	a.commitTS, a.hasClassicLock = max(a.commitTS, reply.CommitTS), a.hasClassicLock || reply.CommitTS == 0
 	a.missingLocks--
 	switch {
+	case a.state == stateRejecting:
+		a.continueRejection()
 	case a.missingLocks == 0:
 		a.state, a.worker.lockedAttempts = stateLocked, append(a.worker.lockedAttempts, a)
 	case a.state == stateLockingFirst:
-		a.prewriteUnlockedKeys()
+		a.prewriteUnsentKeys()
+	case a.state == stateLockingLeading && index > 0:
+		pathLeadingKeyLocked.Record()
+		a.worker.scarceKeys.markAvailable(&a.mutations, index)
+		a.prewriteUnsentKeys()
 	}
 }

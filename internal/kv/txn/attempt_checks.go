@@ -16,7 +16,7 @@ var (
 
 // checkScarceKeys reports whether it has sent checks, because a key has lacked units.
 func (a *attempt) checkScarceKeys() bool {
-	w, isGuarded := a.worker, false
+	w, isGuarded, exhaustedCount, exhaustedIndex := a.worker, false, 0, 0
 	if len(w.scarceKeys) == 0 {
 		return false
 	}
@@ -26,6 +26,9 @@ func (a *attempt) checkScarceKeys() bool {
 			continue
 		}
 		a.hasScarceKey, isGuarded = true, isGuarded || known.isGuarded(w.now)
+		if known.isExhausted {
+			exhaustedCount, exhaustedIndex = exhaustedCount+1, i
+		}
 		// The key's own check would only answer StatusBlocked.
 		if a.firstKey == noKey && (known.isExhausted || isGuarded) && w.router.HasRecentWaiter(a.getKey(i)) {
 			a.firstKey = i
@@ -38,6 +41,8 @@ func (a *attempt) checkScarceKeys() bool {
 	case isGuarded:
 		pathGuardedCheck.Record()
 		a.checkKeysExcept(0) // The primary's condition is no business rule.
+	case exhaustedCount == 1 && a.mayBeFast() && w.admitLeadingPrewrite():
+		a.leadingIndex = uint16(exhaustedIndex) // Its logged failure takes one round, where a check and a fence take two.
 	default:
 		a.checkExhaustedKeys()
 	}

@@ -56,14 +56,14 @@ func (a *attempt) AppendCommand(buffer []byte, id kv.RequestID, tag int) []byte 
 	case op.HasMutation():
 		header := kv.Attempt{StartTS: a.startTS, Priority: a.priority, RetryCount: a.retryCount}
 		if op == kv.OpPrewriteFast && index == 0 {
-			header.BatchID = a.batch.id
+			header.BatchID, header.LeadingKeyIndex = a.batch.id, a.leadingIndex
 		}
 		// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
 		awaitsYoungerLocks := a.stockKeyCount > 1 && !a.hasScarceKey
 		return append(kv.AppendMutationHeader(buffer, id, op, &header, awaitsYoungerLocks), a.getBody(index)...)
 	case op.IsCommit():
 		return kv.AppendCommit(buffer, id, op, a.startTS, a.commitTS, a.hasWaited, a.getKey(index))
-	case op == kv.OpFence:
+	case op == kv.OpFence || op == kv.OpReject:
 		return kv.AppendCall(buffer, id, op, a.startTS, a.getKey(index), a.fence)
 	default:
 		return kv.AppendCall(buffer, id, op, a.startTS, a.getKey(index), nil)
@@ -95,7 +95,7 @@ func (a *attempt) HandleReply(tag int, reply *kv.Reply) {
 		a.handleAwaitedCommit(tag>>opBits, reply)
 	case a.state == stateEnded || a.abandonment.hasBegun:
 	case op == kv.OpCheck:
-		if a.state < stateLocking {
+		if a.state <= stateLockingFirst {
 			a.handleCheck(tag>>opBits, reply)
 		}
 	case op.IsPrewrite():

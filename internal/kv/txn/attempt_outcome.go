@@ -14,9 +14,14 @@ var (
 	pathCommitRefused = coverage.NewPath("commit_after_rollback")
 )
 
-// handleFailedCondition ends the transaction with the primary's answer (S7).
+// isPrimaryDecided reports whether the reply to a prewrite or a check has the primary's record or fence.
+func isPrimaryDecided(index int, reply *kv.Reply) bool {
+	return index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced)
+}
+
+// handleFailedCondition ends the transaction with the primary's answer (S7), or with that of the votes (S35).
 func (a *attempt) handleFailedCondition(index int, reply *kv.Reply) {
-	if index == 0 && (reply.Status == kv.StatusExists || reply.Status == kv.StatusFenced) {
+	if isPrimaryDecided(index, reply) {
 		a.handleDecision(reply)
 		return
 	}
@@ -25,14 +30,12 @@ func (a *attempt) handleFailedCondition(index int, reply *kv.Reply) {
 		return
 	}
 	switch a.fence = a.Handler.BuildFence(index, reply.Status); {
+	case a.fence != nil && reply.Slot != 0:
+		a.handleLoggedFailure(index)
 	case a.fence != nil:
-		// The fence itself removes the attempt's lock from the primary.
-		a.releaseKey(0)
-		if !a.isFast() {
-			a.rollBack()
-		}
-		a.askPrimary(kv.OpFence, a.getDeadline())
+		a.awaitFence()
 	case a.isFast():
+		a.states[index] = keyLocked
 		a.retry(noKey) // A recovery may yet commit it, so the failure is no answer.
 	default:
 		a.abort(newResult(reply))
@@ -57,7 +60,7 @@ func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
 		}
 	}
 	a.send(op, 0, deadline)
-	if a.awaitsRollback = !op.IsCommit() && !op.IsCommitList() && a.isFast(); a.awaitsRollback && !a.reviewRollback() {
+	if a.awaitsRollback = (op == kv.OpAbort || op == kv.OpFence) && a.isFast(); a.awaitsRollback && !a.reviewRollback() {
 		a.worker.watchAttempt(a)
 	}
 }
@@ -154,9 +157,13 @@ func (a *attempt) abort(result Result) {
 func (a *attempt) rollBack() {
 	a.state = stateEnded
 	for i := range a.states {
-		if a.releaseKey(i) {
-			a.send(selectOp(i, kv.OpRollbackPrimary, kv.OpRollbackSecondary), i, a.worker.getDeadline())
-		}
+		a.rollBackKey(i)
+	}
+}
+
+func (a *attempt) rollBackKey(index int) {
+	if a.releaseKey(index) {
+		a.send(selectOp(index, kv.OpRollbackPrimary, kv.OpRollbackSecondary), index, a.worker.getDeadline())
 	}
 }
 

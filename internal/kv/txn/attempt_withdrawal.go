@@ -31,8 +31,6 @@ func (a *attempt) handleWithdrawal(reply *kv.Reply) {
 	}
 	pathWithdrawn.Record()
 	for i := 1; i < len(a.states); i++ {
-		if a.releaseKey(i) {
-			a.send(kv.OpRollbackSecondary, i, a.worker.getDeadline())
-		}
+		a.rollBackKey(i)
 	}
 }

@@ -73,6 +73,9 @@ func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *
 		Runtime: process, Network: process, Directory: c, Oracle: c, LoopCount: 2, AbandonRate: abandonRate,
 		FastLayout: txn.FastLayout{
 			PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys, GetCommitDeadline: getCommitDeadline,
+			BuildFence: func(_, _ []byte, index int, status kv.Status) ([]byte, error) {
+				return new(outcome).BuildFence(index, status), nil
+			},
 		},
 	})
 }

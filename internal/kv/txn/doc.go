@@ -14,7 +14,8 @@
 //   - S2: secondaries commit only after the primary has.
 //   - S3: once the primary's commit may have been sent, only the primary's
 //     answer can cause a rollback.
-//   - S21, S22: a fast attempt is answered from its locks only if all are fast. In
-//     any other case, and for its secondaries, the primary's reply decides.
+//   - S21, S22, S35: a fast attempt is answered from its locks only if all are fast,
+//     or if all before a logged failure are. In any other case, and for its
+//     secondaries, the primary's reply decides.
 //   - S7: any other result is either the primary's answer or an error.
 package txn

@@ -29,11 +29,15 @@ type batch struct {
 
 func (a *attempt) isFast() bool { return a.batch != nil }
 
-// joinBatch makes the attempt fast if it may be. Retries are classic, so that they
-// release their locks at once and need no other shard to be settled.
+// mayBeFast excludes retries, so that they release their locks at once and need no other shard to be settled.
+func (a *attempt) mayBeFast() bool {
+	return a.MayCommitFast && a.retryCount == 0 && !a.worker.config.IsFastCommitDisabled
+}
+
+// joinBatch makes the attempt fast if it may be.
 func (a *attempt) joinBatch() {
 	w := a.worker
-	if !a.MayCommitFast || a.retryCount > 0 || w.config.IsFastCommitDisabled {
+	if !a.mayBeFast() {
 		return
 	}
 	if w.openBatch == nil {

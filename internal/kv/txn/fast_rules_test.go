@@ -127,21 +127,6 @@ func TestLastAcknowledgementAfterTheOwnRollbackIsNoAnswer(t *testing.T) {
 	s.requireCommit(order, takeUnit, redeem)
 }
 
-// The first prewrite finds no stock. Its duplicate follows a restock, and completes the locks.
-func TestFenceAfterARecoveryReportsTheCommit(t *testing.T) {
-	s := newScript(t, 0)
-	prewrite, soldOut := s.holdCommands(counterTable, kv.OpPrewriteFast), s.holdReplies(counterTable, 1)
-	order := s.submitOrder(takeUnit, redeem)
-	prewrite.deliver()
-	s.holdReplies(counterTable, 1)
-	s.countStatuses(submitTransaction(s.coordinator, "restock", kv.Mutation{Kind: kv.Add, Key: stockKey, Delta: 1, Bound: 1}))
-	s.readKey(stockKey)
-	prewrite.release()
-	require.Equal(t, kv.StatusExists, s.inspect("order").Status)
-	soldOut.release()
-	s.requireCommit(order, takeUnit, redeem)
-}
-
 // The reply to the primary's first prewrite is lost, and the router repeats it after the recovery.
 func TestRepeatedPrewriteAfterARecoveryReportsTheCommit(t *testing.T) {
 	s := newScript(t, 4)

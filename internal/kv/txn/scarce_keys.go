@@ -14,7 +14,7 @@ const (
 
 // scarcity is what a coordinator loop knows of a MayExhaust counter that has lacked units.
 type scarcity struct {
-	// isExhausted lasts from such a failure until a check of the counter passes.
+	// isExhausted lasts from such a failure until a check or a leading prewrite of the counter passes.
 	isExhausted bool
 	// scarceUntil is scarcityTimeout after the last such failure.
 	scarceUntil time.Duration

@@ -78,7 +78,7 @@ type Result struct {
 	//   - StatusCommitted: this transaction committed at CommitTS;
 	//   - StatusExists: the primary has a record, perhaps from an earlier attempt;
 	//     Value and CommitTS are its latest version;
-	//   - StatusFenced: the primary has the fence in Value, durably;
+	//   - StatusFenced: the primary has the fence in Value durably, or every recovery writes it (S35);
 	//   - the failed condition, if BuildFence returned nil, or StatusNotFound from Inspect.
 	Status   kv.Status
 	CommitTS keyspace.Timestamp
@@ -126,8 +126,10 @@ type Oracle interface {
 type FastLayout struct {
 	// PrimaryTable holds all their primaries.
 	PrimaryTable keyspace.Table
-	// ListSecondaryKeys returns the other keys of the transaction that writes value to primary.
+	// ListSecondaryKeys returns the other keys of the transaction that writes value to primary, in the order of its mutations.
 	ListSecondaryKeys func(primary, value []byte) ([][]byte, error)
 	// GetCommitDeadline returns the CommitDeadline of the transaction that writes value to its primary.
 	GetCommitDeadline func(value []byte) keyspace.Timestamp
+	// BuildFence returns what that transaction's Handler.BuildFence does.
+	BuildFence func(primary, value []byte, index int, status kv.Status) ([]byte, error)
 }

@@ -33,9 +33,10 @@ type worker struct {
 	scarceKeys scarceKeys
 	failures   boundFailures
 
-	starts           flow.RateMeter
-	flushedAt        time.Duration
-	isFlushScheduled bool
+	// exhaustedStarts counts those of starts that want one exhausted key.
+	starts, exhaustedStarts flow.RateMeter
+	flushedAt               time.Duration
+	isFlushScheduled        bool
 }
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {

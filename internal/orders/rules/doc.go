@@ -11,6 +11,6 @@
 //     The exception is a restored hold, whose record then marks the capture as late.
 //   - An order record and its hold exist together and have the same state.
 //   - An order ID or request ID ends with a record or a fence, never both. Every
-//     final answer is derived from what the primary returned (S7), and is given
+//     final answer is derived from what the primary has or will have (S7, S35), and is given
 //     only to a request with the same contents (S8).
 package rules

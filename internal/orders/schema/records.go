@@ -132,6 +132,17 @@ func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.
 	return expiry, state == StateHeld
 }
 
+// GetCaptureDeadline returns the lowest commit_ts at which a capture may not write record, which is that of
+// expires_at. It is zero if the hold has no timeout, or if no capture before expires_at writes such a record.
+func GetCaptureDeadline(record []byte) keyspace.Timestamp {
+	if len(record) == 0 || record[0] != byte(StateCaptured)|flagHasTimeout {
+		return 0
+	}
+	reader := wire.NewReader(record)
+	_, _, expiry := readRecordTimes(&reader, 0)
+	return expiry
+}
+
 // DecodeOrder decodes the version of an order record that committed at versionTS.
 func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
 	reader := wire.NewReader(record)

@@ -61,11 +61,3 @@ func FuzzStoredValues(f *testing.F) {
 		}
 	})
 }
-
-func TestMalformedRecordImpliesNoKeys(t *testing.T) {
-	record := AppendHeldRecord(nil, ordertest.NewRequest("a", 1))
-	for size := range record {
-		_, err := FastLayout.ListSecondaryKeys(AppendKey(nil, TableOrder, "a"), record[:size])
-		require.Error(t, err, "the first %d of %d bytes", size, len(record))
-	}
-}

@@ -67,13 +67,13 @@ func TestRecordImpliesExactlyThePrewrittenKeys(t *testing.T) {
 		var expected [][]byte
 		for _, secondary := range mutations[1:] {
 			expected = append(expected, secondary.Key)
-			require.False(t, schema.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(secondary.Key)))
+			require.False(t, rules.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(secondary.Key)))
 		}
-		require.True(t, schema.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(mutations[0].Key)))
+		require.True(t, rules.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(mutations[0].Key)))
 
-		actual, err := schema.FastLayout.ListSecondaryKeys(mutations[0].Key, mutations[0].Value)
+		actual, err := rules.FastLayout.ListSecondaryKeys(mutations[0].Key, mutations[0].Value)
 		require.NoError(t, err)
-		require.ElementsMatch(t, expected, actual)
+		require.Equal(t, expected, actual)
 	})
 }
 
@@ -88,13 +88,13 @@ func TestCapturedRecordImpliesTheKeysAndTheDeadline(t *testing.T) {
 		submitted := recorder.transactions[0]
 		require.Len(t, submitted.Mutations, 2)
 
-		actualKeys, err := schema.FastLayout.ListSecondaryKeys(key, submitted.Mutations[0].Value)
+		actualKeys, err := rules.FastLayout.ListSecondaryKeys(key, submitted.Mutations[0].Value)
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{submitted.Mutations[1].Key}, actualKeys)
 		expectedDeadline, _ := schema.GetExpiry(key, record, commitTS)
 		require.Equal(t, expectedDeadline, submitted.CommitDeadline)
-		require.Equal(t, expectedDeadline, schema.FastLayout.GetCommitDeadline(submitted.Mutations[0].Value))
-		require.Zero(t, schema.FastLayout.GetCommitDeadline(record))
+		require.Equal(t, expectedDeadline, rules.FastLayout.GetCommitDeadline(submitted.Mutations[0].Value))
+		require.Zero(t, rules.FastLayout.GetCommitDeadline(record))
 	})
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -111,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	running, err := node.Open(node.Config{
-		FastLayout: schema.FastLayout, AbandonRate: config.AbandonRate,
+		FastLayout: rules.FastLayout, AbandonRate: config.AbandonRate,
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
