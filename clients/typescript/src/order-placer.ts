@@ -11,19 +11,27 @@ import type { OrderOutcome, OrderResult } from "./result.js";
 /** Places orders, and retries each with the same contents until it has a result. */
 export class OrderPlacer {
   readonly #senders = new Map<Gateway, OrderSender>();
+  /** Shared by all refusals, because capturing a stack trace costs more than placing an order. */
+  readonly #overflowError: JorvikError;
   #orderCount = 0;
 
   constructor(
     readonly gateways: GatewaySet,
     readonly pending: PendingRequests,
     readonly maxPendingOrders: number,
-  ) {}
+  ) {
+    const message = `maxPendingOrders (${maxPendingOrders}) orders are pending`;
+    this.#overflowError = new JorvikError(Code.RESOURCE_EXHAUSTED, message);
+  }
 
   placeOrder(request: unknown, signal: AbortSignal | undefined): Promise<OrderResult> {
+    if (this.#orderCount >= this.maxPendingOrders) {
+      return Promise.resolve({ status: "refused", error: this.#overflowError, sendCount: 0 });
+    }
     return new Promise((resolve) => {
       let order: PendingOrder;
       try {
-        order = new PendingOrder(this, this.#admitOrder(request), signal, resolve);
+        order = new PendingOrder(this, parseInput(PlaceOrderRequestSchema, request), signal, resolve);
       } catch (error) {
         if (!(error instanceof JorvikError)) throw error;
         resolve({ status: "refused", error, sendCount: 0 });
@@ -33,13 +41,6 @@ export class OrderPlacer {
       this.pending.add(order);
       this.dispatchOrder(order);
     });
-  }
-
-  #admitOrder(request: unknown): PlaceOrderRequest {
-    if (this.#orderCount >= this.maxPendingOrders) {
-      throw new JorvikError(Code.RESOURCE_EXHAUSTED, `maxPendingOrders (${this.maxPendingOrders}) orders are pending`);
-    }
-    return parseInput(PlaceOrderRequestSchema, request);
   }
 
   dispatchOrder(order: PendingOrder): void {

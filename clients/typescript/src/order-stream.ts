@@ -12,6 +12,7 @@ import {
 } from "./generated/jorvik/v1/order_store_pb.js";
 import { trialPauseMs } from "./latency.js";
 import { convertOutcome, type OrderOutcome } from "./result.js";
+import { SequenceQueue } from "./sequence-queue.js";
 
 const maxBatchOrderCount = 2048;
 /** A larger message could fail the stream. It is far above any valid order. */
@@ -36,9 +37,7 @@ export class OrderStream {
   /** The gateway has asked for the stream to be closed. */
   isDraining = false;
   readonly #call: ClientDuplexStream<Uint8Array, PlaceOrdersResponse>;
-  /** By sequence number, in ascending order. */
-  readonly #orders = new Map<number, SentOrder>();
-  #nextSequence = 0;
+  readonly #orders = new SequenceQueue<SentOrder>();
   #hasResponded = false;
   /** The time of the last answer if orders still wait, or else of the first send after it. */
   #stallStartTime: number | undefined;
@@ -83,7 +82,7 @@ export class OrderStream {
       this.gateway.requestCount += orders.length;
       for (const order of orders) {
         order.recordSend(now);
-        this.#orders.set(this.#nextSequence++, order);
+        this.#orders.add(order);
       }
       this.#call.write(bytes);
     } else if (orders.length > 1) {
@@ -106,19 +105,9 @@ export class OrderStream {
 
   /** Drops the oldest orders if they have been interrupted, and records the wait of the next one. */
   removeEndedOrders(now: number): void {
-    for (const [sequence, order] of this.#orders) {
-      if (!order.hasEnded) {
-        if (this.isWritable) this.gateway.latency.recordWait(now - order.sentAt);
-        return;
-      }
-      this.#removeOrder(sequence);
-    }
-  }
-
-  #removeOrder(sequence: number): SentOrder | undefined {
-    const order = this.#orders.get(sequence);
-    if (this.#orders.delete(sequence)) this.gateway.requestCount--;
-    return order;
+    this.gateway.requestCount -= this.#orders.removePrefix((order) => order.hasEnded).length;
+    const oldest = this.#orders.getOldest();
+    if (oldest !== undefined && this.isWritable) this.gateway.latency.recordWait(now - oldest.sentAt);
   }
 
   #handleResponse({ results, draining }: PlaceOrdersResponse): void {
@@ -136,8 +125,9 @@ export class OrderStream {
 
   /** Returns whether another gateway would give the same result. */
   #handleResult(result: PlaceOrderResult, now: number): boolean {
-    const order = this.#removeOrder(Number(result.sequence));
+    const order = this.#orders.remove(Number(result.sequence));
     if (order === undefined) return false;
+    this.gateway.requestCount--;
     const outcome = Failure.fromResult(result) ?? convertOutcome(result);
     if (outcome instanceof Failure) {
       if (outcome.isRefusal) order.recordRefusal();
@@ -156,8 +146,8 @@ export class OrderStream {
     const isRefusal =
       !this.#hasResponded &&
       (failure.isClusterMismatch || failure.code === Code.UNAUTHENTICATED || failure.code === Code.PERMISSION_DENIED);
-    for (const [sequence, order] of this.#orders) {
-      this.#removeOrder(sequence);
+    this.gateway.requestCount -= this.#orders.size;
+    for (const order of this.#orders.removePrefix(() => true)) {
       if (isRefusal) order.recordRefusal();
       order.retry(failure);
     }

@@ -1,9 +1,12 @@
 import { Code, Failure } from "./errors.js";
+import { SequenceQueue } from "./sequence-queue.js";
 
 /** An order, a call or a watch that has not ended. */
 export abstract class PendingRequest {
   /** In the time of `performance.now()`. */
   deadline = Infinity;
+  /** Its number among the requests that have a deadline. */
+  sequence: number | undefined;
   /** The latest failure that was retried. */
   lastFailure: Failure | undefined;
 
@@ -19,7 +22,7 @@ const abortedFailure = new Failure(Code.CANCELLED, "the signal was aborted");
 /** Interrupts a client's requests. It needs neither a timer nor a listener for each. */
 export class PendingRequests {
   /** In the order of their deadlines, because all have the same timeout. */
-  readonly #timedRequests = new Set<PendingRequest>();
+  readonly #timedRequests = new SequenceQueue<PendingRequest>();
   readonly #untimedRequests = new Set<PendingRequest>();
   readonly #subscriptions = new Map<AbortSignal, { requests: Set<PendingRequest>; listener: () => void }>();
   #isClosed = false;
@@ -32,13 +35,18 @@ export class PendingRequests {
       request.interrupt(this.#isClosed ? closedFailure : abortedFailure);
       return;
     }
-    if (hasTimeout) request.deadline = performance.now() + this.timeoutMs;
-    (hasTimeout ? this.#timedRequests : this.#untimedRequests).add(request);
+    if (hasTimeout) {
+      request.deadline = performance.now() + this.timeoutMs;
+      request.sequence = this.#timedRequests.add(request);
+    } else {
+      this.#untimedRequests.add(request);
+    }
     if (request.signal !== undefined) this.#subscribe(request.signal).add(request);
   }
 
   delete(request: PendingRequest): void {
-    if (!this.#timedRequests.delete(request)) this.#untimedRequests.delete(request);
+    if (request.sequence === undefined) this.#untimedRequests.delete(request);
+    else this.#timedRequests.remove(request.sequence);
     if (request.signal === undefined) return;
     const subscription = this.#subscriptions.get(request.signal);
     if (subscription?.requests.delete(request) && subscription.requests.size === 0) {
@@ -49,8 +57,7 @@ export class PendingRequests {
 
   /** Interrupts the requests whose deadline has passed. */
   expireRequests(now: number): void {
-    for (const request of this.#timedRequests) {
-      if (request.deadline > now) break;
+    for (const request of this.#timedRequests.removePrefix(({ deadline }) => deadline <= now)) {
       const suffix = request.lastFailure === undefined ? "" : `; last error: ${request.lastFailure.message}`;
       this.#interrupt(request, new Failure(Code.DEADLINE_EXCEEDED, `no answer within ${this.timeoutMs} ms${suffix}`));
     }
@@ -58,7 +65,8 @@ export class PendingRequests {
 
   close(): void {
     this.#isClosed = true;
-    for (const request of [...this.#timedRequests, ...this.#untimedRequests]) this.#interrupt(request, closedFailure);
+    for (const request of [...this.#timedRequests.removePrefix(() => true), ...this.#untimedRequests])
+      this.#interrupt(request, closedFailure);
   }
 
   #subscribe(signal: AbortSignal): Set<PendingRequest> {

@@ -166,6 +166,23 @@ test("a stream without answers is replaced while its address passes health check
   assert.equal((await client.placeOrder(createOrder())).status, "committed");
 });
 
+test("an order leaves a gateway that answers neither it nor health checks", async (t) => {
+  const gateways = [await MockGateway.start(t), await MockGateway.start(t)];
+  for (const gateway of gateways) {
+    gateway.handleOrder = () => {
+      // The gateway that receives the first send stops responding.
+      if (!gateways.some((each) => each.ignoresHealthChecks)) gateway.ignoresHealthChecks = true;
+      return gateway.ignoresHealthChecks ? "ignore" : Code.OK;
+    };
+  }
+  const client = createClient(
+    t,
+    gateways.map(({ address }) => address),
+  );
+  assert.equal((await client.placeOrder(createOrder())).status, "committed");
+  assert(gateways.every(({ orders }) => orders.length > 0));
+});
+
 test("orders avoid a slow gateway", async (t) => {
   const [fast, slow] = [await MockGateway.start(t), await MockGateway.start(t)];
   slow.handleOrder = () => "ignore";

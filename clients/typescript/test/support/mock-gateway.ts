@@ -13,6 +13,7 @@ import {
 import { EmptySchema, Int32ValueSchema } from "@bufbuild/protobuf/wkt";
 import {
   type handleBidiStreamingCall,
+  type handleServerStreamingCall,
   type handleUnaryCall,
   Metadata,
   Server,
@@ -28,9 +29,13 @@ import {
   type PlaceOrderRequest,
   type PlaceOrdersRequest,
   type PlaceOrdersResponseSchema,
+  type WatchOrdersRequest,
+  type WatchOrdersResponseSchema,
 } from "../../src/index.js";
 
 type OrderStream = ServerDuplexStream<PlaceOrdersRequest, MessageInitShape<typeof PlaceOrdersResponseSchema>>;
+
+type FeedHandler = handleServerStreamingCall<WatchOrdersRequest, MessageInitShape<typeof WatchOrdersResponseSchema>>;
 
 /** A code answers the order, and OK commits it. "ignore" gives no result. */
 type OrderHandler = (order: PlaceOrderRequest, stream: OrderStream) => Code | "ignore" | Promise<Code>;
@@ -38,6 +43,7 @@ type OrderHandler = (order: PlaceOrderRequest, stream: OrderStream) => Code | "i
 /** A gateway whose answers a test selects, for sequences of failures that a real cluster gives only by chance. */
 export class MockGateway {
   address = "";
+  ignoresHealthChecks = false;
   handleOrder: OrderHandler = () => Code.OK;
   /** The orders of each message. */
   readonly batches: PlaceOrderRequest[][] = [];
@@ -77,8 +83,13 @@ export class MockGateway {
     this.#register(`/${method.parent.typeName}/${method.name}`, method, handler, "unary");
   }
 
+  serveFeed(handler: FeedHandler): void {
+    this.#register("/jorvik.v1.OrderService/WatchOrders", OrderService.method.watchOrders, handler, "serverStream");
+  }
+
   #serveHealth(): void {
     const handler: handleUnaryCall<unknown, { value: number }> = (call, respond) => {
+      if (this.ignoresHealthChecks) return;
       const header = new Metadata();
       header.set("jorvik-cluster-id", "00000000000000aa");
       call.sendMetadata(header);
@@ -110,8 +121,11 @@ export class MockGateway {
   #register<Request, Response>(
     path: string,
     { input, output }: { input: DescMessage; output: DescMessage },
-    handler: handleUnaryCall<Request, Response> | handleBidiStreamingCall<Request, Response>,
-    type: "unary" | "bidi",
+    handler:
+      | handleUnaryCall<Request, Response>
+      | handleBidiStreamingCall<Request, Response>
+      | handleServerStreamingCall<Request, Response>,
+    type: "unary" | "bidi" | "serverStream",
   ): void {
     const encode = (response: Response) =>
       Buffer.from(toBinary(output, create(output, response as MessageInitShape<DescMessage>)));
