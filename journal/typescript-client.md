@@ -33,3 +33,34 @@ The Go client's `DisableRetries` and `ListConcurrency` serve its tools, and are 
   | Each message (chosen) | 20.3, 22.8, 18.7 µs | 44,625, 40,117, 48,783 |
 
   The last two runs of the first row include 22 to 27% of resends after refusals, so the gain is nearer to that of the first pair, 10%.
+- A refusal beyond `maxPendingOrders` created an `Error`. In an overloaded run its stack trace was 19% of the profile. All such refusals now share one error.
+- Pending orders were in a `Set`, and those of a stream in a `Map`. Each minor garbage collection then promoted 11 MB, about 1 KB for every order since the last,
+  although few were pending. The likely cause is that V8's discarded hash tables keep their entries. Clearing an ended order's fields recovered a part. `SequenceQueue`,
+  an array, replaced both. Alternating runs of 8 s at 50,000 orders/s, on two cores, against a stub gateway that commits at once:
+
+  | Container | CPU per order | Last minor collection | p99 |
+  |---|---|---|---|
+  | `Set` and `Map` | 19.7, 18.4, 19.7 µs | 24, 28, 49 ms | 457, 87, 240 ms |
+  | Those, with cleared fields (another series, against 18.7, 18.2, 20.1 µs) | 18.2, 17.5, 14.5 µs | 29, 18, 13 ms | 88, 100, 151 ms |
+  | `SequenceQueue` (chosen) | 11.9, 20.8, 12.3 µs | 6, 42, 6 ms | 16, 416, 40 ms |
+
+## Throughput
+
+`bench/place-orders.ts` offers 50,000 orders/s for 20 s, over 1,000 items and 100,000 shoppers. The client, three servers and the gateway shared three cores of a
+32-core AMD EPYC machine whose load average was 80 to 190. The CPU time includes the generator.
+
+| Client | Committed a second | Median latency | Refused |
+|---|---|---|---|
+| `Set` and `Map`, an earlier build of the servers | 49,734, 43,583, 49,942 | 0.14, 3.4, 0.42 s | 0 |
+| `SequenceQueue` | 44,310, 48,809, 46,495 | 2.4, 1.7, 0.29 s | 0 |
+| `Set` and `Map`, alternating with the next row | 42,852, 49,844, 40,750 | 3.7, 1.2, 3.4 s | 18,280, 0, 74,101 |
+| `SequenceQueue` | 48,470, 48,771, 46,964 | 1.7, 0.34, 0.64 s | 0 |
+
+So the target is missed by 2 to 11% there, and is not measured on idle cores. Against the stub the client holds 50,000 a second, with a median of 3 to 28 ms.
+Offered 100,000, it completes about 60,000, with a full backlog. The profile is flat: garbage collection, checking, encoding and decoding.
+
+## Tests
+
+Eight single faults were put into the compiled client: no failover on silence, no count of ambiguous sends, sending an ended order, ignoring a slow gateway, no cluster header,
+a cursor with the client's own cluster, results matched to the wrong order, and a feed that resumes from its first cursor. The tests found seven. The last is
+invisible in a small cluster, whose catch-up is quick and ends in the right state, so a test with a mock gateway now checks the resumed request.

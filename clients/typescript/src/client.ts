@@ -164,6 +164,11 @@ export class JorvikClient {
     return item;
   }
 
+  /** Like `getItem`, for up to 10,000 items. It omits those that do not exist. */
+  batchGetItems(request: Input<api.BatchGetItemsRequest>, options?: CallOptions): Promise<api.BatchGetItemsResponse> {
+    return this.#invoke("read", catalogMethods.batchGetItems, request, options);
+  }
+
   /** Iterates over the committed orders of one snapshot. An omitted filter matches every order. */
   async *listOrders(request: Input<api.ListOrdersRequest> = {}, options?: CallOptions): Rows<api.Order> {
     const message = parseInput(api.ListOrdersRequestSchema, request);

@@ -29,6 +29,7 @@ const requiredFields = {
   "jorvik.v1.Account": ["shopperId", "balance"],
   "jorvik.v1.HoldKey": ["shopperId", "orderId"],
   "jorvik.v1.GetItemRequest": ["itemId"],
+  "jorvik.v1.BatchGetItemsRequest": ["itemIds"],
   "jorvik.v1.GetOrderRequest": ["orderId"],
   "jorvik.v1.AdjustStockRequest": ["requestId", "itemId", "delta"],
   "jorvik.v1.AdjustBalanceRequest": ["requestId", "shopperId", "delta"],
@@ -131,7 +132,9 @@ function createElementParser(field: DescField): Parser {
     if (schema?.typeName === TimestampSchema.typeName) return parseTimestamp;
     if (schema !== undefined) return (value, path) => parseMessage(schema, value, path);
     if (enumSchema !== undefined) {
-      return createCheck(`a ${enumSchema.name}`, (value) => enumSchema.values.some(({ number }) => number === value));
+      return createCheck(`a value of ${enumSchema.name}`, (value) =>
+        enumSchema.values.some(({ number }) => number === value),
+      );
     }
     if (scalar === ScalarType.BOOL) return createCheck("a boolean", (value) => typeof value === "boolean");
     if (scalar === ScalarType.STRING) return parseString;

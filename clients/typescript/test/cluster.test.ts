@@ -139,6 +139,12 @@ test("a shop's calls, with TLS and a token", async (t) => {
     await client.setAvailability({ requestId: "resume", itemIds: ["desk"], paused: false });
     const item = await client.getItem({ itemId: "desk" });
     assert.deepEqual([item.stock, item.paused, item.closesAt && timestampDate(item.closesAt)], [5n, false, closesAt]);
+    assert.deepEqual(
+      (await client.batchGetItems({ itemIds: ["absent", "desk"], maxStalenessMs: 1 })).items.map(
+        ({ itemId }) => itemId,
+      ),
+      ["desk"],
+    );
   });
 
   await t.test("concurrent calls, batches and listings give each order its own answer", async () => {

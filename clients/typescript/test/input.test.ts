@@ -54,7 +54,7 @@ test("other calls refuse invalid input too, at compile time where a type can exp
     // @ts-expect-error The field is shopperId.
     [() => client.listOrders({ shopper: "alice" }).next(), /shopper is an unknown field/],
     // @ts-expect-error The state is an enum.
-    [() => client.listOrders({ state: "HELD" }).next(), /state is 'HELD', expected a OrderState/],
+    [() => client.listOrders({ state: "HELD" }).next(), /state is 'HELD', expected a value of OrderState/],
     // @ts-expect-error A number that is present must be defined.
     [() => client.refundOrder({ requestId: "r", orderId: "o", amount: undefined }), /amount is undefined/],
     // @ts-expect-error The ID is a string.
