@@ -292,9 +292,6 @@ func (o *operator) runCommand(declaration admin.Declaration, done func()) {
 		o.lastResults = progress.Results
 		for _, result := range progress.Results {
 			o.logger.Debug("declaration round", "host", host.Address(), "shard", result.Shard, "error", result.Err)
-			if result.Err == nil && result.Plan.LosesCommits {
-				o.discardReplacedDisks()
-			}
 			if silence, isSilence := errors.AsType[*recovery.SilenceError](result.Err); isSilence {
 				o.silentAddresses = append(o.silentAddresses, silence.Addresses...)
 			}

@@ -114,10 +114,3 @@ func (o *operator) returnReplacedDisk(shard *shardHistory) bool {
 	}
 	return false
 }
-
-// discardReplacedDisks follows an accepted loss. An earlier disk may have the commits that it gave up, and must not return.
-func (o *operator) discardReplacedDisks() {
-	for _, s := range slices.Concat(o.servers, o.removedServers) {
-		s.replacedDisks = nil
-	}
-}
