@@ -35,8 +35,8 @@ func (e trackedEngine) Open(directory string, owner storage.Owner) (storage.Stor
 	return trackedStore{store, e.simulation}, nil
 }
 
-func (s trackedStore) Export() (io.ReadCloser, error) {
-	export, err := s.Store.Export()
+func (s trackedStore) ExportSegments(progress []byte) (io.ReadCloser, error) {
+	export, err := s.Store.ExportSegments(progress)
 	if err == nil {
 		s.simulation.exports = append(s.simulation.exports, export)
 	}

@@ -100,7 +100,7 @@ func (s *segment) verifyPartitions(index int, byteLimit int64) (nextIndex int, b
 	for ; index < len(s.partitions) && byteCount < byteLimit; index++ {
 		next := &s.partitions[index]
 		buffer = slices.Grow(buffer[:0], int(max(next.dataSize, next.keyListSize)))
-		if err := next.verifyChecksums(buffer, &page); err != nil {
+		if err := next.verifyContents(buffer, &page); err != nil {
 			return index, byteCount, err
 		}
 		byteCount += next.getSize()
@@ -108,13 +108,19 @@ func (s *segment) verifyPartitions(index int, byteLimit int64) (nextIndex int, b
 	return index, byteCount, nil
 }
 
-// verifyChecksums overwrites page, and buffer, which must have capacity for the blocks and for the key list.
-func (p *partition) verifyChecksums(buffer []byte, page *indexPage) error {
+// verifyContents overwrites page, and buffer, which must have capacity for the blocks and for the key list.
+func (p *partition) verifyContents(buffer []byte, page *indexPage) error {
 	if err := p.readIndexPage(page); err != nil {
 		return err
 	}
-	if err := p.readBlocks(buffer[:p.dataSize], page); err != nil || p.segment.format < firstKeyListFormat {
+	if err := p.readBlocks(buffer[:p.dataSize], page); err != nil {
 		return err
+	}
+	if p.segment.format == 1 {
+		return p.verifyVersion1Blocks(buffer[:p.dataSize], page)
+	}
+	if p.segment.format < firstKeyListFormat {
+		return nil
 	}
 	if err := p.segment.readBytes(buffer[:p.keyListSize], p.keyListOffset); err != nil {
 		return err

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
@@ -31,4 +33,19 @@ func (p *partition) matchesVersion1Index(block []byte, page *indexPage, blockInd
 	}
 	lastPosition, _ := page.getBlock(blockIndex)
 	return len(block) > 0 && previousPosition == lastPosition && (blockIndex+1 < int(p.blockCount) || bytes.Equal(cell.Key, p.lastKey))
+}
+
+// verifyVersion1Blocks applies matchesVersion1Index to every block in data, which readBlocks has filled.
+func (p *partition) verifyVersion1Blocks(data []byte, page *indexPage) (err error) {
+	var block []byte
+	basePosition := p.firstPosition
+	for index := range int(p.blockCount) {
+		start, end := p.getBlockOffset(page, index), p.getBlockOffset(page, index+1)
+		block, err = s2.Decode(block, data[start:end-checksumSize])
+		if err != nil || !p.matchesVersion1Index(block, page, index, basePosition) {
+			return p.segment.newCorruptionError("block that contradicts its index", p.offset+int64(start))
+		}
+		basePosition, _ = page.getBlock(index)
+	}
+	return nil
 }

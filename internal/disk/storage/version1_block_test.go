@@ -26,6 +26,14 @@ func TestForeignVersion1BlockIsCorrupt(t *testing.T) {
 			require.NoError(t, stream.Close())
 			return err
 		},
+		"snapshot of segments": func(store Store, _ []byte) error {
+			stream, err := store.ExportSegments(nil)
+			require.NoError(t, err)
+			_, err = io.ReadAll(stream)
+			require.NoError(t, stream.Close())
+			return err
+		},
+		"scrubbing": func(store Store, _ []byte) error { return verifyInSteps(store, ignoreStep) },
 		"merge": func(store Store, _ []byte) error {
 			commitCells(t, store, nil, nil)
 			return store.(*runStore).err

@@ -68,8 +68,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendClaim(nil, leaderClaim{route{1, 2, 3}, 4, 5, 6}))
 	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
 	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
-	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, []byte("data")}))
-	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true}))
+	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, false, []byte("data")}))
+	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true, []byte("progress")}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
 		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
 		f.Add(registration{true, true, true, 9, []keyspace.NodeID{5, 1 << 63}, 7, m, history}.encode())

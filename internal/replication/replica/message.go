@@ -119,16 +119,21 @@ type snapshotChunk struct {
 	// index is the applied index of the exported checkpoint.
 	index    uint64
 	sequence uint64
-	isLast   bool
-	data     []byte
+	// isLast ends the last round of the transfer, and endsRound any other.
+	isLast, endsRound bool
+	data              []byte
 }
 
 func appendChunk(buffer []byte, c snapshotChunk) []byte {
-	return append(appendBool(appendUvarints(buffer, c.transfer.term, c.transfer.attempt, c.index, c.sequence), c.isLast), c.data...)
+	buffer = appendUvarints(buffer, c.transfer.term, c.transfer.attempt, c.index, c.sequence)
+	return append(appendBool(appendBool(buffer, c.isLast), c.endsRound), c.data...)
 }
 
 func readChunk(reader *wire.Reader) snapshotChunk {
-	return snapshotChunk{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Uvarint(), reader.Byte() != 0, reader.Rest()}
+	return snapshotChunk{
+		transfer: transferID{reader.Uvarint(), reader.Uvarint()}, index: reader.Uvarint(), sequence: reader.Uvarint(),
+		isLast: reader.Byte() != 0, endsRound: reader.Byte() != 0, data: reader.Rest(),
+	}
 }
 
 // snapshotAck reports the number of chunks written, or that the receiver gave up.
@@ -136,12 +141,14 @@ type snapshotAck struct {
 	transfer   transferID
 	chunkCount uint64
 	isAborted  bool
+	// progress is the result of storage.Importer.Restart if the last chunk written has ended a round.
+	progress []byte
 }
 
 func appendChunkAck(buffer []byte, a snapshotAck) []byte {
-	return appendBool(appendUvarints(buffer, a.transfer.term, a.transfer.attempt, a.chunkCount), a.isAborted)
+	return append(appendBool(appendUvarints(buffer, a.transfer.term, a.transfer.attempt, a.chunkCount), a.isAborted), a.progress...)
 }
 
 func readChunkAck(reader *wire.Reader) snapshotAck {
-	return snapshotAck{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Byte() != 0}
+	return snapshotAck{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Byte() != 0, reader.Rest()}
 }

@@ -91,6 +91,7 @@ var (
 	pathForcedTruncation   = coverage.NewPath("replica_forced_truncation")
 
 	pathSnapshotInstalled     = coverage.NewPath("replica_snapshot_installed")
+	pathSnapshotRound         = coverage.NewPath("replica_snapshot_round")
 	pathSnapshotAbandoned     = coverage.NewPath("replica_snapshot_abandoned")
 	pathSplit                 = coverage.NewPath("replica_split")
 	pathVoterAdded            = coverage.NewPath("replica_voter_added")

@@ -25,6 +25,12 @@ type download struct {
 	early                     map[uint64]snapshotChunk
 	queuedCount, writtenCount uint64
 	progressTime              time.Duration
+	// progress is snapshotAck.progress.
+	progress []byte
+}
+
+func (d *download) newAck() snapshotAck {
+	return snapshotAck{transfer: d.id, chunkCount: d.writtenCount, progress: d.progress}
 }
 
 func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshotChunk) {
@@ -52,7 +58,7 @@ func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshotChunk) {
 	}
 	d.progressTime = r.config.Runtime.Now()
 	if chunk.sequence < d.queuedCount {
-		r.sendChunkAck(sender, snapshotAck{transfer: d.id, chunkCount: d.writtenCount})
+		r.sendChunkAck(sender, d.newAck())
 	} else if chunk.sequence < d.writtenCount+snapshotWindow {
 		d.early[chunk.sequence] = chunk
 	}
@@ -73,6 +79,7 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 			finish()
 			return
 		}
+		var progress []byte
 		r.runInBackground(func() (err error) {
 			if d.importer == nil {
 				if d.importer, err = r.config.Engine.Import(r.host.getStoreDirectory(r.shard, r.id), r.host.getStoreOwner(r.shard, r.id)); err != nil {
@@ -80,7 +87,9 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 					return err
 				}
 			}
-			_, err = d.importer.Write(chunk.data)
+			if _, err = d.importer.Write(chunk.data); err == nil && chunk.endsRound {
+				progress = d.importer.Restart()
+			}
 			return err
 		}, func(err error) {
 			switch {
@@ -93,8 +102,8 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 				r.installSnapshot(d, chunk.index, finish)
 				return
 			default:
-				d.writtenCount++
-				r.sendChunkAck(d.sender, snapshotAck{transfer: d.id, chunkCount: d.writtenCount})
+				d.writtenCount, d.progress = d.writtenCount+1, progress
+				r.sendChunkAck(d.sender, d.newAck())
 			}
 			finish()
 		})

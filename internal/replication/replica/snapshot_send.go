@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ const (
 	maxOutgoingSnapshots = 3
 	// snapshotRetryDelay separates two transfers to a follower that keeps aborting them, or whose node has a disk fault.
 	snapshotRetryDelay = 2 * time.Second
+	// maxOptionalRounds bounds the rounds of a transfer that only shorten the follower's way through the log.
+	maxOptionalRounds = 2
 )
 
 // snapshotLimiter bounds the number and the total rate of a node's outgoing snapshots.
@@ -54,14 +57,20 @@ func (l *snapshotLimiter) reserveTime(now, duration time.Duration) time.Duration
 	return start - now
 }
 
-// outgoingSnapshot streams the last checkpoint to one follower. It ends when
-// the follower acknowledges index through Raft.
+// outgoingSnapshot streams the last checkpoint's files to one follower. If the log may no longer continue
+// that checkpoint when they have been read, another round sends the files that a newer one has added.
+// It ends when the follower acknowledges index through Raft.
 type outgoingSnapshot struct {
-	id    transferID
-	index uint64
+	id transferID
+	// index is that of the current round's checkpoint, and roundCount includes that round.
+	index      uint64
+	roundCount int
 	// stream belongs to the running operation.
 	stream                 io.ReadCloser
 	isReading, isFullyRead bool
+	// isRoundDue holds from the acknowledgement of a round, which has progress, until the next one starts.
+	isRoundDue bool
+	progress   []byte
 	// unacknowledged holds the chunks from acknowledgedCount on. The last chunk
 	// is never acknowledged, so repeating it repeats the Raft acknowledgement.
 	unacknowledged    []sentChunk
@@ -92,6 +101,10 @@ func (r *replica) superviseSnapshot(f *follower) {
 	case r.isLost(f.Replica) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
 		pathSnapshotAbandoned.Record()
 		r.cancelSnapshot(f)
+	case s.isRoundDue:
+		if r.prepareSnapshotRound(f) {
+			r.startSnapshotRound(f, s)
+		}
 	case len(s.unacknowledged) > 0 && now-max(s.progressTime, s.repeatTime) > s.window.GetTimeout():
 		s.window.RecordTimeout()
 		s.repeatTime = now
@@ -103,25 +116,32 @@ func (r *replica) superviseSnapshot(f *follower) {
 
 // offerSnapshot starts a snapshot for f, which the log cannot bring up to date.
 func (r *replica) offerSnapshot(f *follower) {
-	// S26 withholds snapshots like entries.
-	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isSendSuppressed(f.ID) {
-		return
-	}
 	// Transfers that keep failing must leave the limiter's slots to the others. A restart explains one abort.
 	if r.config.Runtime.Now() < f.nextSnapshotTime && (f.abortedSnapshotCount > 1 || r.getMemberCondition(f.Replica).HasDiskFault) {
 		return
 	}
-	r.announceChildren(f.Replica)
-	// During a split the child may not exist yet, and the export would follow the split.
-	if !r.isSplitting && !r.hasUnconfirmedChild() && r.host.snapshotLimiter.tryAcquire(r.shard) {
-		r.startSnapshot(f)
+	if r.prepareSnapshotRound(f) && r.host.snapshotLimiter.tryAcquire(r.shard) {
+		r.leadership.snapshotCount++
+		f.snapshot = &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index}
+		r.startSnapshotRound(f, f.snapshot)
 	}
 }
 
-func (r *replica) startSnapshot(f *follower) {
-	r.leadership.snapshotCount++
-	s := &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index, isReading: true}
-	f.snapshot = s
+// prepareSnapshotRound tells f of the splits that a checkpoint would skip, and reports whether f may get one now.
+func (r *replica) prepareSnapshotRound(f *follower) bool {
+	// S26 withholds snapshots like entries.
+	if f.IsLearner && r.commitIndex < r.leadership.urgentIndex || r.isSendSuppressed(f.ID) {
+		return false
+	}
+	r.announceChildren(f.Replica)
+	// During a split the child may not exist yet, and the export would follow the split.
+	return !r.isSplitting && !r.hasUnconfirmedChild()
+}
+
+// startSnapshotRound exports the last checkpoint, without the files that the follower has received.
+func (r *replica) startSnapshotRound(f *follower, s *outgoingSnapshot) {
+	progress := s.progress
+	s.isReading, s.isFullyRead, s.isRoundDue, s.progress = true, false, false, nil
 	r.sendMembership(f.Replica)
 	// The receiver must find itself in the checkpoint's descriptor.
 	if _, isListed := r.checkpoint.descriptor.FindMember(f.ID); !isListed {
@@ -129,12 +149,33 @@ func (r *replica) startSnapshot(f *follower) {
 	}
 	r.runSnapshotStep(f, s, func() func() error {
 		s.index = r.checkpoint.index
-		r.logger.Info("sending a snapshot", "to", f.Address, "index", s.index, "bytes", r.storeSize)
+		if s.roundCount++; s.roundCount == 1 {
+			r.logger.Info("sending a snapshot", "to", f.Address, "index", s.index, "bytes", r.storeSize)
+		} else {
+			pathSnapshotRound.Record()
+			r.logger.Info("sending the snapshot's new files", "to", f.Address, "index", s.index, "round", s.roundCount)
+		}
 		return func() (err error) {
-			s.stream, err = r.store.Export()
+			s.closeStream()
+			s.stream, err = r.store.ExportSegments(progress)
 			return err
 		}
 	}, func() {})
+}
+
+// closeStream blocks on the disk.
+func (s *outgoingSnapshot) closeStream() {
+	if s.stream != nil {
+		_ = s.stream.Close() // It was only read.
+		s.stream = nil
+	}
+}
+
+// needsAnotherRound reports whether a newer checkpoint must replace the one that s has read, because the log no
+// longer continues it. One should if the log is so long that it may be truncated before the follower has caught up.
+func (r *replica) needsAnotherRound(s *outgoingSnapshot) bool {
+	isLogLong := r.log.Size() > r.config.Log.SizeBudget/4
+	return s.index < r.log.getTruncatedIndex() || isLogLong && s.index < r.checkpoint.index && s.roundCount <= maxOptionalRounds
 }
 
 // runSnapshotStep runs the work that prepare returns as an operation, and then
@@ -175,7 +216,10 @@ func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
 	}
 	start := func() {
 		r.runSnapshotStep(f, s, func() func() error { return read }, func() {
-			s.unacknowledged, s.isFullyRead = append(s.unacknowledged, sentChunk{chunk, r.config.Runtime.Now()}), chunk.isLast
+			if s.isFullyRead = chunk.isLast; chunk.isLast && r.needsAnotherRound(s) {
+				chunk.isLast, chunk.endsRound = false, true
+			}
+			s.unacknowledged = append(s.unacknowledged, sentChunk{chunk, r.config.Runtime.Now()})
 			r.sendChunk(f, chunk)
 		})
 	}
@@ -218,6 +262,9 @@ func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshotAck) {
 		if sendTime := s.unacknowledged[0].sendTime; sendTime > s.repeatTime {
 			s.window.RecordRoundTrip(s.progressTime - sendTime)
 		}
+		if s.unacknowledged[0].endsRound {
+			s.isRoundDue, s.progress = true, bytes.Clone(ack.progress)
+		}
 		s.unacknowledged[0], s.unacknowledged = sentChunk{}, s.unacknowledged[1:]
 		s.acknowledgedCount++
 	}
@@ -232,10 +279,6 @@ func (r *replica) cancelSnapshot(f *follower) {
 	f.snapshot, f.nextSnapshotTime = nil, r.config.Runtime.Now()+snapshotRetryDelay
 	r.host.snapshotLimiter.release()
 	r.operations.enqueue(func(finish func()) {
-		r.loop.Background(func() {
-			if s.stream != nil {
-				_ = s.stream.Close() // It was only read.
-			}
-		}, finish)
+		r.loop.Background(s.closeStream, finish)
 	})
 }
