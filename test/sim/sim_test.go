@@ -55,7 +55,6 @@ var requiredPaths = []string{
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
 	"replica_lost", "recovery_voter_demoted", "recovery_send_suppressed", "recovery_damaged_stop", "recovery_retired_store_deleted",
 	"recovery_log_retained", "recovery_retained_log_deleted",
-	"scrub_damage_found",
 	"sim_old_disk", "sim_empty_disk", "sim_declare_lost", "sim_restart_beside_dead_server",
 	"sim_damage_flipped_bit", "sim_damage_zeroed_block", "sim_damage_truncation", "sim_damage_deletion", "sim_damage_misplacement",
 	"sim_damage_unreadable_sector", "sim_damage_transient_read_errors", "sim_damage_stores_of_many_servers",
@@ -65,6 +64,7 @@ var requiredPaths = []string{
 const rareCoverageSeedCount = 1000
 
 var requiredRarePaths = []string{
+	"scrub_damage_found", "scrub_damaged_voter_demoted",
 	"router_commit_list_divided", "recovery_store_repaired", "recovery_log_copied", "recovery_stale_plan", "rejoin_vote_dropped", "rejoin_split_child_without_store",
 	"sim_damage_covered_log_frame", "sim_damage_unwritable_file", "sim_shard_without_intact_store", "sim_refused_disk_erased",
 	"sim_disk_loss_beside_demoted_voter", "sim_disk_fault_after_repair", "sim_declared_server_returned", "sim_declare_lost_twice_at_once",
