@@ -41,6 +41,9 @@ type operator struct {
 	lastResults []recovery.Result
 	// isLossUnfinished makes the operator run --accept-loss, as after one that has failed with a new ID drawn.
 	isLossUnfinished bool
+	// serversToRepeat holds the servers of an --accept-loss that has switched the cluster ID, and then timed out.
+	// The operator names them again without that flag, which would restart every server again.
+	serversToRepeat []*server
 	// confirmedAt is the last time at which eraseOldCopy had no wait to end.
 	confirmedAt time.Duration
 }
@@ -77,6 +80,8 @@ func (o *operator) superviseShards() {
 	}
 	switch {
 	case o.runningCount > 0:
+	case len(o.serversToRepeat) > 0:
+		o.declareLost(o.serversToRepeat, func() {})
 	case o.isLossUnfinished:
 		o.runCommands(lost, true, func() {})
 	case !o.isActive && o.scenario.damagesManyStores && o.lacksOnlyForcedEntries():
@@ -272,7 +277,7 @@ func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func())
 	for range remainingCount {
 		o.runningCount++
 		o.After(drawElement(o.Random(), o.drawShortDelay(), o.DrawDuration(0, time.Second)), func() {
-			o.runCommand(declaration, func() {
+			o.runCommand(declaration, servers, func() {
 				o.runningCount--
 				if remainingCount--; remainingCount == 0 {
 					done()
@@ -282,8 +287,8 @@ func (o *operator) runCommands(servers []*server, acceptsLoss bool, done func())
 	}
 }
 
-// runCommand is one process of `jorvik node declare-lost`.
-func (o *operator) runCommand(declaration admin.Declaration, done func()) {
+// runCommand is one process of `jorvik node declare-lost`. servers are those at declaration.Addresses.
+func (o *operator) runCommand(declaration admin.Declaration, servers []*server, done func()) {
 	o.commandCount++
 	host := o.AddHost(keyspace.Address(formatID("operator", o.commandCount)))
 	process := host.Start()
@@ -302,7 +307,7 @@ func (o *operator) runCommand(declaration admin.Declaration, done func()) {
 	client := meta.NewClient(meta.ClientConfig{
 		Runtime: process, Network: process, ClusterID: o.clusterID, Seeds: o.getSeeds(), Logger: process.Logger(), IsDirectoryLazy: true,
 	})
-	admin.DeclareLost(client, declaration, func(_ recovery.Progress, err error) {
+	admin.DeclareLost(client, declaration, func(progress recovery.Progress, err error) {
 		o.logger.Info("declaration ended", "host", host.Address(), "error", err)
 		if errors.Is(err, recovery.ErrInvalidDeclaration) && !errors.Is(err, recovery.ErrSilentServers) {
 			// A server that an earlier command asked for may have left the cluster since. The next command asks again if it has not.
@@ -319,11 +324,21 @@ func (o *operator) runCommand(declaration admin.Declaration, done func()) {
 			if newID != formerID && (err == nil || o.clusterID == formerID) {
 				o.switchClusterID(newID)
 			}
-			if hasDrawnID && (err == nil || o.clusterID == newID) {
-				o.isLossUnfinished = err != nil
+			isRepetition := !declaration.AcceptsLoss && len(o.serversToRepeat) > 0
+			if hasDrawnID && (err == nil || o.clusterID == newID) || isRepetition {
+				o.isLossUnfinished, o.serversToRepeat = err != nil, nil
+				if hasOnlyTimedOut(progress, err) {
+					o.serversToRepeat = servers
+				}
 			}
 			host.Kill()
 			done()
 		})
 	})
+}
+
+// hasOnlyTimedOut reports whether a command has left shards without a leader, and has named no remedy for any of them.
+func hasOnlyTimedOut(progress recovery.Progress, err error) bool {
+	hasRemedy := func(result recovery.Result) bool { return recovery.GetRemedy(result.Err) != "" }
+	return errors.Is(err, recovery.ErrIncomplete) && len(progress.Results) > 0 && !slices.ContainsFunc(progress.Results, hasRemedy)
 }

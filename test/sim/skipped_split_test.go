@@ -22,7 +22,9 @@ func (o *operator) isReportedAs(shard keyspace.ShardID, target error) bool {
 }
 
 func (o *operator) isReportedWithoutMajority(shard *shardHistory) bool {
-	return o.isReportedAs(shard.newest.ID, recovery.ErrNeedsOperator) || o.isReportedAs(shard.newest.ID, recovery.ErrMajorityMissing)
+	// ErrIncompleteLogs replaces the other two if one of the missing voters still has a prefix of its log.
+	refusals := []error{recovery.ErrNeedsOperator, recovery.ErrMajorityMissing, recovery.ErrIncompleteLogs}
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return o.isReportedAs(shard.newest.ID, refusal) })
 }
 
 // hasUncreatedVoter reports a split's child with a voter that has never had a store, and so has acknowledged nothing.

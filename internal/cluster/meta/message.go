@@ -181,7 +181,6 @@ type LeadershipReport struct {
 	Term          uint64
 	SizeBytes     int64
 	Lost, Lagging []keyspace.ReplicaID `json:",omitzero"`
-	// Child has the descriptor and the term of replica.Status.Child, if that is set.
 }
 
 type heartbeatReply struct {

@@ -26,6 +26,9 @@ type Status struct {
 	HighestTerm uint64 `json:",omitzero"`
 	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
 	MissingRanges []keyspace.Range `json:",omitzero"`
+	// UnlistedBlockingErrors holds the ShardStatus.BlockingError of each shard that Shards lacks, while a range is missing.
+	// A split's child is such a shard if its leader has failed before its first heartbeat.
+	UnlistedBlockingErrors map[keyspace.ShardID]string `json:",omitzero"`
 }
 
 // NodeStatus describes the current identity at one address.
@@ -104,6 +107,9 @@ func (l *leader) getStatus() Status {
 		status.Shards = append(status.Shards, shard)
 	}
 	slices.SortFunc(status.Shards, func(a, b ShardStatus) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	if len(status.MissingRanges) > 0 {
+		status.UnlistedBlockingErrors = l.findUnlistedBlockingErrors()
+	}
 	getNodes := sync.OnceValue(func() placement.NodeIndex { return placement.IndexNodes(l.describeNodes()) })
 	for _, record := range l.state.Nodes {
 		s := l.getSession(record.Address)
@@ -140,4 +146,23 @@ func (l *leader) findBlockingError(shard keyspace.Descriptor) string {
 		}
 	}
 	return ""
+}
+
+// findUnlistedBlockingErrors returns a blocking error that a live node reports for each shard that the directory lacks.
+func (l *leader) findUnlistedBlockingErrors() map[keyspace.ShardID]string {
+	blockingErrors := map[keyspace.ShardID]string{}
+	for _, node := range l.state.Nodes {
+		if s := l.sessions[node.Address]; l.isLive(s) {
+			for _, hosted := range s.report.Replicas {
+				if hosted.BlockingError != "" {
+					blockingErrors[hosted.ShardID] = hosted.BlockingError
+				}
+			}
+		}
+	}
+	delete(blockingErrors, keyspace.MetaShardID)
+	for _, record := range l.state.Shards {
+		delete(blockingErrors, record.ID)
+	}
+	return blockingErrors
 }

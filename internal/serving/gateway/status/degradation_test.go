@@ -46,3 +46,12 @@ func TestWarningNamesRangesWithoutAShard(t *testing.T) {
 	require.Len(t, warnings, 1)
 	require.Contains(t, warnings[0], missing.String())
 }
+
+func TestUnlistedShardsRemedyPrecedesTheMissingRange(t *testing.T) {
+	warnings := listRepairWarnings(meta.Status{
+		MissingRanges:          []keyspace.Range{{Start: 1, End: 2}},
+		UnlistedBlockingErrors: map[keyspace.ShardID]string{7: "the reason; the remedy"},
+	})
+	require.Len(t, warnings, 2)
+	require.Equal(t, "shard 7 has no leader: the reason; the remedy", warnings[0])
+}

@@ -66,8 +66,15 @@ func listMembers(descriptor keyspace.Descriptor) (voters, learners []string) {
 	return voters, learners
 }
 
+func formatBlockingError(shard keyspace.ShardID, blockingError string) string {
+	return fmt.Sprintf("shard %d has no leader: %s", shard, blockingError)
+}
+
 // listRepairWarnings reports the ranges without a shard, the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
 func listRepairWarnings(cluster meta.Status) (warnings []string) {
+	for _, id := range slices.Sorted(maps.Keys(cluster.UnlistedBlockingErrors)) {
+		warnings = append(warnings, formatBlockingError(id, cluster.UnlistedBlockingErrors[id]))
+	}
 	if len(cluster.MissingRanges) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the ranges %v have no shard, so calls for their keys fail; repair any other fault first, "+
 			"and if this one remains, bring back a disk that has those shards, or restore a backup into a new cluster", cluster.MissingRanges))
@@ -75,7 +82,7 @@ func listRepairWarnings(cluster meta.Status) (warnings []string) {
 	demotedCounts := map[keyspace.Address]int{}
 	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
 		if shard.BlockingError != "" {
-			warnings = append(warnings, fmt.Sprintf("shard %d has no leader: %s", shard.ID, shard.BlockingError))
+			warnings = append(warnings, formatBlockingError(shard.ID, shard.BlockingError))
 		}
 		for _, member := range shard.Replicas {
 			if member.IsLearner && len(shard.ListVoters()) < placement.ReplicationFactor {
