@@ -143,3 +143,130 @@ Cost, with the sale's other calls.
 
 - With batched stale reads, the pipelined feed, fast captures, one-round rejections and fewer oracle requests, how far are both sales from their limits on 90 servers?
 - Do nine servers of four cores have the CPU for the whole sale? One machine shares its cores with the gateways and the generator, and has no cost for a packet.
+
+## 2027-01-10: after those changes
+
+All runs have 250,000 attempts/s for 120 s on empty servers. The 90 were other machines than above, and their hosts withheld more CPU: the idle floor's p99 was 18 to 29.
+
+| Run | Orders | Refused orders | Captures | Fresh reads | Stale reads | Feed | Expiry | Oracle | Floor |
+|---|---|---|---|---|---|---|---|---|---|
+| 5. Whole sale, 90 servers, 5c95725 | 38 / 406 | 2,089 | 70 / 532 | 157 / 668 | 130 / 1,098 | 307 / 1,081 | 72 / 391 | 18 / 87 | 6.6 / 46 |
+| 6. The same with one-round rejections, 5cbeb6c | **25 / 293** | 704 | 59 / 385 | 114 / 522 | 2 / 750 | 213 / 758 | 65 / 240 | 11 / 32 | 6.6 / 39 |
+| 7. Ticket sale, 90 servers, 5cbeb6c | **33 / 131** | 0 | 40 / 165 | 62 / 228 | 1.5 / 262 | 161 / 506 | 64 / 152 | 11 / 31 | 6.7 / 30 |
+| 8. Whole sale, 9 servers and 8 gateways, c9d5b6f | **67 / miss** | 2.5% | 194 / 1,958 | 336 / 2,376 | 500 / 4,850 | 745 / 34,341 | 114 / 12,648 | 16 / 88 | 5.5 / 20 |
+
+No run had a wrong answer, and each sold at least 99.5% of what an ideal store would. None passes. Runs 5 to 7 were built with the profile of 3b82b85.
+
+- The feed and the expiry now keep up on 90 servers, and a gateway needs 1.6 cores instead of 3.1. Runs 5 and 6 also differ in where the oracle ran, so they do not show one change's gain.
+- **On 90 servers the tail is that of machines that lost CPU.** In run 6 the median gateway's p99 was 116, and that of the one whose host withheld 3.6 of its 8 cores was 2,834.
+  The four slowest servers had lost 1.4 to 2.4 of 4 cores, and their rounds took 81 to 225 at p99 against the median's 20.
+- **Fresh reads are slow at the median too.** A read waits for every earlier lock of its item. We expect a popular item to have an abandoned one at all times, but have not measured that.
+  Stale reads wait as soon as a refresh takes half of their 200 ms.
+- **Servers now ask the oracle four times as often as gateways do,** 15,400 times a second. They recover 11,200 attempts a second, although only 2,500 are abandoned.
+- **Nine servers are short of CPU:** 1.5 cores in the server's own code, 1.2 in the kernel, and 0.85 idle. Three of them won 35 to 39 elections each, against the median's 2.
+  In a profile of two others, scans took 10%, checkpoints 9%, and examining blocked reads again in each round 9%. A blocked read now remembers its lock; that gain is not measured.
+
+### Run 6 in full
+
+**whole-sale**, 250,000 attempts/s for 120 s, on 16 gateways with 8 cores and 90 servers with 4 cores, with the reports of 16 of 16 workers. Latencies are in ms.
+
+Attempts: 30,000,000 scheduled, 17,891,178 committed, 3,818,707 sold out, 8,289,411 stock reserved, 704 refused, 150,646 retried unknown.
+An ideal store commits 17,891,954. Of 174 sold-out items it sells 3,728,443 units, and this run sold 3,728,054.
+146 units stayed unsold, of items that rejected an order in the last second.
+
+Calls, and each worker's p99. The floor is two bare TCP round trips to random servers, the least that an order needs. Twice the idle floor's p99 is 58 ms, which replaces the limit for orders.
+
+| Call | Count | Misses | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| orders | 30,000,000 | 151,350 | 25 / 520 | 189 | 623 | 3,260 (machine 92) |
+| orders without unknown | 29,849,354 | 704 | 25 / 293 | 116 | 408 | 2,834 (machine 92) |
+| retried orders | 150,646 | 0 | 107 / 999 | 545 | 1,655 | 3,998 (machine 92) |
+| cached read | 120,000,000 | 8,390 | 2 / 750 | 610 | 1,188 | 1,819 (machine 92) |
+| cancel | 894,806 | 139 | 97 / 692 | 222 | 717 | 3,572 (machine 92) |
+| capture | 14,313,443 | 1,649 | 59 / 385 | 189 | 432 | 2,212 (machine 92) |
+| expiry | 2,682,929 | 0 | 65 / 240 | 240 | 240 | 240 (machine 90) |
+| feed | 35,782,356 | 0 | 213 / 758 | 758 | 758 | 758 (machine 90) |
+| list | 600,000 | 26 | 98 / 655 | 217 | 893 | 2,097 (machine 92) |
+| order read | 11,997 | 1 | 42 / 281 | 109 | 401 | 819 (machine 92) |
+| stock read | 6,000,000 | 249 | 114 / 522 | 420 | 741 | 1,008 (machine 92) |
+| *floor, loaded* | 157,801 |  | 6.6 / 39 | 30 | 48 | 98 (machine 92) |
+| *floor, idle* | 7,169 |  | 5.4 / 29 | 21 | 30 | 57 (machine 102) |
+
+The sale **fails**.
+
+| Measure | Actual | Limit | Result |
+|---|---|---|---|
+| wrong_answers | 0 | ≤ 0 | pass |
+| refused | 11,158 | ≤ 0 | **fail** |
+| orders_p99_ms | 292.863 | ≤ 50 | **fail** |
+| worst_second_p99_ms | 3,375.1 | ≤ 250 | **fail** |
+| stock_read_p99_ms | 522.239 | ≤ 100 | **fail** |
+| list_p99_ms | 655.359 | ≤ 100 | **fail** |
+| cached_read_p99_ms | 749.567 | ≤ 20 | **fail** |
+| capture_p99_ms | 432.127 | ≤ 100 | **fail** |
+| cancel_p99_ms | 868.351 | ≤ 250 | **fail** |
+| feed_p99_ms | 774.143 | ≤ 500 | **fail** |
+| expiry_max_ms | 2,654.21 | ≤ 2,000 | **fail** |
+| abandoned_retry_p99_ms | 999.423 | ≤ 500 | **fail** |
+| share_of_ideal_percent | 99.9896 | ≥ 99 | pass |
+
+Stages, from the histograms `jorvik_…_seconds`, and each process's p99.
+
+| Stage | On | A second | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| `gateway_flush_wait` | gateway | 9,269 | 5 / 30 | 15 | 45 | 80 (machine 92) |
+| `gateway_order_duration` | gateway | 250,486 | 25 / 251 | 130 | 379 | 790 (machine 92) |
+| `gateway_prewrite_duration` | gateway | 9,251 | 13 / 89 | 47 | 112 | 231 (machine 92) |
+| `oracle_request` | gateway | 3,490 | 11 / 32 | 25 | 40 | 105 (machine 92) |
+| `expiry_delay` | server | 12,358 | 127 / 407 | 441 | 1,332 | 1,867 (machine 74) |
+| `oracle_request` | server | 15,376 | 12 / 40 | 32 | 47 | 181 (machine 33) |
+| `raftlog_sync_duration` | server | 84,033 | 0.58 / 5.7 | 4.8 | 12 | 32 (machine 51) |
+| `replica_checkpoint_duration` | server | 6.5 | 237 / 958 | 506 | 1,009 | 1,946 (machine 13) |
+| `shard_round_duration` | server | 34,812 | 4.9 / 24 | 20 | 37 | 225 (machine 33) |
+| `shard_round_wait` | server | 9,656 | 1.3 / 3.9 | 3.9 | 6.7 | 114 (machine 60) |
+
+Machines, while orders were sent.
+
+| Measure | Servers: Median | Servers: 90% | Servers: Last | Gateways: Median | Gateways: 90% | Gateways: Last |
+|---|---|---|---|---|---|---|
+| User, cores | 0.41 | 0.56 | 0.89 (machine 82) | 1.5 | 1.8 | 2.2 (machine 90) |
+| Kernel, cores | 1.2 | 1.3 | 1.6 (machine 0) | 1.9 | 2 | 2 (machine 103) |
+| Disk wait, cores | 0.37 | 0.44 | 0.54 (machine 86) | 8.3e-05 | 0.00033 | 0.00033 (machine 98) |
+| Steal, cores | 0.36 | 1.2 | 2.4 (machine 51) | 0.71 | 2.5 | 3.6 (machine 92) |
+| Idle, cores | 1.5 | 1.3 | 0.67 (machine 51) | 3.4 | 2.3 | 1.5 (machine 92) |
+| Its process, cores | 0.63 | 0.77 | 1.1 (machine 82) | 1.6 | 1.8 | 1.9 (machine 90) |
+| Its worker, cores | 0 | 0 | 0 (machine 9) | 0.91 | 1 | 1.1 (machine 90) |
+| Its process, peak MB | 1,090 | 1,220 | 1,283 (machine 2) | 716 | 755 | 827 (machine 92) |
+| Sent, MB/s | 5.2 | 7.6 | 9.1 (machine 82) | 15 | 16 | 71 (machine 90) |
+| TCP segments/s | 25,150 | 34,522 | 65,565 (machine 0) | 57,496 | 62,721 | 62,970 (machine 90) |
+| Resent segments/s | 0.56 | 1.4 | 3.9 (machine 33) | 0.52 | 3.5 | 12 (machine 92) |
+| Disk writes/s | 3,443 | 4,569 | 6,087 (machine 26) | 0.4 | 0.41 | 0.41 (machine 95) |
+| Disk written, MB/s | 19 | 23 | 32 (machine 26) | 0.0017 | 0.0018 | 0.0018 (machine 95) |
+| Disk read, MB/s | 0.037 | 0.17 | 0.27 (machine 46) | 0.0035 | 0.01 | 0.013 (machine 100) |
+
+The last machines, by the p99 of a server's replication or of a worker's orders.
+
+| Machine | p99 | Steal, cores | Idle, cores | Its process, cores | TCP segments/s | Disk written, MB/s | Elections won |
+|---|---|---|---|---|---|---|---|
+| server machine 33 | 225 | 2.1 | 0.88 | 0.33 | 5,913 | 8.8 | 1 |
+| server machine 51 | 114 | 2.4 | 0.67 | 0.33 | 5,132 | 5.9 | 0 |
+| server machine 84 | 95 | 2.1 | 0.76 | 0.36 | 6,051 | 7 | 0 |
+| server machine 8 | 81 | 1.4 | 1.5 | 0.33 | 5,601 | 8.1 | 1 |
+| server machine 61, the median | 20 | 0.5 | 1.4 | 0.7 | 29,518 | 18 | 1 |
+| gateway machine 92 | 2,834 | 3.6 | 1.5 | 1.4 | 38,616 | 0.0015 | 0 |
+| gateway machine 102 | 408 | 1.4 | 3.3 | 1.5 | 57,496 | 0.0017 | 0 |
+| gateway machine 104 | 256 | 1.6 | 3.1 | 1.5 | 55,691 | 0.0017 | 0 |
+| gateway machine 96 | 208 | 1.9 | 3 | 1.5 | 53,284 | 0.0017 | 0 |
+| gateway machine 93, the median | 116 | 1 | 3.4 | 1.6 | 58,562 | 0.0017 | 0 |
+
+Cost, with the sale's other calls.
+
+| Measure | While orders were sent | With the next 62 s |
+|---|---|---|
+| CPU of servers and gateways, µs per attempt | 327 | 446 |
+| Of that, in the kernel | 134 | 198 |
+| Of that, servers | 223 | 318 |
+| Of that, gateways | 104 | 128 |
+| CPU of workers, µs per attempt | 60 | 69 |
+| Disk bytes per attempt | 2,964 | 4,261 |
+| Disk bytes per committed order | 4,970 | 7,145 |

@@ -168,6 +168,9 @@ func (e *Evaluator) GetLocksNear(start, end []byte) iter.Seq2[kv.LockSlot, *Lock
 	return e.locks.selectByTag(uint32(keyspace.GetPosition(start)), uint32(lastPosition))
 }
 
+// FindLockInSlot returns the lock that has slot, or nil. No lock has slot zero.
+func (e *Evaluator) FindLockInSlot(slot kv.LockSlot) *Lock { return e.locks.find(slot) }
+
 // LockCount returns the number of locks.
 func (e *Evaluator) LockCount() int { return e.lockCount }
 

@@ -21,7 +21,9 @@ var (
 type read struct {
 	request
 	lastSlot kv.LockSlot
-	bounds   kv.ScanBounds
+	// blockerSlot is that of the lock that last blocked it, which each round examines before it searches again.
+	blockerSlot kv.LockSlot
+	bounds      kv.ScanBounds
 }
 
 func (l *leader) startRead(r *request) {
@@ -86,7 +88,11 @@ func recordScannedLock(lock *mvcc.Lock, snapshotTS keyspace.Timestamp) {
 
 // tryUnblock moves r into the open round if no lock blocks it.
 func (l *leader) tryUnblock(r *read) bool {
-	for range l.getBlockers(r) {
+	if lock := l.evaluator.FindLockInSlot(r.blockerSlot); lock != nil && r.isBlockedBy(lock) {
+		return false
+	}
+	for lock := range l.getBlockers(r) {
+		r.blockerSlot = lock.Slot
 		return false
 	}
 	if !r.Op.IsRead() {
