@@ -63,6 +63,18 @@ alternately, on 32 otherwise idle vCPUs whose host withheld 3 to 18 of them:
 So the log is 210 bytes an order instead of 309, the median halves, and **CPU falls by only 7%**. One server and one gateway at 200,000/s, before the
 commit lists and the store's changes, took 14.5 + 6.7 µs against 17.6 + 8.0.
 
+The same command on 42052fc, which also has the store's format 4 and a new profile, on a quieter host. Three alternating runs each:
+
+| Offered | Build | Committed a second | p50 / p99, ms | Servers + gateways, µs | Disk bytes |
+|---|---|---|---|---|---|
+| 450,000 | 09c3f79 | 395,000; 449,000; 450,000 | 148 / miss; 25 / 80; 20 / 84 | 56.5; 51.0; 50.4 | 1,369; 1,416; 1,419 |
+| 450,000 | 42052fc | 450,000 in each | **13 / 24; 13 / 23; 12 / 24** | 47.0; 46.5; 46.1 | 1,142; 1,148; 1,148 |
+| 650,000 | 09c3f79 | 391,000; 354,000; 297,000 | miss | 55.9; 53.0; 57.1 | |
+| 650,000 | 42052fc | 573,000; 508,000; 526,000 | miss | 39.8; 41.3; 39.5 | |
+
+The host withheld CPU in the first run of 09c3f79 and in every run at 650,000. There each of the three gateways used two cores in both builds, and
+no more, so a gateway's loops may be the limit before the machine is. We have not tried more gateways.
+
 ### Wrong guesses
 
 - **"Sequential memory needs no prefetch."** Slots are consecutive, so the first version dropped the prefetch from the apply. A slot then cost 100 ns, and its

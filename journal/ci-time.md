@@ -52,7 +52,11 @@ One whole run, with every job at the lowest priority on the shared machine, so t
   `-race`, and so did the five cases above. That is the condition that the script creates.
 
 A second run, with most tests deselected, passed every job, and the README's command found every package in the cache.
-On two cores, `test/fault` and `test/format` pass side by side, in 663 s. The wall time on an idle machine is not measured yet. The estimate is 8 to 9 minutes with an empty build cache.
+On two cores, `test/fault` and `test/format` pass side by side, in 663 s.
+
+**The first whole run that passed took 735 s, against 1,917 s before** (commit 42052fc, a clean clone, a warm build cache, and the long recovery model on six cores beside it).
+That misses ten minutes. `test/fault` under the race detector took 512 s. `test/sim`, and `node` under the race detector, ended last: they get little CPU until the real-time jobs end.
+In two earlier runs on a busier machine, gateway tests failed under the race detector after stalls of seconds. That job now follows the plain one, with eight tests at a time.
 
 **The test cache was unsound.** After a change to `jorvik_client.py`, `go test` reported the cached success of its tests: the cache sees only
 the files that the test process opens, and none that `python3` or a nested `go build` does. `.ci/run` now expires the cached results first.
@@ -61,3 +65,15 @@ the files that the test process opens, and none that `python3` or a nested `go b
 
 It maps each changed file to its package, and selects the packages whose tests depend on one. No package imports `cmd/jorvik`, so a change to its
 dependencies also selects every package that uses `localcluster`. Three tests read files outside their directories, and have a rule each.
+
+## Lines deleted
+
+| Commit | What went | Deleted | Added |
+|---|---|---|---|
+| 6c1032c | Rolling upgrades and version gates | 1,451 | 306 |
+| 24e55cf | Learning the cluster from its addresses | 2,234 | 1,201 |
+| fefeeff | The rules for children that a loss had given up (12e1c1c restored what stored data needs) | 763 | 177 |
+| a8c48e6 | Replication's code for mixed versions, with renames | 731 | 638 |
+| ac3ddef | The client's handling of names and of old gateways | 866 | 624 |
+
+The counts include tests and documents. With the new features, the Go source without tests and generated code has still grown, from 76,900 lines in 09c3f79 to 88,200.
