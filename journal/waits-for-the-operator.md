@@ -41,3 +41,10 @@ Listing the child from its parent's report was not tried. A listed child counts 
 
 A voter's store of shard 10 was unreadable at the split, and a second voter of the child lost a log segment 2.3 s later.
 The child reported `ErrIncompleteLogs`. The seed passes with the operator's second change.
+
+## Still open
+
+On 42052fc, 9,998 of the 10,000 seeds from 20310000 pass. Seeds 20312206 and 20316434 wait for good for a shard, and have not been diagnosed. No seed gave a wrong answer.
+While one-round rejections were being written, seed 930714 left a shard without a leader: a segment was missing after a misplaced `MANIFEST` had been put back. That code was never committed, and the cause is unknown.
+
+The long recovery model has finished 110 of its 116 cases without a violation, in several runs. These did not finish in time: `decommission_addition_metadata`, `run_copy_and_command_cold_starts`, `two_of_four_declared`, `walks_4_voters`, `walks_5_voters`, `walks_5_voters_cold_starts`.

@@ -166,6 +166,10 @@ No run had a wrong answer, and each sold at least 99.5% of what an ideal store w
 - **Nine servers are short of CPU:** 1.5 cores in the server's own code, 1.2 in the kernel, and 0.85 idle. Three of them won 35 to 39 elections each, against the median's 2.
   In a profile of two others, scans took 10%, checkpoints 9%, and examining blocked reads again in each round 9%. A blocked read now remembers its lock; that gain is not measured.
 
+**One machine fails the sale too.** On 32 vCPUs, `bench/machines/local.sh --gateways 3 --seconds 20` ran it at 250,000/s with 5 million shoppers, 100,000 stale reads a second,
+payments after 2 to 6 s and holds of 8 s. In three alternating runs each, orders took 1,696 / 6,128, 4,014 / miss and 905 / 4,555 on 1a2ee6e, and 1,729 / miss, 758 / 3,490 and 80 / 3,097
+on 57260ca. The two runs with refusals lost the most CPU to their host. Servers and gateways took 80 to 89 µs an attempt in all six, which is 20 to 22 cores without the generator.
+
 ### Run 6 in full
 
 **whole-sale**, 250,000 attempts/s for 120 s, on 16 gateways with 8 cores and 90 servers with 4 cores, with the reports of 16 of 16 workers. Latencies are in ms.
