@@ -66,3 +66,18 @@ Five whole sales of 1,000 or 2,000 attempts a second ran beside `verify`, with k
 ## Not checked
 
 Power loss, TLS, clock jumps, more than nine servers, Node.js itself, and upgrades from before 09c3f79.
+
+## The 20 test files that lost the most lines
+
+A later comparison by test name, not by assertion, and not by the independent checker.
+
+| Files | What became of their tests |
+|---|---|
+| `order`: isolation, encoding, fast layout; `meta`: overruled quorum; `node`: init; `gateway`: memory | They exist under the same names, but for three. Two of those are in the journal; `StalledHolderOfTheOverdraftIsEvicted` is not, and its successor is not confirmed. |
+| `node`: cluster identity, seed names, address claims | 28 names are gone with the rules that learned a cluster from its addresses. |
+| `meta`: reclaim; `node` and `replica`: given-up child | 20 names are gone with those rules. Some checked more than that, such as `OrdinaryChildIsListedBeforeItsParentReports` and `SplitAfterAnAcceptedLossLeavesNoRangeUnlisted`. Their successors are not confirmed. |
+| The three upgrade files; `order`: versions; `fault`: backup versions | Mixed clusters and restores into earlier releases are gone. `TestFullStopUpgrade` and `test/format` check the forward direction. |
+| `csvimport`: redemption; `client`: relocation | 8 and 6 names are gone with the guessed columns and the moved connections. |
+| `mvcc`: the store's benchmark | Two benchmarks are gone, and no test. |
+
+Most of the deleted tests are not named one by one in the journal.
