@@ -74,6 +74,7 @@ func (f *injector) injectRandomFaults() {
 		{3, f.injectRandomLateLock},
 		{3, f.stallCapture},
 		{3, f.stallRejection},
+		{3, f.stallLastUnit},
 		{2, f.moveReplica},
 		{1, f.addAndStartServer},
 		{1, f.decommissionServer},
