@@ -24,7 +24,7 @@ lists of the placements. Four rules change (S16, S21, S23 and S24).
 | A fast late capture of a restored hold | It must be ordered with the resumption of expiry, and its record does not imply the suspension counter's key. |
 
 **A new limit:** after an accepted loss in the metadata group, a lost batch record gets a new timestamp. If that is past the deadline, the recovery rolls
-back a capture that was answered and whose primary had not committed.
+back a capture that was answered and whose primary had not committed. [S38](lost-batch-record.md) has since removed it.
 
 ## Gain
 

@@ -9,4 +9,7 @@
 //   - Leader changes are unlimited. Each loses the closed attempts, and raises the start floor.
 //   - ResolveOrder, status requests, recoveries and another gateway's retry may run at any time.
 //   - Each key is its own shard, and the keys are numbered in the order of their votes.
+//
+// A second, smaller model checks one capture against its deadline, beside accepted losses of its batch's record (S21, S38).
+// Its timestamps are either timely or late.
 package commitmodel

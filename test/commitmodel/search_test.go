@@ -75,45 +75,58 @@ func TestEachWeakenedRuleBreaksAProperty(t *testing.T) {
 	}
 }
 
-type searchNode struct {
-	state       state
+// findCounterexample returns a shortest trace that violates one of properties.
+func findCounterexample(m *model, properties property) (stateCount int, trace []string) {
+	return search(func(current *state, visit visitor[state]) {
+		m.visit = func(next *state, describe func() string) {
+			isViolation := m.findViolations(next)&properties != 0
+			m.clearDeadFields(next)
+			visit(next, isViolation, describe)
+		}
+		m.generateSuccessors(current)
+	})
+}
+
+// visitor receives a successor of a state, and a function that describes the step to it.
+type visitor[State comparable] func(next *State, isViolation bool, describe func() string)
+
+type searchNode[State comparable] struct {
+	state       State
 	parentIndex int32
 }
 
-// findCounterexample searches breadth-first, and returns a shortest trace that violates one of properties.
+// search visits the states breadth-first from the zero State, and returns a shortest trace to a violation.
 // It tells visited states by a 64-bit hash.
-func findCounterexample(m *model, properties property) (stateCount int, trace []string) {
+func search[State comparable](expand func(*State, visitor[State])) (stateCount int, trace []string) {
 	seed := maphash.MakeSeed()
-	nodes, visited := []searchNode{{}}, map[uint64]struct{}{}
+	nodes, visited := []searchNode[State]{{}}, map[uint64]struct{}{}
 	parentIndex, lastStep := 0, ""
-	m.visit = func(next *state, describe func() string) {
-		if lastStep == "" && m.findViolations(next)&properties != 0 {
+	visit := func(next *State, isViolation bool, describe func() string) {
+		if lastStep == "" && isViolation {
 			lastStep = describe()
 		}
-		m.clearDeadFields(next)
 		formerCount := len(visited)
 		if visited[maphash.Comparable(seed, *next)] = struct{}{}; len(visited) > formerCount {
-			nodes = append(nodes, searchNode{*next, int32(parentIndex)})
+			nodes = append(nodes, searchNode[State]{*next, int32(parentIndex)})
 		}
 	}
 	for ; parentIndex < len(nodes); parentIndex++ {
-		if m.generateSuccessors(&nodes[parentIndex].state); lastStep != "" {
-			return len(nodes), append(describePath(m, nodes, parentIndex), lastStep)
+		if expand(&nodes[parentIndex].state, visit); lastStep != "" {
+			return len(nodes), append(describePath(expand, nodes, parentIndex), lastStep)
 		}
 	}
 	return len(nodes), nil
 }
 
 // describePath returns the steps from the initial state to nodes[index].
-func describePath(m *model, nodes []searchNode, index int) (trace []string) {
+func describePath[State comparable](expand func(*State, visitor[State]), nodes []searchNode[State], index int) (trace []string) {
 	for ; index != 0; index = int(nodes[index].parentIndex) {
 		var step string
-		m.visit = func(next *state, describe func() string) {
-			if m.clearDeadFields(next); *next == nodes[index].state {
+		expand(&nodes[nodes[index].parentIndex].state, func(next *State, _ bool, describe func() string) {
+			if *next == nodes[index].state {
 				step = describe()
 			}
-		}
-		m.generateSuccessors(&nodes[nodes[index].parentIndex].state)
+		})
 		trace = append(trace, step)
 	}
 	slices.Reverse(trace)

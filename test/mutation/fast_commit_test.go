@@ -9,6 +9,7 @@ var fastCommitFlag = flag.Bool("fast-commit", false, "weaken each rule of fast c
 
 const (
 	onlyPlacementsTest    = "internal/orders/write/TestOnlyPlacementsAndTimelyCapturesMayCommitFast"
+	lostRecordTest        = "internal/kv/txn/TestRecoveryIgnoresALateBatchTimestampOnlyAfterALossOfRecords"
 	deadlineTest          = "internal/kv/txn/TestCaptureCommitsOnlyBelowItsDeadline"
 	answeredCaptureTest   = "internal/kv/txn/TestEveryReplyWithTheRecordShowsAnAnsweredCapture"
 	arrivalTest           = "internal/kv/txn/TestCommitTSIsIssuedAfterItsOrderArrives"
@@ -37,7 +38,7 @@ const (
 // The simulation detects these too.
 var (
 	deadlineAtBatchTS       = edit{"kv/txn/fast_commit.go", "hasMissedDeadline(a.commitTS,", "hasMissedDeadline(a.batch.timestamp,"}
-	recoveryIgnoresDeadline = edit{"kv/txn/recovery.go", "hasMissedDeadline(commitTS, r.layout.GetCommitDeadline(r.primary.Value))", "false"}
+	recoveryIgnoresDeadline = edit{"kv/txn/recovery.go", "r.worker.config.FastLayout.GetCommitDeadline(r.primary.Value)", "keyspace.Timestamp(0)"}
 	fenceIgnoresCapture     = edit{"kv/mvcc/fence.go", "row.hasVersion() && row.hasFastLock()", "false"}
 	insertIgnoresCapture    = edit{"kv/mvcc/prewrite.go", "row.hasVersion() && row.hasFastLock()", "false"}
 
@@ -149,7 +150,7 @@ var fastCommitRules = []weakenedRule{
 		{"kv/mvcc/fast_lock.go", "lock.getStatus(), lock.MinCommitTS", "lock.getStatus(), max(lock.MinCommitTS, startTS)"},
 	}},
 	{"S24 recovery commits at a fresh timestamp", answeredOrderTest, []edit{{"kv/txn/recovery.go", "GetBatchTimestamp(primary.BatchID, true,", "GetTimestamps(1,"}}},
-	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"kv/txn/recovery.go", "commitTS := r.primary.MinCommitTS", "var commitTS keyspace.Timestamp"}}},
+	{"S24 recovery ignores the primary's min_commit_ts", answeredOrderTest, []edit{{"kv/txn/recovery.go", ", r.primary.MinCommitTS)", ")"}}},
 	{"S24 recovery rolls back without an answer", "internal/kv/txn/TestRecoveryOutlastsAShardOutage", []edit{{"kv/txn/recovery.go", "kv.Settlement{}, r.votes[first].Err", "kv.Settlement{}, nil"}}},
 	{"S24 a check below the safe point is refused", collectionTest, []edit{
 		{"kv/mvcc/fast_lock.go", closeAttempt, "if startTS < e.safePoint { return kv.Reply{Status: kv.StatusInvalid} }; " + closeAttempt},
@@ -192,6 +193,12 @@ var fastCommitRules = []weakenedRule{
 	{"S30 a withdrawal precedes the leader's timestamp", withdrawalTest, []edit{{"kv/mvcc/fast_lock.go", "f.coversEarlierLeaders && ", ""}}},
 	{"S30 a refused withdrawal releases the secondaries", "internal/kv/txn/TestWithdrawalAfterARecoveryKeepsTheCommit", []edit{
 		{"kv/txn/attempt_withdrawal.go", "reply.Status != kv.StatusRolledBack", "reply.Status == 0"},
+	}},
+
+	{"S38 recovery trusts a replaced record", lostRecordTest, []edit{{"kv/txn/recovery.go", "r.primary.BatchID < lossTS", "false"}}},
+	{"S38 recovery trusts no record", lostRecordTest, []edit{{"kv/txn/recovery.go", "r.primary.BatchID < lossTS", "lossTS != 0"}}},
+	{"S38 a loss is not recorded", "internal/serving/node/TestLossTimestampSeparatesTheBatchesThatMayHaveLostTheirRecords", []edit{
+		{"cluster/meta/leader.go", "BeforeFirstRound: l.recordLoss,", ""},
 	}},
 
 	{"S35 a closed attempt's failure is logged", closedFailureTest, []edit{closedAttemptVotes}},

@@ -17,3 +17,9 @@ func NewTimestamp(t time.Time) Timestamp { return Timestamp(max(t.UnixMilli(), 0
 
 // Time returns the physical part of the timestamp.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t >> LogicalBits)) }
+
+// MoveBelow returns the highest timestamp below limit that has the logical counter of t, and therefore its band.
+// limit is at most t, and at least one millisecond.
+func (t Timestamp) MoveBelow(limit Timestamp) Timestamp {
+	return t - ((t-limit)>>LogicalBits+1)<<LogicalBits
+}

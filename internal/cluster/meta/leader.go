@@ -62,7 +62,7 @@ func startLeader(m *machine) *leader {
 		Runtime: config.Runtime, Network: config.Network, Group: m.group,
 		ClusterID: uint64(l.clusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
-		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes,
+		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes, BeforeFirstRound: l.recordLoss,
 	})
 	m.server.oracle.Store(l.oracle)
 	m.publishHint()
@@ -161,6 +161,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
 	case r.CommitRecords != nil:
 		l.group.Confirm(func() { respond(reply{CommitRecords: l.state.findCommitRecords(r.CommitRecords.Ranges)}) })
+	case r.LossTS:
+		l.group.Confirm(func() { respond(reply{LossTS: l.state.Loss.FirstTS}) })
 	case r.Hold != nil:
 		respondConfirmed(l.collector.hold(*r.Hold))
 	case r.TimestampBand != 0:

@@ -67,6 +67,7 @@ type request struct {
 	Decommission  *decommissionRequest  `json:",omitzero"`
 	DeadNodes     []recovery.Identity   `json:",omitzero"`
 	CommitRecords *commitRecordsRequest `json:",omitzero"`
+	LossTS        bool                  `json:",omitzero"`
 }
 
 // isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
@@ -91,6 +92,7 @@ type reply struct {
 	Status             Status                 `json:",omitzero"`
 	Recovery           recovery.Response      `json:",omitzero"`
 	CommitRecords      recovery.CommitRecords `json:",omitempty"`
+	LossTS             keyspace.Timestamp     `json:",omitzero"`
 	AlreadyInitialized bool                   `json:",omitzero"`
 }
 

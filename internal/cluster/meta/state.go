@@ -30,6 +30,7 @@ type state struct {
 	Versions       storedVersion `json:",omitzero"`
 	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
+	Loss          lossRecord         `json:",omitzero"`
 }
 
 // NodeRecord is the current identity at an address. A replica at that address with
@@ -61,6 +62,7 @@ type command struct {
 	TimestampBand  keyspace.Band          `json:",omitzero"`
 	SafePoint      keyspace.Timestamp     `json:",omitzero"`
 	Versions       storedVersion          `json:",omitzero"`
+	Loss           lossRecord             `json:",omitzero"`
 }
 
 type initialization struct {
@@ -92,6 +94,7 @@ func (s *state) apply(c command) {
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
 	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
+	s.Loss = cmp.Or(c.Loss, s.Loss)
 	s.SafePoint = max(s.SafePoint, c.SafePoint)
 	s.Versions.Cluster = max(s.Versions.Cluster, c.Versions.Cluster)
 	if s.FirstTaggedTS == 0 && s.Versions.Cluster >= keyspace.ClusterVersion3 {

@@ -58,6 +58,8 @@ type OracleConfig struct {
 	Records *BatchRecords
 	// MaxRecordBytes is the size of Records at which only recovery gets new records.
 	MaxRecordBytes int
+	// BeforeFirstRound is optional. What it proposes commits before the oracle's first reply.
+	BeforeFirstRound func()
 }
 
 // Oracle issues the timestamps of one leadership. Except for the two handlers, its
@@ -167,6 +169,10 @@ func (o *Oracle) startRound() {
 	o.mutex.Unlock()
 	if len(round) == 0 {
 		return
+	}
+	if o.config.BeforeFirstRound != nil {
+		o.config.BeforeFirstRound()
+		o.config.BeforeFirstRound = nil
 	}
 	var totalCount uint64
 	queuedCount := len(round)

@@ -41,6 +41,7 @@ type cluster struct {
 	routes      []keyspace.Route
 	timestamp   keyspace.Timestamp
 	batches     map[keyspace.Timestamp]keyspace.Timestamp
+	lossTS      keyspace.Timestamp
 	oracleDelay time.Duration
 	coordinator *txn.Coordinator
 }
@@ -71,6 +72,7 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *txn.Coordinator {
 	return txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: c, Oracle: c, LoopCount: 2, AbandonRate: abandonRate,
+		GetLossTimestamp: func(done func(keyspace.Timestamp, error)) { done(c.lossTS, nil) },
 		FastLayout: txn.FastLayout{
 			PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys, GetCommitDeadline: getCommitDeadline,
 			BuildFence: func(_, _ []byte, index int, status kv.Status) ([]byte, error) {

@@ -32,6 +32,9 @@ type Config struct {
 	IsSlow func(keyspace.Address) bool
 	// FastLayout is needed on servers.
 	FastLayout FastLayout
+	// GetLossTimestamp is needed on servers. It returns the oracle's first timestamp after the last accepted loss
+	// of batch records, or zero (S38). It calls done once, on any loop.
+	GetLossTimestamp func(done func(lossTS keyspace.Timestamp, err error))
 	// IsFastCommitDisabled makes every attempt classic. An order then takes six round trips
 	// instead of two, but its outcome depends on its primary's shard alone. Set it only if
 	// ResolveOrder must work while another shard has no majority (journal/fast-commit.md).

@@ -105,3 +105,41 @@ func TestCaptureCommitsOnlyBelowItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The capture has all its locks, its gateway dies, and the oracle has no record of its batch when the deadline passes.
+func TestRecoveryIgnoresALateBatchTimestampOnlyAfterALossOfRecords(t *testing.T) {
+	const millisecond = 1 << keyspace.LogicalBits
+	for name, test := range map[string]struct{ losesRecords, isLockLate, expectsCommit bool }{
+		"a record is lost":                      {losesRecords: true, expectsCommit: true},
+		"a record is lost, and a lock was late": {losesRecords: true, isLockLate: true},
+		"an earlier loss":                       {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCaptureScript(t)
+			s.lossTS = 1
+			s.holdCommands(primaryTable, kv.OpCommitAnswered)
+			s.holdCommands(primaryTable, kv.OpAbort)
+			prewrite := s.holdCommands(valueTable, kv.OpPrewriteFast)
+			deadline := s.timestamp + 5*millisecond
+			capture := s.submitCapture(deadline)
+			if s.timestamp = deadline + 3*millisecond; test.isLockLate {
+				s.readKey(holdKey)
+			}
+			if clear(s.batches); test.losesRecords {
+				s.lossTS = s.timestamp
+			} else {
+				s.host.Kill()
+			}
+			prewrite.release()
+			s.RunFor(stepTime)
+			require.Equal(t, test.expectsCommit, capture.Status == kv.StatusCommitted, "the gateway's answer")
+			s.host.Kill()
+
+			actual := s.inspect("order")
+			require.Equal(t, test.expectsCommit, isCaptureRecord(actual.Value))
+			require.Equal(t, test.expectsCommit, string(s.read(0, holdKey).Rows[0].Value) == "captured")
+			require.Less(t, actual.CommitTS, deadline)
+			require.GreaterOrEqual(t, actual.CommitTS, capture.CommitTS)
+		})
+	}
+}

@@ -18,7 +18,7 @@ var (
 
 // attemptRecovery computes what the coordinator of a fast attempt may have answered (S24, S35).
 type attemptRecovery struct {
-	layout  *FastLayout
+	worker  *worker
 	primary kv.Lock
 	// votes has those of the secondaries in their order, and then that of the oracle.
 	votes []vote
@@ -39,13 +39,12 @@ func (v vote) isFast() bool { return v.hasArrived && v.Err == nil && v.CommitTS 
 // RecoverAttempt returns how primary's attempt must end. That is a rollback if it cannot have been answered and never will be.
 func (c *Coordinator) RecoverAttempt(primary kv.Lock, done func(kv.Settlement, error)) {
 	c.dispatch(func(w *worker) {
-		layout := &w.config.FastLayout
-		keys, err := layout.ListSecondaryKeys(primary.Key, primary.Value)
+		keys, err := w.config.FastLayout.ListSecondaryKeys(primary.Key, primary.Value)
 		if err != nil {
 			done(kv.Settlement{}, fmt.Errorf("keys of the attempt with start_ts %d: %w", primary.StartTS, err))
 			return
 		}
-		r := &attemptRecovery{layout: layout, primary: primary, votes: make([]vote, len(keys)+1), done: done}
+		r := &attemptRecovery{worker: w, primary: primary, votes: make([]vote, len(keys)+1), done: done}
 		isAbandoned := w.abandonsRecovery()
 		if isAbandoned {
 			r.finish(kv.Settlement{}, errAbandoned)
@@ -75,7 +74,7 @@ func (r *attemptRecovery) addVote(rank int, added vote) {
 	}
 	switch first := slices.IndexFunc(r.votes, func(v vote) bool { return !v.isFast() }); {
 	case first < 0:
-		r.finish(r.decideCommit(), nil)
+		r.decideCommit()
 	case !r.votes[first].hasArrived:
 	case r.votes[first].Err != nil:
 		r.finish(kv.Settlement{}, r.votes[first].Err)
@@ -84,23 +83,48 @@ func (r *attemptRecovery) addVote(rank int, added vote) {
 		r.finish(kv.Settlement{}, nil)
 	default:
 		pathRecoveryRejection.Record()
-		fence, err := r.layout.BuildFence(r.primary.Key, r.primary.Value, r.votes[first].mutationIndex, r.votes[first].Status)
+		failure := r.votes[first]
+		fence, err := r.worker.config.FastLayout.BuildFence(r.primary.Key, r.primary.Value, failure.mutationIndex, failure.Status)
 		r.finish(kv.Settlement{Fence: fence}, err)
 	}
 }
 
 // decideCommit applies S21 to an attempt whose votes are all fast.
-func (r *attemptRecovery) decideCommit() kv.Settlement {
-	commitTS := r.primary.MinCommitTS
-	for _, each := range r.votes {
-		commitTS = max(commitTS, each.CommitTS)
+func (r *attemptRecovery) decideCommit() {
+	lockVotes, batchTS := r.votes[:len(r.votes)-1], r.votes[len(r.votes)-1].CommitTS
+	minCommitTS := max(r.primary.StartTS+1, r.primary.MinCommitTS)
+	for _, each := range lockVotes {
+		minCommitTS = max(minCommitTS, each.CommitTS)
 	}
-	if hasMissedDeadline(commitTS, r.layout.GetCommitDeadline(r.primary.Value)) {
+	deadline := r.worker.config.FastLayout.GetCommitDeadline(r.primary.Value)
+	if !hasMissedDeadline(batchTS, deadline) {
+		r.commitBelow(deadline, max(minCommitTS, batchTS))
+		return
+	}
+	// A batch_ts that replaces a lost record says nothing about the one that the coordinator had (S38).
+	r.worker.config.GetLossTimestamp(func(lossTS keyspace.Timestamp, err error) {
+		r.worker.post(func() {
+			if err != nil {
+				r.finish(kv.Settlement{}, err)
+				return
+			}
+			if r.primary.BatchID < lossTS {
+				batchTS = batchTS.MoveBelow(deadline)
+			}
+			r.commitBelow(deadline, max(minCommitTS, batchTS))
+		})
+	})
+}
+
+// commitBelow ends the recovery with a commit at commitTS, or with a rollback if that has reached deadline.
+func (r *attemptRecovery) commitBelow(deadline, commitTS keyspace.Timestamp) {
+	if hasMissedDeadline(commitTS, deadline) {
 		pathRecoveryTooLate.Record()
-		return kv.Settlement{}
+		r.finish(kv.Settlement{}, nil)
+		return
 	}
 	pathRecoveryCommit.Record()
-	return kv.Settlement{CommitTS: commitTS}
+	r.finish(kv.Settlement{CommitTS: commitTS}, nil)
 }
 
 func (r *attemptRecovery) finish(settlement kv.Settlement, err error) {

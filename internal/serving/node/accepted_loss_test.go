@@ -103,6 +103,39 @@ func TestAcceptedLossKeepsOutEveryDiskAndGatewayOfTheFormerID(t *testing.T) {
 	})
 }
 
+// Only a loss in the metadata group separates the batch IDs, and its timestamp outlasts later leaders (S38).
+func TestLossTimestampSeparatesTheBatchesThatMayHaveLostTheirRecords(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		getLossTS := func() keyspace.Timestamp {
+			client, host := c.newClient(listAddresses(c.servers)...)
+			defer host.Kill()
+			lossTS, err := awaitResult(c, client.GetLossTimestamp)
+			require.NoError(t, err)
+			return lossTS
+		}
+		c.bootstrap(3)
+		c.requireAcceptedLoss()
+		earlierID := c.getTimestamp()
+		require.Zero(t, getLossTS(), "no group has lost a commit")
+
+		lost := c.servers[:2]
+		killServers(lost...)
+		c.addServers(2)
+		c.requireAcceptedLoss(lost...)
+		laterID := c.getTimestamp()
+		lossTS := getLossTS()
+		require.Less(t, earlierID, lossTS)
+		require.Less(t, lossTS, laterID)
+
+		c.waitUntilHealthy()
+		leader := c.getMetaLeader()
+		leader.Kill()
+		c.start(leader)
+		c.getTimestamp()
+		require.Equal(t, lossTS, getLossTS())
+	})
+}
+
 // That is how a copy for an exercise gets its own ID.
 func TestAcceptedLossOfAnIntactClusterOnlyChangesItsID(t *testing.T) {
 	t.Parallel()

@@ -123,6 +123,7 @@ func (n *Node) start(config *Config) error {
 	n.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: config.Runtime, Network: n.monitor, Directory: n.metaClient, Oracle: n.oracle,
 		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, IsSlow: n.monitor.IsSuspect,
+		GetLossTimestamp: n.metaClient.GetLossTimestamp,
 	})
 	if config.GetExpiry != nil {
 		n.expirer = config.NewExpirer(n.coordinator, n.metaClient)
