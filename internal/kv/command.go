@@ -73,6 +73,9 @@ const (
 	// OpReject replaces the attempt's primary lock with the fence in Value. Without that lock it answers as
 	// OpAbort does. It is for a rejection that the votes have decided, so no caller waits for it (S35).
 	OpReject
+	// OpSeal logs that every attempt up to StartTS has settled in the shard, and returns the end of its
+	// range. OpCloseOldAttempts must have succeeded first.
+	OpSeal
 	opCount
 )
 

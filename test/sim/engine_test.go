@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -12,7 +13,10 @@ func (s *simulation) newEngine(process *simenv.Process) storage.Engine {
 	if s.scenario.usesMemoryEngine {
 		return trackedEngine{storage.NewMemoryEngine(process.FS()), s}
 	}
-	return trackedEngine{storage.NewEngine(storage.Config{FS: process.FS(), GetExpiry: expiry.GetCellExpiry, Logger: process.Logger(), IsSynchronous: true, GenerateSalt: process.Uint64}), s}
+	return trackedEngine{storage.NewEngine(storage.Config{
+		FS: process.FS(), GetExpiry: expiry.GetCellExpiry, GetChangeTime: mvcc.GetChangeTime,
+		Logger: process.Logger(), IsSynchronous: true, GenerateSalt: process.Uint64,
+	}), s}
 }
 
 // trackedEngine records exports. One that a crashed process left open has a

@@ -33,6 +33,9 @@ type Config struct {
 	// GetExpiry defines the ExpiryTime of cells. The files record its results, so a later
 	// release must return the same for the cells of an earlier one. If it is nil, no cell expires.
 	GetExpiry ExpiryFunc
+	// GetChangeTime defines the ChangeTime of cells, and the files record its results too. If it is
+	// nil, a scan by that field visits every cell.
+	GetChangeTime func(Cell) uint64
 
 	tuning tuning
 }

@@ -22,7 +22,7 @@ const memoryFileName = "checkpoint"
 // NewMemoryEngine returns a deterministic engine for simulations and tests. It
 // holds every cell in memory, rewrites one checksummed file per store at each
 // Commit, applies the garbage filter at once, and starts no goroutine.
-// It knows no ExpiryTime, so its ScanAfter by that field visits every cell.
+// It knows no ExpiryTime or ChangeTime, so its ScanAfter by those fields visits every cell.
 func NewMemoryEngine(fileSystem vfs.FS) Engine {
 	return &memoryEngine{newDirectoryManager(fileSystem, slog.New(slog.DiscardHandler), true)}
 }

@@ -14,6 +14,8 @@ const (
 	// ExpiryTime is the result of Config.GetExpiry.
 	ExpiryTime
 	timeFieldCount
+	// ChangeTime is the result of Config.GetChangeTime. It shares the bounds of CommitTime.
+	ChangeTime
 )
 
 // ExpiryFunc returns the time at which a cell falls due, or zero if it never does.

@@ -69,7 +69,20 @@ func (v *runView) ScanAfter(start, end []byte, field TimeField, afterTime uint64
 	if afterTime == math.MaxUint64 {
 		return nil
 	}
+	if field == ChangeTime {
+		return v.scanChanges(start, end, afterTime, visit)
+	}
 	return scanRuns(v.selectRuns(start, end), start, timeFilter{field, afterTime + 1}, func(cell Cell) bool {
 		return bytes.Compare(cell.Key, end) < 0 && (v.engine.GetExpiry.getTime(&cell, field) <= afterTime || visit(cell))
+	})
+}
+
+func (v *runView) scanChanges(start, end []byte, afterTime uint64, visit func(Cell) bool) error {
+	getChangeTime := v.engine.GetChangeTime
+	if getChangeTime == nil {
+		return v.Scan(start, end, visit)
+	}
+	return scanRuns(v.selectRuns(start, end), start, timeFilter{CommitTime, afterTime + 1}, func(cell Cell) bool {
+		return bytes.Compare(cell.Key, end) < 0 && (getChangeTime(cell) <= afterTime || visit(cell))
 	})
 }

@@ -150,6 +150,9 @@ func (w *runWriter) encodeCell(cell *Cell) error {
 	}
 	bounds := &w.blockBounds[w.partition.blockCount]
 	bounds[CommitTime] = max(bounds[CommitTime], GetCommitTime(cell.Version))
+	if getChangeTime := w.directory.engine.GetChangeTime; getChangeTime != nil {
+		bounds[CommitTime] = max(bounds[CommitTime], getChangeTime(Cell{cell.Key, cell.Version, cell.Value}))
+	}
 	if getExpiry := w.directory.engine.GetExpiry; getExpiry != nil {
 		bounds[ExpiryTime] = max(bounds[ExpiryTime], getExpiry(Cell{cell.Key, cell.Version, cell.Value}))
 	}

@@ -103,6 +103,8 @@ func (s *State) applyEffect(e *effect) {
 		s.safePoint = keyspace.Timestamp(e.number)
 	case effectCollect:
 		s.collectPoint = keyspace.Timestamp(e.number)
+	case effectSeal:
+		s.sealTS = keyspace.Timestamp(e.number)
 	case effectSetExpiryCursor:
 		s.expiryCursor = max(s.expiryCursor, keyspace.Timestamp(e.number))
 	}

@@ -21,6 +21,7 @@ const (
 	effectCollect
 	effectCommitGated
 	effectSetExpiryCursor
+	effectSeal
 )
 
 // The flags of a logged lock.
@@ -203,7 +204,7 @@ func (e *effect) decodeWithoutLock(reader *wire.Reader) {
 	switch e.kind {
 	case effectWriteCell:
 		e.key, e.number, e.value = reader.Bytes(), reader.Uint64(), reader.Bytes()
-	case effectSetSafePoint, effectCollect, effectSetExpiryCursor:
+	case effectSetSafePoint, effectCollect, effectSetExpiryCursor, effectSeal:
 		e.number = reader.Uint64()
 	default:
 		reader.Fail()

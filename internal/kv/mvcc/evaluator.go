@@ -25,7 +25,7 @@ type Evaluator struct {
 	lockCount   int
 	lastSlot    kv.LockSlot
 
-	safePoint, collectPoint keyspace.Timestamp
+	safePoint, collectPoint, sealTS keyspace.Timestamp
 
 	effects effects
 	scratch []byte
@@ -43,6 +43,7 @@ func NewEvaluator(state *State, now time.Duration) *Evaluator {
 		sales:        recentSales{},
 		safePoint:    state.safePoint,
 		collectPoint: state.collectPoint,
+		sealTS:       state.sealTS,
 	}
 	var request kv.Lock
 	for slot, stored := range state.locks.all() {

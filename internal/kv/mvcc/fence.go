@@ -33,6 +33,6 @@ func (e *Evaluator) fence(row *Row, ownStartTS keyspace.Timestamp, fence []byte)
 	}
 	row.isFenced, row.value = true, fence
 	e.scratch = append(append(e.scratch[:0], cellFence), fence...)
-	e.writeCell(row, getFenceVersion(max(ownStartTS, e.safePoint)), e.scratch)
+	e.writeCell(row, getFenceVersion(e.getFenceTime(ownStartTS)), e.scratch)
 	return row.inspect()
 }

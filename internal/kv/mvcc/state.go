@@ -26,6 +26,8 @@ type State struct {
 	collectPoint keyspace.Timestamp
 	// maxCommitTS is the highest applied commit_ts: a new leader's S9 floor.
 	maxCommitTS keyspace.Timestamp
+	// sealTS is that of the last Evaluator.Seal.
+	sealTS keyspace.Timestamp
 	expiryState
 
 	// Cells are in active, frozen and view, from newest to oldest.
@@ -68,7 +70,7 @@ func (s *State) decodeRecord(record []byte) error {
 		s.expiryCursor, s.maxExpiry = keyspace.Timestamp(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 	}
 	if format == stateFormat {
-		s.checkpointID = CheckpointID(reader.Uint64())
+		s.checkpointID, s.sealTS = CheckpointID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 	}
 	s.decodeLocks(&reader, format)
 	if err := reader.Err(); err != nil {
@@ -103,7 +105,7 @@ func (s *State) encodeRecord() []byte {
 	for _, timestamp := range [...]keyspace.Timestamp{s.safePoint, s.collectPoint, s.maxCommitTS, s.expiryCursor, s.maxExpiry} {
 		record.locks = wire.AppendUint64(record.locks, timestamp)
 	}
-	record.locks = wire.AppendUint64(record.locks, s.checkpointID)
+	record.locks = wire.AppendUint64(wire.AppendUint64(record.locks, s.checkpointID), s.sealTS)
 	for slot, lock := range s.locks.all() {
 		record.addLock(slot, &lock.Attempt, lock.mutation)
 	}

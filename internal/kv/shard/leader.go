@@ -186,6 +186,9 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 	case r.Op == kv.OpSetExpiryCursor:
 		l.evaluator.SetExpiryCursor(r.StartTS)
 		l.replyWithRangeEnd(r)
+	case r.Op == kv.OpSeal:
+		l.evaluator.Seal(r.StartTS)
+		l.replyWithRangeEnd(r)
 	case r.Op == kv.OpGetStatistics:
 		l.reply(r, &kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
 	default:

@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/security"
@@ -107,6 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	storeFS := monitor.NewTimedFS(directory.FS, runtime.Now)
 	engine := storage.NewEngine(storage.Config{
 		FS: storeFS, GetExpiry: expiry.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
+		GetChangeTime: mvcc.GetChangeTime,
 		// Every placement asks whether its order ID is new, so that index is evicted last.
 		EvictionOrder: []keyspace.Table{schema.TableCoupon, schema.TableShopper},
 	})
