@@ -72,6 +72,7 @@ func startLeader(m *machine) *leader {
 	})
 	l.repeat(l.config.GCInterval, l.collectGarbage)
 	l.repeat(l.config.BatchRetention, l.expireBatches)
+	l.startBackupService()
 	return l
 }
 
@@ -89,6 +90,7 @@ func (l *leader) continueObservation(former *leader) {
 func (l *leader) stop() {
 	l.isStopped = true
 	l.oracle.Stop()
+	l.stopBackupService()
 	l.server.oracle.CompareAndSwap(l.oracle, nil)
 	clearLeaderMetrics()
 }
@@ -163,6 +165,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		l.group.Confirm(func() { respond(reply{CommitRecords: l.state.findCommitRecords(r.CommitRecords.Ranges)}) })
 	case r.LossTS:
 		l.group.Confirm(func() { respond(reply{LossTS: l.state.Loss.FirstTS}) })
+	case r.BackupCall != nil:
+		l.group.Confirm(func() { l.server.handleBackupRequest(r, respond) })
 	case r.Hold != nil:
 		respondConfirmed(l.collector.hold(*r.Hold))
 	case r.TimestampBand != 0:

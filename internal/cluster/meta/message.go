@@ -50,6 +50,9 @@ type request struct {
 	Recovery  *recovery.Request     `json:",omitzero"`
 	Change    *replica.Change       `json:",omitzero"`
 
+	// BackupTask is for any server's BackupService, and BackupCall for the leader's.
+	BackupTask, BackupCall json.RawMessage `json:",omitzero"`
+
 	// These are the steps of an accepted loss (S32), which a suspended server answers too.
 	LossSurvey *recovery.SurveyRequest `json:",omitzero"`
 	Suspend    *SuspendRequest         `json:",omitzero"`
@@ -93,6 +96,7 @@ type reply struct {
 	Recovery           recovery.Response      `json:",omitzero"`
 	CommitRecords      recovery.CommitRecords `json:",omitempty"`
 	LossTS             keyspace.Timestamp     `json:",omitzero"`
+	Backup             json.RawMessage        `json:",omitzero"`
 	AlreadyInitialized bool                   `json:",omitzero"`
 }
 

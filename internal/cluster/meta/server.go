@@ -42,6 +42,8 @@ type ServerConfig struct {
 	ClusterID ClusterID
 	// CollectGarbage runs S13 over every shard of tables.
 	CollectGarbage func(tables []keyspace.Table, safePoint keyspace.Timestamp, done func(error))
+	// Backups may be nil.
+	Backups BackupService
 	// Monitor is the process's, and is also Network.
 	Monitor *monitor.Monitor
 	// OnFatal reports a condition with which the node must not continue.
@@ -155,6 +157,8 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		respond(reply{Inspection: s.inspect()})
 	case r.Verify != nil:
 		s.host.VerifyStores(*r.Verify, func(report replica.VerifyReport) { respond(reply{Verification: report}) })
+	case r.BackupTask != nil:
+		s.handleBackupRequest(r, respond)
 	case r.Change != nil:
 		s.applyChange(*r.Change)
 	case m != nil:

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -30,7 +31,9 @@ type state struct {
 	Versions       storedVersion `json:",omitzero"`
 	// FirstTaggedTS is above every timestamp that was issued below cluster version 3, and zero until that version.
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`
-	Loss          lossRecord         `json:",omitzero"`
+	// Backup is the record of the BackupService.
+	Backup json.RawMessage `json:",omitzero"`
+	Loss   lossRecord      `json:",omitzero"`
 }
 
 // NodeRecord is the current identity at an address. A replica at that address with
@@ -62,6 +65,7 @@ type command struct {
 	TimestampBand  keyspace.Band          `json:",omitzero"`
 	SafePoint      keyspace.Timestamp     `json:",omitzero"`
 	Versions       storedVersion          `json:",omitzero"`
+	Backup         json.RawMessage        `json:",omitzero"`
 	Loss           lossRecord             `json:",omitzero"`
 }
 
@@ -91,6 +95,9 @@ func (s *state) apply(c command) {
 		s.MergeShard(reported)
 	}
 	s.recordCommits(c.Commits)
+	if c.Backup != nil {
+		s.Backup = c.Backup
+	}
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)
 	s.TimestampBand = cmp.Or(c.TimestampBand, s.TimestampBand)
