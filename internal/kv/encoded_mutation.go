@@ -22,7 +22,7 @@ func IsValidKey(key []byte) bool { return len(key) >= keyspace.PrefixSize && len
 //
 //	kind_and_flags:u8 value_size:u24 key_size:u16 primary_size:u16 key value primary
 //
-// The value of a delta is its varint, followed by that of Bound unless it is the default.
+// The value of a delta is delta:varint [(bound ^ default_bound):varint [dependent_value]].
 type EncodedMutation []byte
 
 const (
@@ -50,8 +50,8 @@ func (m *Mutation) AppendEncoded(buffer, primary []byte) []byte {
 	buffer = append(wire.AppendUint64(buffer, uint64(0)), key...)
 	if !m.Kind.hasDelta() {
 		buffer = append(buffer, m.Value[:min(len(m.Value), MaxValueSize+1)]...)
-	} else if buffer = wire.AppendVarint(buffer, m.Delta); m.Bound != getDefaultBound(m.Delta) {
-		buffer = wire.AppendVarint(buffer, m.Bound)
+	} else if buffer = wire.AppendVarint(buffer, m.Delta); m.Bound != getDefaultBound(m.Delta) || len(m.Value) > 0 {
+		buffer = append(wire.AppendVarint(buffer, m.Bound^getDefaultBound(m.Delta)), m.Value[:min(len(m.Value), MaxValueSize+1)]...)
 	}
 	kind := byte(m.Kind) | encodeFlag(mutationMayExhaust, m.MayExhaust) | encodeFlag(mutationIsAwaited, m.IsAwaited)
 	valueSize := len(buffer) - start - mutationHeaderSize - len(key)
@@ -97,13 +97,23 @@ func (e EncodedMutation) GetValue() []byte {
 	return e[keyEnd:valueEnd:valueEnd]
 }
 
-// GetDelta returns Mutation.Delta.
-func (e EncodedMutation) GetDelta() int64 {
-	if !e.GetKind().hasDelta() {
-		return 0
+// GetPrimary returns the primary key, which is empty if that is the mutation's own.
+func (e EncodedMutation) GetPrimary() []byte {
+	_, valueEnd, primaryEnd := e.getFieldEnds()
+	return e[valueEnd:primaryEnd:primaryEnd]
+}
+
+// GetDelta returns Delta, Bound and Value, for a kind that has a Delta. isWellFormed is false for an invalid varint.
+func (e EncodedMutation) GetDelta() (delta, bound int64, dependentValue []byte, isWellFormed bool) {
+	reader := wire.NewReader(e.GetValue())
+	delta = reader.Varint()
+	if bound = getDefaultBound(delta); reader.Len() > 0 {
+		bound ^= reader.Varint()
 	}
-	delta, _ := binary.Varint(e.GetValue())
-	return delta
+	if reader.Len() > 0 {
+		dependentValue = reader.Rest()
+	}
+	return delta, bound, dependentValue, reader.Err() == nil
 }
 
 // Decode sets every field of m but Expected, and returns the primary. They alias e.
@@ -111,15 +121,10 @@ func (e EncodedMutation) Decode(m *Mutation) (primary []byte, isWellFormed bool)
 	keyEnd, valueEnd, primaryEnd := e.getFieldEnds()
 	m.Kind, m.MayExhaust, m.IsAwaited = e.GetKind(), e.MayExhaust(), e.IsAwaited()
 	m.Key, primary = e[mutationHeaderSize:keyEnd:keyEnd], e[valueEnd:primaryEnd:primaryEnd]
-	value := e[keyEnd:valueEnd:valueEnd]
-	if !m.Kind.hasDelta() {
-		m.Value, m.Delta, m.Bound = value, 0, 0
-		return primary, len(value) <= MaxValueSize && IsValidKey(m.Key)
+	if m.Kind.hasDelta() {
+		m.Delta, m.Bound, m.Value, isWellFormed = e.GetDelta()
+	} else {
+		m.Delta, m.Bound, m.Value, isWellFormed = 0, 0, e[keyEnd:valueEnd:valueEnd], true
 	}
-	reader := wire.NewReader(value)
-	m.Value, m.Delta = nil, reader.Varint()
-	if m.Bound = getDefaultBound(m.Delta); reader.Len() > 0 {
-		m.Bound = reader.Varint()
-	}
-	return primary, reader.Err() == nil && reader.Len() == 0 && IsValidKey(m.Key)
+	return primary, isWellFormed && len(m.Value) <= MaxValueSize && IsValidKey(m.Key)
 }

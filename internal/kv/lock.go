@@ -29,7 +29,8 @@ type Attempt struct {
 	// Failure, unless zero, makes the lock a logged failure: the failed condition of a fast attempt's
 	// secondary. It is settled as a lock is, but blocks nothing and never commits (S35).
 	Failure Status
-	// LeadingKeyIndex is set with BatchID. It is the index of the mutation whose key votes first (S35).
+	// LeadingKeyIndex is set with BatchID. It is the index of the mutation whose key votes first (S35). It is
+	// zero only in a lock of directory formats 1 to 3.
 	LeadingKeyIndex uint16
 }
 
@@ -57,5 +58,5 @@ func (l *Lock) SetMutation(encoded EncodedMutation) (isValid bool) {
 		_, err := DecodeGate(l.Value)
 		isValid = err == nil
 	}
-	return isValid && Insert <= l.Kind && l.Kind <= SetGate && IsValidKey(l.GetPrimary())
+	return isValid && Insert <= l.Kind && l.Kind <= SetGate && IsValidKey(l.GetPrimary()) && (!l.Kind.hasDelta() || l.hasValidValue())
 }

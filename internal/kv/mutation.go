@@ -17,6 +17,7 @@ const (
 	// CreateCounter creates a counter with the value Delta if there is none.
 	CreateCounter
 	// Add adds Delta to an existing counter, within Bound. A decrement needs the counter's Gate to be open.
+	// A Value is written to the dependent key (AppendDependentKey).
 	Add
 	// AddOrCreate is Add on a counter that counts as 0 while it is absent. It ignores the Gate.
 	AddOrCreate

@@ -11,8 +11,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
 
-// fastLockCount is two sales of an answered, an unanswered and a sold-out order with six keys.
-const fastLockCount = 2 * 3 * 6
+// fastLockCount is two sales of an answered, an unanswered and a sold-out order with five keys.
+const fastLockCount = 2 * 3 * 5
 
 func TestNewDirectoryWithFastLocks(t *testing.T) {
 	directory := createFixtureDirectory(t, "-fast")
@@ -38,9 +38,9 @@ func writeFastFixture(t *testing.T, directory string) {
 	writeOutcomes(t, directory, outcomes)
 }
 
-// checkFastFixture is for formats 2 and 3, which log no failure of the sold-out order's stock.
+// checkFastFixture is for formats 2 and 3, which have a lock on each hold, and log no failure of the sold-out order's stock.
 func checkFastFixture(t *testing.T, directory string) {
-	checkFastLocks(t, directory, fastLockCount-len(sales), jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)
+	checkFastLocks(t, directory, fastLockCount+(3-1)*len(sales), jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)
 }
 
 func checkFastLocks(t *testing.T, directory string, expectedLockCount int, soldOutStatus jorvikv1.OutcomeStatus) {

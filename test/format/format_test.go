@@ -19,12 +19,12 @@ import (
 
 var writeFlag = flag.String("write", "", "keep the new fixtures in `directory` and directory-fast, which must not exist")
 
-func TestVersion1Directory(t *testing.T) { checkFixture(t, "testdata/version1") }
+func TestVersion1Directory(t *testing.T) { checkFixture(t, "testdata/version1", releasedLockCount) }
 
 func TestNewDirectory(t *testing.T) {
 	directory := createFixtureDirectory(t, "")
 	writeFixture(t, directory)
-	checkFixture(t, directory)
+	checkFixture(t, directory, currentLockCount)
 }
 
 func createFixtureDirectory(t *testing.T, suffix string) string {
@@ -45,7 +45,7 @@ func openFixture(t *testing.T, directory string) (*cluster, outcomesByID) {
 }
 
 // checkFixture checks what writeFixture wrote.
-func checkFixture(t *testing.T, directory string) {
+func checkFixture(t *testing.T, directory string, expectedLockCount int) {
 	c, outcomes := openFixture(t, directory)
 	require.Equal(t, expectedLockCount, c.countLocks())
 

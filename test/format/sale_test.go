@@ -17,9 +17,11 @@ const (
 	orderAmount                  = 7
 	restockDelta                 = 5
 
-	// expectedLockCount is two sales of an undecided order with six keys, and of a
+	// currentLockCount is two sales of an undecided order with five keys, and of a
 	// half-committed one with five secondaries.
-	expectedLockCount = 2 * (6 + 5)
+	currentLockCount = 2 * (5 + 4)
+	// In formats 1 to 3, each of those orders also has a lock on its hold.
+	releasedLockCount = 2 * (6 + 5)
 )
 
 // sale is one set of orders, with one order per role.

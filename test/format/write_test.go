@@ -48,7 +48,7 @@ func writeFixture(t *testing.T, directory string) {
 	c.runSale(checkpointedSale, outcomes)
 	c.RunFor(3 * idleCheckpointDelay)
 	c.runSale(loggedSale, outcomes)
-	require.Equal(t, expectedLockCount, c.countLocks())
+	require.Equal(t, currentLockCount, c.countLocks())
 	c.server.Kill()
 	writeOutcomes(t, directory, outcomes)
 }

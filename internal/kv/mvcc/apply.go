@@ -117,9 +117,7 @@ func (s *State) applyCommit(e *effect) {
 	s.maxCommitTS = max(s.maxCommitTS, commitTS)
 	if !kind.IsCounter() {
 		content := mutation.GetValue()
-		record := s.active.beginRecord(key, uint64(commitTS), maxVersionHeaderSize+len(content))
-		value := s.active.finishRecord(appendVersion(record, startTS, commitTS, content))
-		s.queueResidentVersion(key, content, value, commitTS)
+		s.queueResidentVersion(key, content, s.active.addVersion(key, startTS, commitTS, content), commitTS)
 		s.observeVersion(key, content, commitTS)
 		return
 	}
@@ -128,9 +126,14 @@ func (s *State) applyCommit(e *effect) {
 		s.flushDelta()
 		pending.key, pending.commitTS, pending.amount, pending.creates, pending.formerGate = key, commitTS, 0, false, nil
 	}
-	pending.amount += mutation.GetDelta()
 	if pending.creates = pending.creates || kind == kv.CreateCounter; kind == kv.SetGate {
 		pending.formerGate, gate = gate, mutation.GetValue()
+	} else {
+		amount, _, content, _ := mutation.GetDelta()
+		if pending.amount += amount; content != nil {
+			s.scratch = kv.AppendDependentKey(s.scratch[:0], key, mutation.GetPrimary())
+			s.active.addVersion(s.scratch, startTS, commitTS, content)
+		}
 	}
 	pending.after.value, pending.after.maxCommitTS, pending.after.gate = e.counterValue, commitTS+keyspace.Timestamp(e.commitAge), gate
 }

@@ -112,6 +112,12 @@ func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
 	b.finishRecord(append(b.beginRecord(key, version, len(value)), value...))
 }
 
+// addVersion returns the value of the version's cell.
+func (b *writeBuffer) addVersion(key []byte, startTS, commitTS keyspace.Timestamp, content []byte) (value []byte) {
+	record := b.beginRecord(key, uint64(commitTS), maxVersionHeaderSize+len(content))
+	return b.finishRecord(appendVersion(record, startTS, commitTS, content))
+}
+
 // beginRecord returns a record without its value. The caller appends up to maxValueSize bytes, and calls finishRecord.
 func (b *writeBuffer) beginRecord(key []byte, version uint64, maxValueSize int) (record []byte) {
 	size := recordHeaderSize + len(key) + maxValueSize

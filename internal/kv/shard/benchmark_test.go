@@ -173,9 +173,8 @@ func BenchmarkShard(b *testing.B) {
 		{"coupon", orderCount, create(kv.Insert, "code-"), func(order int, primary []byte) []kv.Mutation {
 			return []kv.Mutation{{Kind: kv.CompareAndPut, Key: buildKey("code-", order*7%orderCount), Value: primary[5:]}}
 		}},
-		{"shopper", orderCount, create(kv.CreateCounter, "shopper-"), func(_ int, primary []byte) []kv.Mutation {
-			key := buildKey("shopper-", rand.IntN(orderCount))
-			return []kv.Mutation{{Kind: kv.Add, Key: key, Delta: -1999}, {Kind: kv.InsertDependent, Key: append(append(key, 3), primary[5:]...), Value: []byte{1, 0xcf, 0x0f}}}
+		{"shopper", orderCount, create(kv.CreateCounter, "shopper-"), func(int, []byte) []kv.Mutation {
+			return []kv.Mutation{{Kind: kv.Add, Key: buildKey("shopper-", rand.IntN(orderCount)), Delta: -1999, Value: []byte{1, 0xcf, 0x0f}}}
 		}},
 	} {
 		b.Run(kind.name, func(b *testing.B) {

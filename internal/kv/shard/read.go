@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
@@ -47,9 +46,11 @@ func (l *leader) startRead(r *request) {
 func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 	return func(yield func(*mvcc.Lock) bool) {
 		if r.Op == kv.OpRead {
-			for lock := l.evaluator.FindOldestLock(r.Key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
-				if r.isBlockedBy(lock) && !yield(lock) {
-					return
+			for key := r.Key; key != nil; key = kv.FindCounterKey(key) {
+				for lock := l.evaluator.FindOldestLock(key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
+					if r.isBlockedBy(lock) && (len(key) == len(r.Key) || lock.WritesKey(r.Key)) && !yield(lock) {
+						return
+					}
 				}
 			}
 			return
@@ -68,7 +69,7 @@ func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
 
 // isBlockedBy takes a lock that was granted before the read arrived.
 func (r *read) isBlockedBy(lock *mvcc.Lock) bool {
-	isInScan := r.Op != kv.OpScan || bytes.Compare(r.Key, lock.Key) <= 0 && bytes.Compare(lock.Key, r.bounds.End) < 0
+	isInScan := r.Op != kv.OpScan || lock.WritesKeyIn(r.Key, r.bounds.End)
 	isAboveSnapshot := r.Op.IsRead() && (lock.MinCommitTS > r.StartTS || lock.Failure != 0)
 	if r.Op == kv.OpScan && isInScan {
 		recordScannedLock(lock, r.StartTS)

@@ -167,7 +167,8 @@ func submitFast(coordinator *txn.Coordinator, name string, secondaries ...kv.Mut
 	return submitted
 }
 
-func listSecondaryKeys(_, record []byte) (keys [][]byte, err error) {
+func listSecondaryKeys(primary *kv.Lock) (keys [][]byte, err error) {
+	record := primary.Value
 	if isCaptureRecord(record) {
 		record = record[captureHeaderSize:]
 	}

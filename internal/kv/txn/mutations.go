@@ -8,7 +8,7 @@ import (
 
 // inlineKeyCount is the size of a typical transaction, whose state then needs no
 // allocation of its own.
-const inlineKeyCount = 5
+const inlineKeyCount = 4
 
 // mutations is a transaction's keys in the form in which they are sent. The primary has index 0.
 type mutations struct {

@@ -39,7 +39,7 @@ func (v vote) isFast() bool { return v.hasArrived && v.Err == nil && v.CommitTS 
 // RecoverAttempt returns how primary's attempt must end. That is a rollback if it cannot have been answered and never will be.
 func (c *Coordinator) RecoverAttempt(primary kv.Lock, done func(kv.Settlement, error)) {
 	c.dispatch(func(w *worker) {
-		keys, err := w.config.FastLayout.ListSecondaryKeys(primary.Key, primary.Value)
+		keys, err := w.config.FastLayout.ListSecondaryKeys(&primary)
 		if err != nil {
 			done(kv.Settlement{}, fmt.Errorf("keys of the attempt with start_ts %d: %w", primary.StartTS, err))
 			return

@@ -126,8 +126,8 @@ type Oracle interface {
 type FastLayout struct {
 	// PrimaryTable holds all their primaries.
 	PrimaryTable keyspace.Table
-	// ListSecondaryKeys returns the other keys of the transaction that writes value to primary, in the order of its mutations.
-	ListSecondaryKeys func(primary, value []byte) ([][]byte, error)
+	// ListSecondaryKeys returns the other keys of the transaction that has the lock primary, in the order of its mutations.
+	ListSecondaryKeys func(primary *kv.Lock) ([][]byte, error)
 	// GetCommitDeadline returns the CommitDeadline of the transaction that writes value to its primary.
 	GetCommitDeadline func(value []byte) keyspace.Timestamp
 	// BuildFence returns what that transaction's Handler.BuildFence does.

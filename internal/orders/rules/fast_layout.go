@@ -15,8 +15,8 @@ var FastLayout = txn.FastLayout{
 }
 
 // listSecondaryKeys derives the other keys of a placement or a capture from the record that it writes.
-func listSecondaryKeys(primary, record []byte) ([][]byte, error) {
-	order, err := schema.DecodeOrderRow(kv.Row{Key: primary, Value: record})
+func listSecondaryKeys(primary *kv.Lock) ([][]byte, error) {
+	order, err := schema.DecodeOrderRow(kv.Row{Key: primary.Key, Value: primary.Value})
 	if err != nil {
 		return nil, err
 	}
@@ -31,11 +31,14 @@ func listSecondaryKeys(primary, record []byte) ([][]byte, error) {
 	if order.CouponCode != "" {
 		keys = append(keys, a.BuildKey(schema.TableCoupon, order.CouponCode))
 	}
-	keys = append(keys, a.BuildKey(schema.TableShopper, order.ShopperId), a.BuildHoldKey(order.ShopperId, order.OrderId))
+	keys = append(keys, a.BuildKey(schema.TableShopper, order.ShopperId))
 	for _, line := range order.Lines {
 		if line.PerShopperLimit > 0 {
 			keys = append(keys, a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId))
 		}
+	}
+	if primary.LeadingKeyIndex == 0 { // A placement in directory formats 1 to 3 has a separate lock on its hold.
+		keys = append(keys, a.BuildHoldKey(order.ShopperId, order.OrderId))
 	}
 	return keys, nil
 }

@@ -14,7 +14,8 @@ import (
 func TestMalformedRecordImpliesNoKeys(t *testing.T) {
 	record := schema.AppendHeldRecord(nil, ordertest.NewRequest("a", 1))
 	for size := range record {
-		_, err := FastLayout.ListSecondaryKeys(schema.AppendKey(nil, schema.TableOrder, "a"), record[:size])
+		primary := kv.Mutation{Key: schema.AppendKey(nil, schema.TableOrder, "a"), Value: record[:size]}
+		_, err := FastLayout.ListSecondaryKeys(&kv.Lock{Mutation: primary})
 		require.Error(t, err, "the first %d of %d bytes", size, len(record))
 	}
 }
@@ -23,9 +24,9 @@ func TestRecoveryBuildsTheCoordinatorsFence(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		request := ordertest.DrawRequest(t)
 		mutations := AppendPlacementMutations(nil, new(schema.Arena), request)
-		for index, mutation := range mutations {
+		for index := range mutations {
 			for status := kv.StatusOK; status <= kv.StatusReserved; status++ {
-				if index == 0 || mutation.Kind == kv.InsertDependent || !status.IsFailedCondition() {
+				if index == 0 || !status.IsFailedCondition() {
 					continue
 				}
 				actual, err := FastLayout.BuildFence(mutations[0].Key, mutations[0].Value, index, status)

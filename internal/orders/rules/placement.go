@@ -10,12 +10,11 @@ import (
 )
 
 // AppendPlacementMutations appends, in this order: the record, each line's
-// stock, the coupon if any, the balance, the hold, and the purchased counter of
+// stock, the coupon if any, the balance with the hold, and the purchased counter of
 // each line with a limit. classifyRejection depends on the order.
 func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request *jorvikv1.PlaceOrderRequest) []kv.Mutation {
 	orderKey := a.BuildKey(schema.TableOrder, request.OrderId)
 	record := a.Commit(schema.AppendHeldRecord(a.Buffer, request))
-	hold := a.Commit(schema.AppendHold(a.Buffer, schema.StateHeld, request.Amount))
 	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: record})
 	for _, line := range request.Lines {
 		stock := newAddition(a.BuildKey(schema.TableStock, line.ItemId), -line.Quantity)
@@ -29,9 +28,9 @@ func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request 
 			Value: orderKey[keyspace.PrefixSize:],
 		})
 	}
-	mutations = append(mutations,
-		newAddition(a.BuildKey(schema.TableShopper, request.ShopperId), -request.Amount),
-		kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(request.ShopperId, request.OrderId), Value: hold})
+	balance := newAddition(a.BuildKey(schema.TableShopper, request.ShopperId), -request.Amount)
+	balance.Value = a.Commit(schema.AppendHold(a.Buffer, schema.StateHeld, request.Amount))
+	mutations = append(mutations, balance)
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
 			key := a.BuildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId)
@@ -59,7 +58,7 @@ func BuildRejectionFence(request *jorvikv1.PlaceOrderRequest, mutationIndex int,
 }
 
 // classifyRejection returns the business rule behind a failed mutation, or
-// UNSPECIFIED for the record and the hold, which have none.
+// UNSPECIFIED for the record, which has none.
 func classifyRejection(
 	request *jorvikv1.PlaceOrderRequest,
 	mutationIndex int,
@@ -97,7 +96,7 @@ func classifyRejection(
 			jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS,
 		), ""
 	}
-	purchasedIndex := balanceIndex + 1
+	purchasedIndex := balanceIndex
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
 			if purchasedIndex++; purchasedIndex == mutationIndex {

@@ -8,25 +8,20 @@ import (
 
 // BuildTransition returns the mutations that move order, which was decoded from held, to a final state.
 func BuildTransition(a *schema.Arena, order *jorvikv1.Order, held kv.Row, target jorvikv1.OrderState) []kv.Mutation {
-	mutations := append(
-		make([]kv.Mutation, 0, 3+len(order.Lines)),
-		kv.Mutation{
-			Kind:     kv.CompareAndPut,
-			Key:      held.Key,
-			Expected: held.Value,
-			Value:    a.Commit(schema.AppendFinalRecord(a.Buffer, held, target)),
-		},
-		// The placement's lock on the hold, if it is still there, keeps the two versions in order.
-		kv.Mutation{
-			Kind:  kv.InsertDependent,
-			Key:   a.BuildHoldKey(order.ShopperId, order.OrderId),
-			Value: a.Commit(schema.AppendHold(a.Buffer, target, order.Amount)),
-		},
-	)
+	mutations := append(make([]kv.Mutation, 0, 2+len(order.Lines)), kv.Mutation{
+		Kind:     kv.CompareAndPut,
+		Key:      held.Key,
+		Expected: held.Value,
+		Value:    a.Commit(schema.AppendFinalRecord(a.Buffer, held, target)),
+	})
+	// The hold's versions may commit in either order. The primary orders their timestamps.
+	hold := a.Commit(schema.AppendHold(a.Buffer, target, order.Amount))
 	if !target.IsReleased() {
-		return mutations
+		return append(mutations, kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(order.ShopperId, order.OrderId), Value: hold})
 	}
-	mutations = append(mutations, newAddition(a.BuildKey(schema.TableShopper, order.ShopperId), order.Amount))
+	balance := newAddition(a.BuildKey(schema.TableShopper, order.ShopperId), order.Amount)
+	balance.Value = hold
+	mutations = append(mutations, balance)
 	for _, line := range order.Lines {
 		mutations = appendLineReturn(mutations, a, order, line, line.Quantity)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // The tables. A key is the prefix of an identifier, then the identifier.
@@ -44,6 +45,9 @@ const (
 	TagPurchased               // Counter, followed by the sale ID, 0x00 and the item ID.
 	TagRefund                  // Value or fence, in TableAdjustment: the result of a refund.
 )
+
+// An Add of a balance writes the hold as its dependent key. This index is out of range unless the tags are equal.
+var _ = [1]struct{}{}[TagHold-kv.DependentTag]
 
 // GetStockPosition returns the position of the keys of itemID.
 func GetStockPosition(itemID string) keyspace.Position {

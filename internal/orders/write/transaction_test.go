@@ -71,9 +71,14 @@ func TestRecordImpliesExactlyThePrewrittenKeys(t *testing.T) {
 		}
 		require.True(t, rules.FastLayout.PrimaryTable.Range().Contains(keyspace.GetPosition(mutations[0].Key)))
 
-		actual, err := rules.FastLayout.ListSecondaryKeys(mutations[0].Key, mutations[0].Value)
+		actual, err := rules.FastLayout.ListSecondaryKeys(&kv.Lock{Mutation: mutations[0], Attempt: kv.Attempt{LeadingKeyIndex: 1}})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+
+		holdKey := new(schema.Arena).BuildHoldKey(request.ShopperId, request.OrderId)
+		actual, err = rules.FastLayout.ListSecondaryKeys(&kv.Lock{Mutation: mutations[0]})
+		require.NoError(t, err)
+		require.Equal(t, append(expected, holdKey), actual, "the keys of a lock from directory format 3")
 	})
 }
 
@@ -88,7 +93,7 @@ func TestCapturedRecordImpliesTheKeysAndTheDeadline(t *testing.T) {
 		submitted := recorder.transactions[0]
 		require.Len(t, submitted.Mutations, 2)
 
-		actualKeys, err := rules.FastLayout.ListSecondaryKeys(key, submitted.Mutations[0].Value)
+		actualKeys, err := rules.FastLayout.ListSecondaryKeys(&kv.Lock{Mutation: submitted.Mutations[0]})
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{submitted.Mutations[1].Key}, actualKeys)
 		expectedDeadline, _ := schema.GetExpiry(key, record, commitTS)
