@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -34,7 +35,8 @@ type blockSlot struct {
 // nothing. Keys are hashed, so a store's partitions are equally popular, and random
 // eviction is as good as any other. Key indexes come first, then index pages, then blocks.
 type partitionCache struct {
-	capacity int64
+	maxBytes, maxBlockBytes int64
+	getLentBytes            func() int64
 	// pageBytes and blockBytes change under mutex.
 	pageBytes, blockBytes atomic.Int64
 	// bytesByRank holds the bytes of key indexes for each table of evictionOrder, then for all others.
@@ -49,20 +51,35 @@ type partitionCache struct {
 	keyIndexes []*keyIndex
 }
 
-func newPartitionCache(capacity int64, evictionOrder []keyspace.Table) *partitionCache {
+func newPartitionCache(config Config) *partitionCache {
 	return &partitionCache{
-		capacity: max(capacity, cachedPageSize+filterSize), pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{},
-		evictionOrder: evictionOrder, bytesByRank: make([]atomic.Int64, len(evictionOrder)+1),
+		maxBytes: config.CacheBytes, maxBlockBytes: cmp.Or(config.MaxBlockBytes, config.CacheBytes), getLentBytes: config.GetLentBytes,
+		pageSlots: map[*pageSlot]struct{}{}, blockSlots: map[*blockSlot]struct{}{},
+		evictionOrder: config.EvictionOrder, bytesByRank: make([]atomic.Int64, len(config.EvictionOrder)+1),
 	}
+}
+
+// getCapacity returns the bytes that the cache may use now.
+func (c *partitionCache) getCapacity() int64 {
+	capacity := c.maxBytes
+	if c.getLentBytes != nil {
+		capacity -= c.getLentBytes()
+	}
+	return max(capacity, cachedPageSize+filterSize)
 }
 
 func (c *partitionCache) getFreeBytes() int64 {
 	return c.getPageLimit() - c.pageBytes.Load() - c.blockBytes.Load()
 }
 
+// getBlockLimit returns the bytes that blocks may take.
+func (c *partitionCache) getBlockLimit() int64 {
+	return min(c.getPageLimit()-c.pageBytes.Load(), c.maxBlockBytes)
+}
+
 // getPageLimit returns the bytes that the key indexes leave for index pages and blocks.
 func (c *partitionCache) getPageLimit() int64 {
-	return c.capacity - c.getKeyIndexLimit() + max(c.getAvailableKeyIndexBytes(0), 0)
+	return c.getCapacity() - c.getKeyIndexLimit() + max(c.getAvailableKeyIndexBytes(0), 0)
 }
 
 // getPreloadLimit returns the number of pages that may be cached before a lookup needs them.
@@ -89,7 +106,7 @@ func (c *partitionCache) offerPage(slot *pageSlot, page *indexPage) {
 
 // makeRoom evicts blocks, then index pages, until size bytes are free or none is left.
 func (c *partitionCache) makeRoom(size int64) {
-	c.evictBlocks(size)
+	c.evictBlocks(c.getPageLimit() - c.pageBytes.Load() - size)
 	for victim := range c.pageSlots {
 		if c.getFreeBytes() >= size {
 			break
@@ -108,17 +125,17 @@ func (c *partitionCache) checkPageAdmission() bool {
 
 // admitsBlocks reports whether size bytes of blocks are worth caching after missCount reads of them.
 func (c *partitionCache) admitsBlocks(size int64, missCount uint32) bool {
-	if size <= c.getFreeBytes() {
+	if c.blockBytes.Load()+size <= c.getBlockLimit() {
 		return missCount >= blockAdmissionCount
 	}
-	return missCount%blockReplacementInterval == 0 && size <= c.getPageLimit()-c.pageBytes.Load()
+	return missCount%blockReplacementInterval == 0 && size <= c.getBlockLimit()
 }
 
 // offerBlocks may fill slot with data.
 func (c *partitionCache) offerBlocks(slot *blockSlot, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if slot.data.Load() == nil && c.evictBlocks(int64(len(data))) {
+	if slot.data.Load() == nil && c.evictBlocks(c.getBlockLimit()-int64(len(data))) {
 		slot.data.Store(&data)
 		c.blockSlots[slot] = struct{}{}
 		c.blockBytes.Add(int64(len(data)))
@@ -126,15 +143,15 @@ func (c *partitionCache) offerBlocks(slot *blockSlot, data []byte) {
 	}
 }
 
-// evictBlocks evicts blocks until size bytes are free, and reports whether they are.
-func (c *partitionCache) evictBlocks(size int64) bool {
+// evictBlocks evicts blocks until they take at most maxBytes, and reports whether they do.
+func (c *partitionCache) evictBlocks(maxBytes int64) bool {
 	for victim := range c.blockSlots {
-		if c.getFreeBytes() >= size {
+		if c.blockBytes.Load() <= maxBytes {
 			break
 		}
 		c.evictBlockSlot(victim)
 	}
-	return c.getFreeBytes() >= size
+	return c.blockBytes.Load() <= maxBytes
 }
 
 func (c *partitionCache) evictSegment(closed *segment) {

@@ -158,3 +158,23 @@ func TestDamagedBlockIsNeverCached(t *testing.T) {
 	require.ErrorIs(t, lookUpCells(store, cells[500:]), ErrCorrupt)
 	require.ErrorIs(t, lookUpCells(store, cells[:1]), ErrCorrupt)
 }
+
+func TestCacheYieldsLentBytesAndBoundsItsBlocks(t *testing.T) {
+	const cacheBytes, maxBlockBytes = 2 << 20, 100 << 10
+	var lentBytes int64
+	config := newUnmergedConfig(vfs.NewMem())
+	config.CacheBytes, config.MaxBlockBytes, config.GetLentBytes = cacheBytes, maxBlockBytes, func() int64 { return lentBytes }
+	engine := NewEngine(config)
+	store := openTestStore(t, engine, "/store")
+	cells := commitDenseRuns(t, store, 4, 20_000, 64<<chunkBits)
+	require.NoError(t, lookUpCells(store, cells))
+	blockBytes := engine.(*runEngine).cache.blockBytes.Load()
+	require.Positive(t, blockBytes)
+	require.LessOrEqual(t, blockBytes, int64(maxBlockBytes))
+
+	remainingBytes := sumCachedBytes(engine) / 2
+	lentBytes = cacheBytes - remainingBytes
+	commitCells(t, store, nil, generateRows(1, 0))
+	require.LessOrEqual(t, sumCachedBytes(engine), remainingBytes)
+	require.NoError(t, lookUpCells(store, cells))
+}

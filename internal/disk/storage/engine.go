@@ -20,6 +20,11 @@ type Config struct {
 	// CacheBytes bounds the key indexes, index pages and blocks that all stores keep in memory.
 	// Memory is taken on demand. The default is 256 MiB.
 	CacheBytes int64
+	// MaxBlockBytes bounds the blocks among them, which the operating system caches too. The default is CacheBytes.
+	MaxBlockBytes int64
+	// GetLentBytes, if not nil, returns the part of CacheBytes that the caller uses itself. The
+	// cache shrinks to the rest at its next change. It must not block.
+	GetLentBytes func() int64
 	// EvictionOrder lists the tables whose key indexes are evicted before those of others, in that order.
 	EvictionOrder []keyspace.Table
 	Logger        *slog.Logger
@@ -119,7 +124,7 @@ func NewEngine(config Config) Engine {
 	return &runEngine{
 		Config:           config,
 		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
-		cache:            newPartitionCache(config.CacheBytes, config.EvictionOrder),
+		cache:            newPartitionCache(config),
 		scheduler:        newMergeScheduler(config.tuning),
 		peaks:            peakDetector{threshold: config.tuning.peakRate},
 		indexLoadSlots:   make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),

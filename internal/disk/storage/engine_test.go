@@ -257,7 +257,7 @@ func TestLookupReadsOnlyTheBlocksItNeeds(t *testing.T) {
 		return readCount.Load()
 	}
 	cache := engine.(*runEngine).cache
-	cache.pageBytes.Add(cache.capacity) // No block fits.
+	cache.pageBytes.Add(cache.getCapacity()) // No block fits.
 	require.InEpsilon(t, keyCount, countReads(""), 0.05, "the newest cell costs one read")
 	require.Less(t, countReads("/absent"), int64(keyCount/20))
 }

@@ -8,7 +8,10 @@ import (
 )
 
 // getKeyIndexLimit leaves an eighth of the cache to index pages, which take a tenth as much for the same cells.
-func (c *partitionCache) getKeyIndexLimit() int64 { return c.capacity - c.capacity/8 }
+func (c *partitionCache) getKeyIndexLimit() int64 {
+	capacity := c.getCapacity()
+	return capacity - capacity/8
+}
 
 // getRank returns the index of table in evictionOrder, or its length.
 func (c *partitionCache) getRank(table keyspace.Table) int {

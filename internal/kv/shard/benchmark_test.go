@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 	"github.com/jorvik-market/jorvik/internal/kv/shard"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -73,7 +74,7 @@ func newDirectShard(b *testing.B, isResident kv.ResidencyFunc) *directShard {
 		require.NoError(b, err)
 		*machine, err = shard.NewService(shard.Config{
 			Runtime: s, Network: s, Oracle: s, Loop: s.Loop(),
-			ResidentBytes: 4 << 30, GetResidency: func(keyspace.Table) kv.ResidencyFunc { return isResident },
+			ResidentBudget: resident.NewBudget(4 << 30), GetResidency: func(keyspace.Table) kv.ResidencyFunc { return isResident },
 		}).OpenMachine(s, nil, view)
 		require.NoError(b, err)
 	}

@@ -22,7 +22,7 @@ func (m *machine) startResidency() {
 		return
 	}
 	if isResident := m.service.config.GetResidency(m.keys.Start.Table()); isResident != nil {
-		m.KeepResident(isResident, m.service.residentBudget)
+		m.KeepResident(isResident, m.service.config.ResidentBudget)
 		m.adoptResident()
 	}
 }
@@ -40,11 +40,11 @@ func (m *machine) adoptResident() {
 }
 
 func (m *machine) loadResident() {
-	if m.isLoadingResident {
+	if m.isLoadingResident || m.service.config.ResidentBudget == nil {
 		return
 	}
 	load := m.NewResidentLoad()
-	residentBytes.Set(float64(m.service.residentBudget.GetUsedBytes()))
+	residentBytes.Set(float64(m.service.config.ResidentBudget.GetUsedBytes()))
 	if load == nil {
 		return
 	}

@@ -37,10 +37,10 @@ type Config struct {
 	Resolver Resolver
 	Oracle   Oracle
 	// GetResidency, if set, selects the rows of a table that stay in memory, or returns nil for none. They take
-	// up to ResidentBytes on this node, and Loop runs the timers that outlive a replica.
-	GetResidency  func(keyspace.Table) kv.ResidencyFunc
-	ResidentBytes int64
-	Loop          loop.Loop
+	// within ResidentBudget, and Loop runs the timers that outlive a replica.
+	GetResidency   func(keyspace.Table) kv.ResidencyFunc
+	ResidentBudget *resident.Budget
+	Loop           loop.Loop
 	// GetExpiry is that of mvcc.State. If it is set, OnPendingExpiry is called when a shard starts or
 	// ceases to be led here while a key may still fall due. It must not block.
 	GetExpiry       kv.ExpiryFunc
@@ -54,7 +54,6 @@ type Service struct {
 	mutex    sync.RWMutex
 	machines map[keyspace.ShardID]*machine
 
-	residentBudget *resident.Budget
 	// offeredRows are those of recently closed replicas. mutex guards them.
 	offeredRows []*mvcc.ResidentSnapshot
 
@@ -64,7 +63,7 @@ type Service struct {
 
 // NewService returns a Service that handles transport.ChannelShardRequest.
 func NewService(config Config) *Service {
-	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}, residentBudget: resident.NewBudget(config.ResidentBytes)}
+	s := &Service{config: config, machines: map[keyspace.ShardID]*machine{}}
 	config.Network.Handle(transport.ChannelShardRequest, s.handleRequest)
 	return s
 }

@@ -131,10 +131,11 @@ func TestUnjoinedDirectoryWithAReplicaIsRefusedUnchanged(t *testing.T) {
 }
 
 func TestMemoryPlanFitsItsBudget(t *testing.T) {
-	for _, budget := range []int64{MinMemoryBudget, 1 << 30, 64 << 30} {
+	for budget, expected := range map[int64]int64{MinMemoryBudget: MinMemoryBudget / 2, 1 << 30: 1 << 29, 8 << 30: 5 << 30, 64 << 30: 47 << 30} {
 		plan := PlanMemory(budget)
-		total := int64(plan.WriteBufferBytes) + plan.ResidentBytes + plan.StoreCacheBytes + plan.Log.CacheSize
-		require.InEpsilon(t, budget/2, total, 0.1)
+		total := int64(plan.WriteBufferBytes) + plan.StoreCacheBytes + plan.Log.CacheSize
+		require.InEpsilon(t, expected, total, 0.1)
+		require.Less(t, plan.ResidentBytes+plan.BlockCacheBytes, plan.StoreCacheBytes+budget/32)
 		require.LessOrEqual(t, plan.CheckpointBytes, plan.WriteBufferBytes/4)
 		require.LessOrEqual(t, 8*plan.Log.SegmentSize, plan.Log.SizeBudget)
 	}

@@ -15,22 +15,26 @@ const (
 	// maxWriteBufferBytes is half of what one shard's write buffer can address.
 	maxWriteBufferBytes = 32 << 30
 
-	// Above smallWriteBufferBytes the resident rows get most of the write buffers' share.
+	// Above smallWriteBufferBytes the write buffers grow more slowly with the budget.
 	smallWriteBufferBytes = 512 * mebibyte
+	// Requests in flight take no more memory with a budget above largeMemoryBudget.
+	largeMemoryBudget = 4 << 30
 )
 
-// MemoryPlan divides a node's memory budget. The shares add up to about half of
-// it, which leaves the rest to the garbage collector and to requests in flight.
+// MemoryPlan divides a node's memory budget. The shares add up to about half of its first 4 GiB and three
+// quarters of the remainder, which leaves the rest to the garbage collector and to requests in flight.
 // After a restart, the log's replay cache borrows up to a sixteenth from that rest.
 type MemoryPlan struct {
 	WriteBufferBytes    int
 	CheckpointBytes     int
 	MaxUncommittedBytes int
-	ResidentBytes       int64
+	// ResidentBytes bounds the resident rows, which take their memory from StoreCacheBytes.
+	ResidentBytes int64
 	// BatchRecordBytes is used only by the metadata group, and only while an order shard is down.
 	BatchRecordBytes int
-	// StoreCacheBytes and PeerQueueBytes are for the caller's Engine and Network.
+	// StoreCacheBytes, its part BlockCacheBytes, and PeerQueueBytes are for the caller's Engine and Network.
 	StoreCacheBytes int64
+	BlockCacheBytes int64
 	PeerQueueBytes  int
 	// Log grows with the write buffers, whose contents it makes durable.
 	Log raftlog.Config
@@ -42,13 +46,15 @@ func PlanMemory(budget int64) MemoryPlan {
 		return min(max(budget/divisor, minMiB*mebibyte), maxMiB*mebibyte)
 	}
 	writeBufferBytes := min(budget/4, max(budget/16, smallWriteBufferBytes), maxWriteBufferBytes)
+	storeCacheBytes := budget/2 + max(budget-largeMemoryBudget, 0)/4 - writeBufferBytes
 	return MemoryPlan{
 		WriteBufferBytes:    int(writeBufferBytes),
 		CheckpointBytes:     int(getShare(16, 1, 48)),
 		MaxUncommittedBytes: int(getShare(32, 8, 64)),
-		ResidentBytes:       budget*5/16 - writeBufferBytes,
+		ResidentBytes:       storeCacheBytes * 2 / 3,
 		BatchRecordBytes:    int(getShare(32, 1, meta.DefaultMaxBatchRecordBytes/mebibyte)),
-		StoreCacheBytes:     budget * 3 / 16,
+		StoreCacheBytes:     storeCacheBytes,
+		BlockCacheBytes:     budget / 10,
 		PeerQueueBytes:      int(getShare(16, 8, 32)),
 		Log: raftlog.Config{
 			SegmentSize: getShare(64, 1, 32) / mebibyte * mebibyte,

@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 	"github.com/jorvik-market/jorvik/internal/kv/shard"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/health"
@@ -49,6 +50,8 @@ type Config struct {
 	FastLayout   txn.FastLayout
 	// GetResidency is that of shard.Config.
 	GetResidency func(keyspace.Table) kv.ResidencyFunc
+	// ResidentBudget lets Engine see what the resident rows take. By default it has the plan's ResidentBytes.
+	ResidentBudget *resident.Budget
 	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
 	GetExpiry  kv.ExpiryFunc
 	NewExpirer func(*txn.Coordinator, *meta.Client) Expirer
@@ -162,7 +165,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 	memory := PlanMemory(config.MemoryBudget)
 	shards := shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle,
-		GetResidency: config.GetResidency, ResidentBytes: memory.ResidentBytes, Loop: n.loop,
+		GetResidency: config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(memory.ResidentBytes)), Loop: n.loop,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 	hostConfig := replica.Config{

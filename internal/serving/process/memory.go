@@ -16,7 +16,9 @@ const (
 	// Huge pages would inflate a heap whose budget is below minHugePageHeap.
 	minHugePageHeap = 1 * GiB
 	maxHugePageHeap = 8 * GiB
-	minGCPercent    = 50
+	// A heap may always grow by half, or by largeHeapHeadroom and at least an eighth. A large
+	// heap is mostly tables without pointers, which cost a collection little.
+	largeHeapHeadroom = 768 * MiB
 	// runtimeMinHeap is the heap goal that the runtime enforces at GOGC=100. It
 	// scales with GOGC.
 	runtimeMinHeap = 4 * MiB
@@ -61,7 +63,7 @@ func computeGCPercent(liveHeap, budget ByteSize) int {
 	liveHeap = max(liveHeap, runtimeMinHeap)
 	headroom := max(min(budget/4, maxHeapHeadroom), liveHeap)
 	headroom = min(headroom, budget*3/4-liveHeap)
-	return max(minGCPercent, int(100*headroom/liveHeap))
+	return int(100 * max(headroom, min(liveHeap/2, largeHeapHeadroom), liveHeap/8) / liveHeap)
 }
 
 // computeMemoryLimit bounds the heap until the next adjustment, which can be seconds late under

@@ -3,6 +3,7 @@
 package process
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -23,11 +24,11 @@ type Options struct {
 	CoreCount uint16
 }
 
-// AddFlags registers --log-level, --memory and --cores.
-func (o *Options) AddFlags(flags *pflag.FlagSet) {
+// AddFlags registers --log-level, --memory and --cores. The default of --memory is memoryPercent of the machine's.
+func (o *Options) AddFlags(flags *pflag.FlagSet, memoryPercent int) {
 	flags.TextVar(&o.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	o.Memory = (GetMachineMemory() / 4).RoundDown()
-	flags.Var(&o.Memory, "memory", "memory budget, such as 512MiB or 8GiB; the default is a quarter of the machine's")
+	o.Memory = (GetMachineMemory() * ByteSize(memoryPercent) / 100).RoundDown()
+	flags.Var(&o.Memory, "memory", fmt.Sprintf("memory budget, such as 512MiB or 8GiB; the default is %d%% of the machine's", memoryPercent))
 	flags.Uint16Var(&o.CoreCount, "cores", 0, "`count` of cores to use at most, for a shared machine (default all)")
 }
 

@@ -100,7 +100,9 @@ func TestGCPercentFollowsBudget(t *testing.T) {
 		{64 * MiB, 8 * GiB, 800},
 		{2 * GiB, 8 * GiB, 100},
 		{3584 * MiB, 8 * GiB, 71},
-		{10 * GiB, 8 * GiB, minGCPercent},
+		{GiB, GiB, 50},
+		{5 * GiB, 8 * GiB, 20},
+		{10 * GiB, 8 * GiB, 12},
 	} {
 		require.Equal(t, test.expected, computeGCPercent(test.liveHeap, test.budget), "live heap %s, budget %s", test.liveHeap, test.budget)
 	}

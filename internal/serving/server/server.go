@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+	"github.com/jorvik-market/jorvik/internal/kv/resident"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/security"
@@ -106,16 +107,18 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.FS.Close()
 	storeFS := monitor.NewTimedFS(directory.FS, runtime.Now)
+	residentBudget := resident.NewBudget(memory.ResidentBytes)
 	engine := storage.NewEngine(storage.Config{
 		FS: storeFS, GetExpiry: expiry.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
 		GetChangeTime: mvcc.GetChangeTime,
+		MaxBlockBytes: memory.BlockCacheBytes, GetLentBytes: residentBudget.GetUsedBytes,
 		// Every placement asks whether its order ID is new, so that index is evicted last.
 		EvictionOrder: []keyspace.Table{schema.TableCoupon, schema.TableShopper},
 	})
 
 	running, err := node.Open(node.Config{
 		FastLayout: rules.FastLayout, AbandonRate: config.AbandonRate,
-		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
+		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},

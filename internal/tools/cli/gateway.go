@@ -64,7 +64,7 @@ Then it closes its listeners, answers the calls in progress, and exits.`,
 	set.DurationVar(&flags.maxConnectionAge, "max-connection-age", 0, "end older connections gracefully, so that a load balancer spreads them again; 0 keeps them")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
 	flags.clusterID.addTo(set)
-	flags.process.AddFlags(set)
+	flags.process.AddFlags(set, 25)
 	flags.security.AddFlags(set)
 	requireFlags(command, "join")
 	return command
