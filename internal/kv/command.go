@@ -76,6 +76,9 @@ const (
 	// OpSeal logs that every attempt up to StartTS has settled in the shard, and returns the end of its
 	// range. OpCloseOldAttempts must have succeeded first.
 	OpSeal
+	// OpRestoreList is an OpRestore for each row of the RestoreList in Value. The reply's Value has the
+	// index of each row that needs an OpRestore of its own, as a uvarint. Key is that of the first row.
+	OpRestoreList
 	opCount
 )
 

@@ -119,7 +119,7 @@ func (c *Command) Decode(reader *wire.Reader) error {
 		primary, isWellFormed := c.Encoded.Decode(&c.Mutation)
 		c.Primary = nil
 		isValid = isValid && isWellFormed && c.Encoded[0] == 0 && len(primary) == 0 && c.Attempt == Attempt{StartTS: c.StartTS} &&
-			(!c.Op.IsCommitList() || CommitList(c.Value).isValid())
+			(!c.Op.IsCommitList() || CommitList(c.Value).isValid()) && (c.Op != OpRestoreList || RestoreList(c.Value).isValid())
 	}
 	if !isValid || c.Op.IsCommit() && c.CommitTS <= c.StartTS || !c.Op.IsCommit() && c.CommitTS != 0 {
 		return ErrInvalidCommand

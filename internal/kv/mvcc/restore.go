@@ -22,7 +22,8 @@ func (e *Evaluator) restore(row *Row, encoded []byte) kv.Reply {
 		e.fence(row, 0, restored.Value)
 	case kv.RowValue:
 		row.addVersion(decision{commitTS, commitTS}, restored.Value)
-		e.writeCell(row, uint64(commitTS), appendVersion(nil, commitTS, commitTS, restored.Value))
+		e.scratch = appendVersion(e.scratch[:0], commitTS, commitTS, restored.Value)
+		e.writeCell(row, uint64(commitTS), e.scratch)
 	case kv.RowCounter:
 		row.counter = counterState{value: restored.Counter, maxCommitTS: commitTS, gate: append([]byte(nil), restored.Value...)}
 		creation := delta{commitTS: commitTS, amount: restored.Counter, creates: true}

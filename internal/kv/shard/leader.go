@@ -172,6 +172,8 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 		droppedPrewrites.Inc() // The router sends it again.
 	case r.Op.IsCommitList():
 		l.commitListed(r)
+	case r.Op == kv.OpRestoreList:
+		l.restoreListed(r)
 	case r.Op.IsRead():
 		l.startRead(r)
 	case r.Op == kv.OpSetSafePoint:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/router"
 )
@@ -65,26 +64,6 @@ func (c *Coordinator) GetShardStatistics(position keyspace.Position, done func(k
 		}
 		done(kv.DecodeShardStatistics(result.Value))
 	}})
-}
-
-// Restore writes the rows of a backup, outside any transaction: values at their
-// CommitTS and counters at counterTS. It leaves existing keys as they are.
-func (c *Coordinator) Restore(rows []kv.Row, counterTS keyspace.Timestamp, done func(error)) {
-	c.dispatch(func(w *worker) {
-		all := newJoin(len(rows), done)
-		finishRow := func(result Result) {
-			if result.Status == kv.StatusMismatch {
-				result.Err = fmt.Errorf("restored row: %w", wire.ErrMalformed)
-			}
-			all.finishOne(result.Err)
-		}
-		for _, row := range rows {
-			if row.Kind == kv.RowCounter {
-				row.CommitTS = counterTS
-			}
-			w.send(&call{op: kv.OpRestore, key: row.Key, value: row.Append(nil), done: finishRow})
-		}
-	})
 }
 
 // join calls done with the first error once all its parts have finished.

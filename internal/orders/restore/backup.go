@@ -21,7 +21,7 @@ func (r *Restorer) Backup(request *jorvikv1.BackupRequest, done func(*jorvikv1.B
 	request.PageToken = token
 	var a schema.Arena
 	encodeRow := func(snapshotTS keyspace.Timestamp, row kv.Row) []byte {
-		return a.Commit(appendBackupRow(a.Buffer, snapshotTS, row))
+		return a.Commit(AppendBackupRow(a.Buffer, snapshotTS, row))
 	}
 	r.Reader.ListEncodedRows(request, encodeRow, func(response *jorvikv1.BackupResponse, err error) {
 		if err == nil {

@@ -42,8 +42,8 @@ func ValidateBackupSnapshot(snapshotTS keyspace.Timestamp, now time.Time) error 
 	return nil
 }
 
-// appendBackupRow appends rowVersion, the row and a checksum.
-func appendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
+// AppendBackupRow appends a row of the backup at snapshotTS: rowVersion, the row and a checksum.
+func AppendBackupRow(buffer []byte, snapshotTS keyspace.Timestamp, row kv.Row) []byte {
 	start := len(buffer)
 	buffer = wire.AppendBytes(append(buffer, rowVersion, byte(row.Kind)), row.Key)
 	switch row.Kind {

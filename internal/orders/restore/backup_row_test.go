@@ -55,7 +55,7 @@ func listStoredRows(request *jorvikv1.PlaceOrderRequest) []kv.Row {
 func TestEveryStoredRowCanBeRestored(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for _, expected := range listStoredRows(ordertest.DrawRequest(t)) {
-			actual, err := DecodeBackupRow(backupTS, appendBackupRow(nil, backupTS, expected))
+			actual, err := DecodeBackupRow(backupTS, AppendBackupRow(nil, backupTS, expected))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}
@@ -64,7 +64,7 @@ func TestEveryStoredRowCanBeRestored(t *testing.T) {
 
 func TestBackupRowsDetectDamage(t *testing.T) {
 	for _, row := range listStoredRows(sampleRequest) {
-		encoded := appendBackupRow(nil, backupTS, row)
+		encoded := AppendBackupRow(nil, backupTS, row)
 		require.NoError(t, validateBackupRow(backupTS, encoded))
 		require.ErrorContains(t, validateBackupRow(10, encoded), "not from the backup of snapshot_ts 10")
 		for index := range encoded {
@@ -102,7 +102,7 @@ func TestBackupRowsWithValidChecksumsAreValidated(t *testing.T) {
 		"malformed order":     {kv.Row{Key: a.BuildKey(schema.TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1, Value: []byte("record")}, notStored},
 		"malformed hold":      {kv.Row{Key: a.BuildHoldKey("s", "o"), Kind: kv.RowValue, CommitTS: 1}, notStored},
 	} {
-		require.ErrorContains(t, validateBackupRow(backupTS, appendBackupRow(nil, backupTS, test.row)), test.expected, name)
+		require.ErrorContains(t, validateBackupRow(backupTS, AppendBackupRow(nil, backupTS, test.row)), test.expected, name)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestBackupSnapshotIsAtMostAYearAhead(t *testing.T) {
 func FuzzBackupRow(f *testing.F) {
 	largest := kv.Row{Key: schema.AppendKey(nil, schema.TableCoupon, "c"), Kind: kv.RowValue, CommitTS: backupTS, Value: make([]byte, kv.MaxRowValueSize)}
 	for _, row := range append(listStoredRows(sampleRequest), largest) {
-		encoded := appendBackupRow(nil, backupTS, row)
+		encoded := AppendBackupRow(nil, backupTS, row)
 		f.Add(encoded[:len(encoded)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -127,7 +127,7 @@ func FuzzBackupRow(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := DecodeBackupRow(backupTS, appendBackupRow(nil, backupTS, row))
+		again, err := DecodeBackupRow(backupTS, AppendBackupRow(nil, backupTS, row))
 		require.NoError(t, err)
 		require.Equal(t, row, again)
 		require.False(t, schema.IsMarkerKey(row.Key))

@@ -154,7 +154,9 @@ func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest
 }
 
 func (s adminServer) Restore(ctx context.Context, request *jorvikv1.RestoreRequest) (*jorvikv1.RestoreResponse, error) {
-	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.Rows), s.orders.Restore), request)
+	const restoredRowsPerTransaction = 8 // They take as much memory.
+	weight := len(request.Rows) / restoredRowsPerTransaction
+	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, weight, s.orders.Restore), request)
 }
 
 func (s adminServer) ResumeExpiry(ctx context.Context, request *jorvikv1.ResumeExpiryRequest) (*jorvikv1.ResumeExpiryResponse, error) {

@@ -19,7 +19,7 @@ const (
 	loadProgressPeriod = 5 * time.Second
 )
 
-// Load creates this worker's accounts and coupons, for later runs that skip loading.
+// Load creates this worker's accounts, coupons and earlier orders, for later runs that skip loading.
 func Load(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
@@ -29,7 +29,11 @@ func Load(ctx context.Context, config Config) error {
 		return err
 	}
 	defer gateways.Close()
-	_, err = (&loader{newGenerator(config), gateways}).loadShared(ctx)
+	l := &loader{newGenerator(config), gateways}
+	if config.HistoryOrderCount > 0 {
+		return l.loadHistory(ctx)
+	}
+	_, err = l.loadShared(ctx)
 	return err
 }
 
@@ -57,14 +61,23 @@ func (l *loader) loadShared(ctx context.Context) (accountsAreNew bool, err error
 type createFunc func(ctx context.Context, gateway *gatewaypool.Gateway, start, end int64) (int, error)
 
 func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, create createFunc) (int64, error) {
-	started := time.Now()
-	var existingCount, loadedCount, reportCount atomic.Int64
-	err := l.forEachChunk(ctx, rowCount, maxRowsPerCall, func(ctx context.Context, start, end int64) error {
-		err := l.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+	var existingCount atomic.Int64
+	err := l.loadChunks(ctx, table, rowCount, l.getChunking(maxRowsPerCall), func(ctx context.Context, start, end int64) error {
+		return l.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
 			count, err := create(ctx, gateway, start, end)
 			existingCount.Add(int64(count))
 			return err
 		})
+	})
+	return existingCount.Load(), err
+}
+
+// loadChunks is chunks.forEach with reports of its progress.
+func (l *loader) loadChunks(ctx context.Context, table string, rowCount int64, chunks chunking, load chunkFunc) error {
+	started := time.Now()
+	var loadedCount, reportCount atomic.Int64
+	err := chunks.forEach(ctx, rowCount, func(ctx context.Context, start, end int64) error {
+		err := load(ctx, start, end)
 		loaded := loadedCount.Add(end - start)
 		if period := int64(time.Since(started) / loadProgressPeriod); reportCount.Swap(period) < period && err == nil {
 			l.Logf("loading %s: %d of %d", table, loaded, rowCount)
@@ -72,19 +85,36 @@ func (l *loader) loadTable(ctx context.Context, table string, rowCount int64, cr
 		return err
 	})
 	if err != nil {
-		return 0, fmt.Errorf("loading %s: %w", table, err)
+		return fmt.Errorf("loading %s: %w", table, err)
 	}
 	seconds := time.Since(started).Seconds()
 	l.Logf("loaded %d %s in %.1f s (%.0f rows/s)", rowCount, table, seconds, float64(rowCount)/seconds)
-	return existingCount.Load(), nil
+	return nil
 }
 
-// forEachChunk calls visit concurrently for consecutive ranges that cover [0, total).
-func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, visit func(ctx context.Context, start, end int64) error) error {
+// chunking divides work into chunks of size elements, of which concurrency are visited at a time.
+type chunking struct {
+	size        int64
+	concurrency int
+}
+
+// chunkFunc visits the elements in [start, end).
+type chunkFunc func(ctx context.Context, start, end int64) error
+
+func (g *generator) getChunking(size int64) chunking {
+	return chunking{size, min(callsPerGateway*len(g.Connection.Addresses), maxConcurrentCalls)}
+}
+
+func (g *generator) forEachChunk(ctx context.Context, total, chunkSize int64, visit chunkFunc) error {
+	return g.getChunking(chunkSize).forEach(ctx, total, visit)
+}
+
+// forEach calls visit concurrently for consecutive ranges that cover [0, total).
+func (c chunking) forEach(ctx context.Context, total int64, visit chunkFunc) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(min(callsPerGateway*len(g.Connection.Addresses), maxConcurrentCalls))
-	for start := int64(0); start < total && groupContext.Err() == nil; start += chunkSize {
-		group.Go(func() error { return visit(groupContext, start, min(start+chunkSize, total)) })
+	group.SetLimit(c.concurrency)
+	for start := int64(0); start < total && groupContext.Err() == nil; start += c.size {
+		group.Go(func() error { return visit(groupContext, start, min(start+c.size, total)) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -51,6 +51,9 @@ type Config struct {
 	SkipAccounts bool // The accounts are already loaded.
 	SkipCoupons  bool // The coupons are already loaded.
 
+	// HistoryOrderCount is the number of earlier orders, over all workers, that Load restores into an empty cluster.
+	HistoryOrderCount int64
+
 	// Logf reports progress. It is required.
 	Logf func(format string, args ...any)
 }
@@ -76,6 +79,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("prefix %q does not match %s", c.Prefix, prefixPattern)
 	case c.FirstOrder < 0 || c.FirstOrder > 1e12:
 		return fmt.Errorf("first order is %d, expected 0 to 1e12", c.FirstOrder)
+	case c.HistoryOrderCount < 0 || c.HistoryOrderCount > maxHistoryOrders:
+		return fmt.Errorf("history order count is %d, expected 0 to %d", c.HistoryOrderCount, int64(maxHistoryOrders))
 	case c.SenderCount < 0 || c.SenderCount > 1024:
 		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.SenderCount)
 	case c.WorkerIndex < 0 || c.WorkerIndex >= c.WorkerCount:

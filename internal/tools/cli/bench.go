@@ -67,6 +67,8 @@ The rows that it creates are permanent, so do not run it on a production cluster
 	flags.Uint64Var(&o.config.Seed, "seed", 0, "`SEED` of the contents of orders")
 	flags.Int64Var(&o.config.FirstOrder, "first-order", 0, "`INDEX` of the first order and coupon, to continue after an earlier run under --prefix")
 	flags.BoolVar(&o.loadOnly, "load-only", false, "create the accounts and coupons, and send no orders")
+	flags.Int64Var(&o.config.HistoryOrderCount, "history-orders", 0,
+		"with --load-only on an empty cluster, also restore `COUNT` earlier orders of the accounts, over all workers")
 	flags.BoolVar(&o.skipLoad, "skip-load", false, "use the accounts and coupons that exist under --prefix")
 	flags.BoolVar(&o.config.SkipAccounts, "skip-accounts", false, "use the accounts that exist under --prefix, and create coupons")
 	flags.Int64Var(&o.config.WorkerIndex, "worker-index", 0, "zero-based `INDEX` of this worker")
@@ -103,6 +105,9 @@ func (o *benchOptions) buildConfig(cmd *cobra.Command) (config bench.Config, err
 	config = o.config
 	if config.Prefix == "" && (o.skipLoad || config.SkipAccounts || config.WorkerCount > 1) {
 		return config, errors.New("--skip-load, --skip-accounts and --worker-count need --prefix")
+	}
+	if config.HistoryOrderCount != 0 && (!o.loadOnly || config.SkipAccounts) {
+		return config, errors.New("--history-orders needs --load-only, and cannot be combined with --skip-accounts")
 	}
 	if config.WorkerCount > 1 && o.startAt == "" && !o.loadOnly {
 		return config, errors.New("--worker-count needs --start-at")

@@ -1,0 +1,55 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
+)
+
+func (h *harness) restoreList(rows ...kv.Row) (skippedIndexes []byte) {
+	var list kv.RestoreList
+	for index := range rows {
+		list = list.Append(&rows[index])
+	}
+	command := newCommand(kv.OpRestoreList, rows[0].Key, 0)
+	command.Value = list
+	id := h.send(command)
+	h.requireStatus(kv.StatusOK, id)
+	return h.replies[id].Value
+}
+
+func newRestoredValue(name string) kv.Row {
+	return kv.Row{Kind: kv.RowValue, Key: keyspace.AppendPrefix(nil, table, name), CommitTS: 3, Value: []byte(name)}
+}
+
+func TestRestoreListWritesOnlyAbsentKeys(t *testing.T) {
+	h := newHarness(t, 2)
+	var rows []kv.Row
+	for index := range 100 {
+		rows = append(rows, newRestoredValue(fmt.Sprint("row", index)))
+	}
+	repeated := rows[70]
+	repeated.Value = []byte("other")
+	require.Empty(t, h.restoreList(append(rows, repeated, kv.Row{Kind: kv.RowCounter, Key: stockKey, CommitTS: 3, Counter: 9})...))
+	h.requireStock(2, h.send(newStockRead(10)))
+	for _, row := range rows {
+		id := h.send(newCommand(kv.OpInspect, row.Key, 0))
+		h.requireStatus(kv.StatusExists, id)
+		require.Equal(t, row.Value, h.replies[id].Value)
+	}
+}
+
+func TestRestoreListNamesTheRowsThatNeedTheirOwnCommand(t *testing.T) {
+	h := newHarness(t, 2)
+	foreign, undated, locked := newRestoredValue("foreign"), newRestoredValue("undated"), newRestoredValue("coupon")
+	foreign.Key, undated.CommitTS = primaryKey, 0
+	h.requireStatus(kv.StatusOK, h.send(newInsert(5)))
+	require.Equal(t, []byte{1, 2, 4}, h.restoreList(newRestoredValue("first"), foreign, undated, newRestoredValue("second"), locked))
+
+	h.writeCheckpoint()
+	require.Equal(t, []byte{0}, h.restoreList(newRestoredValue("third")), "only the disk shows that the key is absent")
+}
