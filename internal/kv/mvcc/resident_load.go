@@ -24,6 +24,9 @@ type ResidentLoad struct {
 	cells *writeBuffer
 }
 
+// IsIndexed reports whether the store has loaded its key index.
+func (s *State) IsIndexed() bool { return s.view.IsReady() }
+
 // NewResidentLoad returns the next part of the load, or nil if every row has been offered or the budget is spent.
 func (s *State) NewResidentLoad() *ResidentLoad {
 	end := s.keys.End.Key()

@@ -23,7 +23,9 @@ type machine struct {
 	isExpiryPending bool
 	// isLoadingResident is set while resident rows are being read.
 	isLoadingResident bool
-	isClosed          bool
+	// isLoadLong is set from the second part of the first load until hasEndedLoad.
+	isLoadLong, hasEndedLoad bool
+	isClosed                 bool
 }
 
 func (m *machine) Apply(proposal []byte) {

@@ -39,6 +39,9 @@ func (m *machine) adoptResident() {
 	m.loadResident()
 }
 
+// IsWarming implements replica.WarmingMachine. A load of one part is too short to count.
+func (m *machine) IsWarming() bool { return m.isLoadLong || !m.IsIndexed() }
+
 func (m *machine) loadResident() {
 	if m.isLoadingResident || m.service.config.ResidentBudget == nil {
 		return
@@ -46,6 +49,7 @@ func (m *machine) loadResident() {
 	load := m.NewResidentLoad()
 	residentBytes.Set(float64(m.service.config.ResidentBudget.GetUsedBytes()))
 	if load == nil {
+		m.isLoadLong, m.hasEndedLoad = false, true
 		return
 	}
 	m.isLoadingResident = true
@@ -57,6 +61,7 @@ func (m *machine) loadResident() {
 			m.group.Fail(err)
 		default:
 			m.FinishResidentLoad(load)
+			m.isLoadLong = !m.hasEndedLoad
 			m.loadResident()
 		}
 	})

@@ -64,6 +64,7 @@ type testNode struct {
 	machines map[keyspace.ShardID]*listMachine
 	// hasOtherHistory exempts the values of a node on another history's disk from the comparison with cluster.history.
 	hasOtherHistory bool
+	isWarming       bool
 }
 
 // diskImage is a copy of a node's data directory, with the identity stored in it.

@@ -77,12 +77,15 @@ func (r *replica) checkDiskLag() {
 }
 
 // checkApplyBacklog looks for a replica that has not applied what it knew to be
-// committed at the last tick.
+// committed at the last tick, or that is loading its caches.
 func (h *Host) checkApplyBacklog() {
 	hasBacklog := false
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
-		hasBacklog = hasBacklog || state.isRunning && state.appliedIndex < min(r.commitAtTick, state.commitIndex)
+		if state.isWarming {
+			r.loop.Post(r.publishState) // No message may follow the end of the load.
+		}
+		hasBacklog = hasBacklog || state.isWarming || state.isRunning && state.appliedIndex < min(r.commitAtTick, state.commitIndex)
 		r.commitAtTick = state.commitIndex
 	}
 	h.hasApplyBacklog.Store(hasBacklog)

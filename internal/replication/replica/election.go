@@ -87,7 +87,8 @@ func (r *replica) handleElectionTimeout() {
 		r.scheduleFlush()
 		return
 	}
-	isEligible := r.host.getCondition().CanLead() && !r.host.isDegraded() || r.election.attemptCount >= lastResortAttempt
+	isWarm := !r.isWarming() || r.election.preferredLeader == r.id
+	isEligible := r.host.getCondition().CanLead() && !r.host.isDegraded() && isWarm || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
 	if r.canCampaign() && isEligible {

@@ -32,6 +32,17 @@ type StateMachine interface {
 	Close()
 }
 
+// WarmingMachine is a StateMachine that loads its caches after it has opened.
+type WarmingMachine interface {
+	// IsWarming is true until then. Meanwhile the replica leads only if no other does.
+	IsWarming() bool
+}
+
+func (r *replica) isWarming() bool {
+	machine, canWarm := r.machine.(WarmingMachine)
+	return canWarm && machine.IsWarming()
+}
+
 // MachineFactory opens a state machine from a checkpoint. The state is empty
 // for a new group. After a split both sides receive the parent's state, and
 // keep what lies in their descriptor's range. The machine owns view.

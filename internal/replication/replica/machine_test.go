@@ -84,6 +84,8 @@ func (m *listMachine) Apply(data []byte) {
 	m.lengths[position]++
 }
 
+func (m *listMachine) IsWarming() bool { return m.node.isWarming }
+
 func (m *listMachine) BufferedBytes() int { return len(m.buffered) * bufferedValueBytes }
 
 func (m *listMachine) BeginCheckpoint(index uint64) storage.Checkpoint {

@@ -64,7 +64,7 @@ func (r *replica) checkReadiness(state publishedState) error {
 		return err
 	case state.awaitsCommitRecord:
 		return fmt.Errorf("shard %d waits for the metadata group, which knows its last commit", r.shard)
-	case !state.hasRejoined:
+	case !state.hasRejoined || state.isWarming:
 		return fmt.Errorf("shard %d is loading or catching up", r.shard)
 	case r.isStalled(state):
 		return fmt.Errorf("shard %d has no leader that commits", r.shard)

@@ -79,6 +79,7 @@ type publishedState struct {
 	hasMissedColdStart bool
 	// awaitsCommitRecord is the result of that method.
 	awaitsCommitRecord bool
+	isWarming          bool
 	// isOpening holds until the first attempt to open the store has ended.
 	isOpening       bool
 	unverifiedPeers []keyspace.Address
@@ -124,7 +125,7 @@ func (r *replica) publishState() {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.published = publishedState{
-		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused,
+		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused, isWarming: r.isWarming(),
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
 		hasLeader:   r.hasLeader(), divergence: r.histories.CheckDivergences(), hasMissedColdStart: r.node == nil && r.histories.GetMissedColdStartTerm() != 0,
 		conflict: r.histories.CheckConflict(), isGivenUp: r.histories.IsGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
