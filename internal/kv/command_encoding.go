@@ -70,6 +70,19 @@ func AppendMutationHeader(buffer []byte, id RequestID, op Op, attempt *Attempt, 
 	return buffer
 }
 
+// OpenBatchID stands for the ID of a batch that other attempts may still join. SetBatchID replaces it before the send.
+const OpenBatchID = ^keyspace.Timestamp(0)
+
+// HasOpenBatch reports whether an encoded command has OpenBatchID.
+func HasOpenBatch(command []byte) bool {
+	return command[17]&commandHasBatch != 0 && binary.LittleEndian.Uint64(command[commandHeaderSize:]) == uint64(OpenBatchID)
+}
+
+// SetBatchID changes an encoded command that has OpenBatchID.
+func SetBatchID(command []byte, batchID keyspace.Timestamp) {
+	binary.LittleEndian.PutUint64(command[commandHeaderSize:], uint64(batchID))
+}
+
 // AppendCall appends a command that neither has a mutation nor commits.
 func AppendCall(buffer []byte, id RequestID, op Op, startTS keyspace.Timestamp, key, value []byte) []byte {
 	return appendKeyBody(appendHeader(buffer, id, op, startTS, 0), key, value)

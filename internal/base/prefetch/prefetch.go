@@ -44,3 +44,17 @@ func Element[T any](pointers []*T, index int) {
 		Object(pointers[index])
 	}
 }
+
+// Slice prefetches all of elements.
+func Slice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
+// Ahead prefetches elements[index], if the capacity of elements has such an index.
+func Ahead[T any](elements []T, index int) {
+	if uint(index) < uint(cap(elements)) {
+		Object(&elements[:index+1][index])
+	}
+}

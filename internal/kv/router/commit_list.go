@@ -1,11 +1,11 @@
 package router
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -85,7 +85,7 @@ func (r *Router) startCommitList(op kv.Op, target *shard, position keyspace.Posi
 	if target != nil {
 		*target.commitLists.get(op) = list
 	}
-	list.id = r.SendWrite(position, list, 0, deadline, ChangesUntilFlush)
+	list.id = r.SendWrite(position, list, 0, deadline, changesUntilFlush)
 	return list
 }
 
@@ -139,20 +139,21 @@ func (l *commitList) reportPrimaries(reply *kv.Reply) {
 		}
 		return int(missing.Uvarint())
 	}
-	index, missingIndex := 0, nextMissing()
-	for group := range slices.Chunk(l.handlers, replyGroupSize) {
-		for _, handler := range group {
-			handler.Prefetch(int(l.op))
+	for _, handler := range l.handlers[:min(len(l.handlers), prefetchDistance)] {
+		handler.Prefetch(int(l.op))
+	}
+	prefetch.Slice(l.commits)
+	missingIndex, result := nextMissing(), &l.router.listedReply
+	for index, handler := range l.handlers {
+		if ahead := index + prefetchDistance; ahead < len(l.handlers) {
+			prefetch.Ahead(l.handlers, ahead+prefetchDistance)
+			l.handlers[ahead].Prefetch(int(l.op))
 		}
-		for _, handler := range group {
-			l.router.listedReply = kv.Reply{Status: reply.Status}
-			if result := &l.router.listedReply; index == missingIndex {
-				result.Status, missingIndex = kv.StatusNotFound, nextMissing()
-			} else if reply.Status == kv.StatusOK {
-				result.Status, result.CommitTS = kv.StatusCommitted, l.commits.Get(index).CommitTS
-			}
-			handler.HandleReply(int(l.op), &l.router.listedReply)
-			index++
+		if *result = (kv.Reply{Status: reply.Status}); index == missingIndex {
+			result.Status, missingIndex = kv.StatusNotFound, nextMissing()
+		} else if reply.Status == kv.StatusOK {
+			result.Status, result.CommitTS = kv.StatusCommitted, l.commits.Get(index).CommitTS
 		}
+		handler.HandleReply(int(l.op), result)
 	}
 }

@@ -83,10 +83,12 @@ func (r *Router) markSuspect(target *shard) {
 // requeue routes every unanswered command of the shard again.
 func (r *Router) requeue(target *shard) {
 	r.reroute(target.takeRequests())
-	for i := 0; target.sentCount > 0; i++ {
-		if sent := &r.requests.slots[i]; sent.sentTo == target {
-			sent.clearSent()
-			r.route(sent)
+	if target.sentCount == 0 {
+		return
+	}
+	for open := range r.requests.visitOpen {
+		if open.getSentShard() == target {
+			r.route(open)
 		}
 	}
 }
@@ -161,14 +163,12 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 
 func (r *Router) scanRequests() {
 	budget := sheddingBudget{freeWeight: flow.MaxOutageWeight}
-	for i := range r.requests.slots {
-		switch scanned := &r.requests.slots[i]; {
-		case scanned.handler == nil:
+	for scanned := range r.requests.visitOpen {
+		switch sentTo := scanned.getSentShard(); {
 		case r.hasExpired(scanned) || r.shouldShed(scanned, &budget):
 			r.finish(scanned, &kv.Reply{Status: kv.StatusTimeout})
-		case scanned.sentTo != nil && !scanned.sentTo.window.IsSuspect() && scanned.sentTo.window.IsResendDue(r.now, scanned.sentAt):
+		case sentTo != nil && !sentTo.window.IsSuspect() && sentTo.window.IsResendDue(r.now, scanned.getSentAt()):
 			pathResend.Record()
-			scanned.clearSent()
 			r.route(scanned)
 		}
 	}

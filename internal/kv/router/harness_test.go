@@ -64,7 +64,7 @@ func (h *harness) runTask(task func()) {
 	h.router.SetTime(h.process.Now())
 	task()
 	if h.router.HasQueuedCommands() {
-		h.router.Flush()
+		h.router.Flush(0)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
-	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 )
@@ -27,9 +26,6 @@ type Handler interface {
 	// never StatusWrongShard, and is StatusTimeout at the deadline. reply is valid during the call.
 	HandleReply(tag int, reply *kv.Reply)
 }
-
-// replyGroupSize is how many replies overlap their cache misses.
-const replyGroupSize = 32
 
 // Config holds the dependencies of a Router.
 type Config struct {
@@ -52,10 +48,11 @@ type Router struct {
 	// pendingShards have queued commands.
 	pendingShards []*shard
 	// unrouted are requests for which the directory has no usable entry yet.
-	unrouted []kv.RequestID
+	unrouted      []kv.RequestID
+	unroutedSlots slotCursor
 	batcher
-	// replies is the scratch space of HandleReplies.
-	replies [replyGroupSize]kv.Reply
+	// pipeline is the scratch space of HandleReplies.
+	pipeline replyPipeline
 	// listedReply is the scratch space of a commitList, and spareLists are those that may be reused.
 	listedReply kv.Reply
 	spareLists  []*commitList
@@ -96,21 +93,25 @@ type WriteOptions uint8
 const (
 	// ExpiresOnSilence brings StatusTimeout forward to when the shard has been silent for longer than a backlog explains.
 	ExpiresOnSilence WriteOptions = 1 << iota
-	// ChangesUntilFlush makes the router encode the command no sooner than it sends it.
-	ChangesUntilFlush
+	// changesUntilFlush makes the router encode the command no sooner than it sends it.
+	changesUntilFlush
 	isWrite
 )
 
 func (r *Router) send(position keyspace.Position, handler Handler, tag int, deadline time.Duration, options WriteOptions) kv.RequestID {
-	added := r.requests.add()
+	target, slots := r.findShard(position), &r.unroutedSlots
+	if target != nil {
+		slots = &target.slots
+	}
+	added := r.requests.add(slots)
 	added.handler, added.tag, added.position, added.deadline = handler, int32(tag), position, deadline
-	added.options, added.sentAt = options, r.now
-	r.route(added)
+	added.options, added.queuedAt = options, r.now
+	r.routeTo(target, added)
 	return added.id
 }
 
 func (r *Router) hasExpired(open *request) bool {
-	if open.options&ExpiresOnSilence != 0 && r.GetShardWindow(open.position).IsAbortDue(r.now, open.sentAt) {
+	if open.options&ExpiresOnSilence != 0 && r.GetShardWindow(open.position).IsAbortDue(r.now, open.getSentAt()) {
 		return true
 	}
 	return r.now >= open.deadline
@@ -122,13 +123,19 @@ func (r *Router) Cancel(id kv.RequestID) (wasSent bool) {
 	if cancelled == nil {
 		return false
 	}
-	wasSent = cancelled.wasSent
+	wasSent = cancelled.getSendCount() > 0
 	r.remove(cancelled, false)
 	return wasSent
 }
 
+// route queues a request again.
 func (r *Router) route(routed *request) {
-	target := r.findShard(routed.position)
+	routed.leaveSection()
+	r.routeTo(r.findShard(routed.position), routed)
+}
+
+// routeTo takes a request without a section. target is nil if the directory has no shard for it.
+func (r *Router) routeTo(target *shard, routed *request) {
 	if target == nil {
 		if routed.options&isWrite != 0 && routed.window == nil {
 			r.moveToWindow(routed, &r.unroutedWindow, false)
@@ -141,7 +148,7 @@ func (r *Router) route(routed *request) {
 	if routed.options&isWrite != 0 && !routed.isWaiting {
 		r.moveToWindow(routed, &target.window, false)
 	}
-	routed.sentAt = r.now
+	routed.queuedAt = r.now
 	r.enqueue(target, routed)
 }
 
@@ -149,73 +156,18 @@ func (r *Router) remove(removed *request, isAnswered bool) {
 	if removed.window != nil {
 		removed.releaseWindow(r.now, isAnswered)
 	}
-	if removed.sentTo == nil {
-		r.removedQueuedCount++
-	}
-	removed.clearSent()
+	removed.leaveSection()
 	r.requests.remove(removed)
 }
 
 func (r *Router) finish(finished *request, reply *kv.Reply) {
 	handler, tag := finished.handler, int(finished.tag)
-	if finished.isSampled {
-		prewriteDuration.Observe((r.now - finished.sentAt).Seconds())
+	if finished.isSampled && finished.getSentShard() != nil {
+		flushWait.Observe((finished.section.sentAt - finished.queuedAt).Seconds())
+		prewriteDuration.Observe((r.now - finished.section.sentAt).Seconds())
 	}
 	isUnsold := finished.isWaiting && finished.window.MayExhaust && reply.Status != kv.StatusOK
-	reply.WasResent = finished.wasResent
+	reply.WasResent = finished.getSendCount() > 1
 	r.remove(finished, reply.Status != kv.StatusTimeout && !isUnsold)
 	handler.HandleReply(tag, reply)
-}
-
-// HandleReplies processes a reply message that was addressed to this session.
-func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) {
-	source := r.shardByID[header.Shard]
-	if source == nil || header.Term > source.term && r.reportLostCommit(from, header) {
-		return
-	}
-	r.observeLeader(source, from, header)
-	isSampled, hasWrite := false, false
-	var ids [replyGroupSize]kv.RequestID
-	group := &r.replies
-	for reader := wire.NewReader(replies); reader.Len() > 0; {
-		count := 0
-		for ; count < len(group) && reader.Len() > 0; count++ {
-			var err error
-			if ids[count], err = group[count].Decode(&reader); err != nil {
-				return
-			}
-		}
-		r.requests.prefetch(ids[:count])
-		for i, id := range ids[:count] {
-			answered := r.requests.find(id)
-			if answered != nil && !hasWrite && answered.decidesAnswer() {
-				hasWrite = true
-				r.recordCommit(header)
-			}
-			if answered != nil && !group[i].HasWaited {
-				latency := r.now - answered.sentAt
-				if answered.window == &source.window {
-					source.window.RecordLatency(r.now, latency)
-				}
-				if !isSampled && answered.measuresRound() {
-					r.replyLatency, isSampled = flow.UpdateReplyLatency(r.replyLatency, latency), true
-				}
-			}
-			r.handleReply(answered, id, &group[i])
-		}
-	}
-}
-
-func (r *Router) handleReply(answered *request, id kv.RequestID, reply *kv.Reply) {
-	switch {
-	case id&kv.WaitNotice != 0:
-		r.handleWaitNotice(r.requests.find(id &^ kv.WaitNotice))
-	case answered == nil:
-	case reply.Status != kv.StatusWrongShard:
-		r.finish(answered, reply)
-	case answered.sentTo != nil:
-		answered.clearSent()
-		r.unrouted = append(r.unrouted, id)
-		r.config.Directory.Refresh(answered.position)
-	}
 }

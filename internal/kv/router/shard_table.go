@@ -18,6 +18,7 @@ type shard struct {
 	olderTermReplies olderTermReplies
 
 	commandQueue
+	slots       slotCursor
 	isPending   bool
 	sentCount   int
 	commitLists openCommitLists

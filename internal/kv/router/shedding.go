@@ -33,7 +33,7 @@ func (r *Router) shouldShed(open *request, budget *sheddingBudget) bool {
 	if group == nil || group.Weight == 0 {
 		return false
 	}
-	if target := r.findShard(open.position); target == nil || !target.window.IsInOutage(r.now, open.sentAt) {
+	if target := r.findShard(open.position); target == nil || !target.window.IsInOutage(r.now, open.getSentAt()) {
 		return false
 	}
 	if slices.Contains(budget.waitingGroups, group) {

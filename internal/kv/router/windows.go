@@ -55,7 +55,7 @@ func (r *Router) HasRecentWaiter(key []byte) bool {
 // handleWaitNotice moves a write from its shard's window to its key's, because a
 // waiter is no backlog of the shard.
 func (r *Router) handleWaitNotice(waiter *request) {
-	if waiter == nil || waiter.window == nil {
+	if waiter.window == nil {
 		return
 	}
 	var command kv.Command

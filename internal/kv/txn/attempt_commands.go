@@ -39,9 +39,6 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) keyState {
 	if a.expiresOnSilence(op, index) {
 		options = router.ExpiresOnSilence
 	}
-	if op == kv.OpPrewriteFast && index == 0 {
-		options |= router.ChangesUntilFlush // The batch's ID is final only then.
-	}
 	return keyState(a.worker.router.SendWrite(position, a, index<<opBits|int(op), deadline, options))
 }
 
@@ -57,6 +54,9 @@ func (a *attempt) AppendCommand(buffer []byte, id kv.RequestID, tag int) []byte 
 		header := kv.Attempt{StartTS: a.startTS, Priority: a.priority, RetryCount: a.retryCount}
 		if op == kv.OpPrewriteFast && index == 0 {
 			header.BatchID, header.LeadingKeyIndex = a.batch.id, a.leadingIndex
+			if a.batch == a.worker.openBatch {
+				header.BatchID = kv.OpenBatchID
+			}
 		}
 		// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
 		awaitsYoungerLocks := a.stockKeyCount > 1 && !a.hasScarceKey

@@ -47,11 +47,11 @@ func (a *attempt) joinBatch() {
 	a.batch.id = max(a.batch.id, a.startTS)
 }
 
-// closeBatch must precede the flush that sends the batch's prewrites.
-func (w *worker) closeBatch() {
+// closeBatch must precede the flush that sends the batch's prewrites. It returns zero if no batch is open.
+func (w *worker) closeBatch() (batchID keyspace.Timestamp) {
 	closed := w.openBatch
 	if closed == nil {
-		return
+		return 0
 	}
 	w.openBatch = nil
 	w.config.Oracle.GetBatchTimestamp(closed.id, false, func(batchTS keyspace.Timestamp, err error) {
@@ -62,6 +62,7 @@ func (w *worker) closeBatch() {
 			w.lockedAttempts, closed.waiting = append(w.lockedAttempts, closed.waiting...), nil
 		})
 	})
+	return closed.id
 }
 
 // continueLockedAttempts continues the attempts that have got their last lock or their batch's timestamp

@@ -95,8 +95,7 @@ func (w *worker) flushOnSchedule() {
 func (w *worker) flush() {
 	w.flushedAt = w.now
 	w.requestTimestamps(0) // It shares a packet with the batch's request.
-	w.closeBatch()
-	w.router.Flush()
+	w.router.Flush(w.closeBatch())
 }
 
 // getDeadline returns the deadline of a call that starts now.
