@@ -60,9 +60,10 @@ func (s *directShard) Descriptor() keyspace.Descriptor {
 func (s *directShard) Handle(_ transport.Channel, handler transport.Handler) {
 	s.handleRequest = handler
 }
-func (s *directShard) Send(_ keyspace.Address, _ transport.Channel, message []byte) {
-	s.replies = message
+func (s *directShard) Send(_ keyspace.Address, _ transport.Channel, parts ...[]byte) {
+	s.replies = append(s.replies[:0], parts[0]...)
 }
+func (s *directShard) Release([]byte)                                            {}
 func (s *directShard) GetTimestamps(_ int, done func(keyspace.Timestamp, error)) { done(1, nil) }
 
 func newDirectShard(b *testing.B, isResident kv.ResidencyFunc) *directShard {

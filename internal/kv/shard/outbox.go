@@ -3,11 +3,15 @@ package shard
 import (
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
+
+// maxFieldsSize estimates a header, or a reply without its value. A larger one only costs an allocation.
+const maxFieldsSize = 64
 
 // outbox collects replies into one message per client.
 type outbox struct {
@@ -33,7 +37,7 @@ func (o *outbox) getMessage(l *leader, to client) *replyMessage {
 		}
 	}
 	header := kv.ReplyHeader{Session: to.session, Shard: l.machine.id, Term: l.term, Inherited: l.inherited}
-	data := header.Append(make([]byte, 0, 56+o.sizeHint))
+	data := header.Append(bufferpool.Get(maxFieldsSize + o.sizeHint)[:0])
 	o.messages = append(o.messages, replyMessage{to, data, len(data)})
 	return &o.messages[o.lastIndex]
 }
@@ -54,7 +58,7 @@ func findInheritedEntry(group replica.Group, term uint64) (inherited kv.CommitRe
 func (o *outbox) add(l *leader, r *request, reply *kv.Reply) {
 	if r.client.address != "" && r.ID != kv.NoReply {
 		if message := o.getMessage(l, r.client); !flow.ShouldDropReply(len(message.data), len(reply.Value)) {
-			message.data = reply.Append(message.data, r.ID)
+			message.data = reply.Append(bufferpool.Grow(message.data, maxFieldsSize+len(reply.Value)), r.ID)
 		}
 	}
 }
@@ -71,5 +75,6 @@ func (o *outbox) send(l *leader) {
 	for _, message := range o.messages {
 		kv.SetAppliedIndex(message.data[:message.headerSize], l.machine.group.GetAppliedIndex())
 		l.machine.service.config.Network.Send(message.to.address, transport.ChannelShardReply, message.data)
+		bufferpool.Put(message.data)
 	}
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -35,7 +36,7 @@ func isReply(channel transport.Channel) bool {
 }
 
 // Send implements transport.Network.
-func (m *Monitor) Send(to keyspace.Address, channel transport.Channel, message []byte) {
+func (m *Monitor) Send(to keyspace.Address, channel transport.Channel, parts ...[]byte) {
 	var relay keyspace.Address
 	if isRequest(channel) {
 		suspect, isSuspect := m.findSuspect(to)
@@ -46,13 +47,14 @@ func (m *Monitor) Send(to keyspace.Address, channel transport.Channel, message [
 		relay = m.returnPaths[to].relay
 		m.mutex.Unlock()
 	}
-	m.sendThrough(relay, to, channel, message)
+	m.sendThrough(relay, to, channel, parts...)
 }
 
-func (m *Monitor) sendThrough(relay, to keyspace.Address, channel transport.Channel, message []byte) {
+func (m *Monitor) sendThrough(relay, to keyspace.Address, channel transport.Channel, parts ...[]byte) {
 	if relay == "" {
-		m.Network.Send(to, channel, message)
+		m.Network.Send(to, channel, parts...)
 	} else {
+		message := slices.Concat(parts...)
 		m.Network.Send(relay, transport.ChannelMonitor, encodeEnvelope(kindForward, m.clusterID.Load(), envelope{to, channel, message}))
 	}
 }

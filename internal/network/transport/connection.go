@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
@@ -18,19 +19,15 @@ const (
 	foreignConnectionLifetime = time.Second
 	// A connection starts with the small read buffer, since most carry only heartbeats.
 	// Metadata messages never enlarge it: their leader has a connection from every node.
-	smallReadBufferSize  = 2 << 10
-	largeReadBufferSize  = 128 << 10
-	smallWriteBufferSize = 4 << 10
-	largeWriteBufferSize = 256 << 10
+	smallReadBufferSize = 2 << 10
+	largeReadBufferSize = 128 << 10
+	// maxJoinedSize bounds the frames that are copied into one write.
+	maxJoinedSize = 256 << 10
 )
 
 var (
 	errIdle       = errors.New("connection closed because it was idle")
 	errSuperseded = errors.New("the peer opened another connection")
-
-	// A process may write to hundreds of connections at once, mostly a few bytes.
-	smallWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, smallWriteBufferSize) }}
-	largeWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, largeWriteBufferSize) }}
 )
 
 // connection is a socket to a peer. Cancelling its context closes the socket, and
@@ -118,11 +115,11 @@ func (c *connection) handleControlFrame(peer keyspace.Address, f frame, clusterI
 // sendFrames writes whatever is queued, in as few writes as possible, until the
 // connection ends. Each value from idleChecks ends it if it has been unused since the last.
 func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
-	var frames []frame
+	var frames []encodedFrame
 	for {
 		if frames = queue.takeAll(frames); len(frames) > 0 {
 			c.wasActive.Store(true)
-			if err := c.writeFrames(frames); err != nil {
+			if err := c.writeFrames(frames...); err != nil {
 				c.close(err)
 				return
 			}
@@ -147,7 +144,7 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 // closeIdle tells the peer why the connection ends, so that it reports no failure.
 func (c *connection) closeIdle() {
 	c.isClosingIdle.Store(true)
-	_ = c.writeFrames([]frame{{channel: channelIdleClose}})
+	_ = c.writeFrames(encodeFrame(c.network.clusterID.Load(), channelIdleClose))
 	c.close(errIdle)
 }
 
@@ -160,25 +157,44 @@ func (c *connection) getFailure() error {
 	return cause
 }
 
-func (c *connection) writeFrames(frames []frame) error {
-	clusterID, size := c.network.clusterID.Load(), 0
-	for _, f := range frames {
-		size += frameHeaderSize + len(f.message)
+// writeFrames writes frames, and gives up their bytes.
+func (c *connection) writeFrames(frames ...encodedFrame) (err error) {
+	buffers := make(net.Buffers, len(frames))
+	for i, f := range frames {
+		buffers[i] = f.bytes
+		countSentFrame(f)
 	}
-	writers := &largeWriters
-	if size <= smallWriteBufferSize {
-		writers = &smallWriters
-	}
-	writer := writers.Get().(*bufio.Writer)
-	writer.Reset(c.stream)
-	for _, f := range frames {
-		writeFrame(writer, clusterID, f)
-	}
-	err := writer.Flush()
-	writer.Reset(nil)
-	writers.Put(writer)
 	sentBatches.Inc()
-	sentMessages.Add(float64(len(frames)))
-	sentBytes.Add(float64(size))
+	sentBytes.Add(float64(getTotalSize(buffers)))
+	if _, isPlain := c.socket.(*net.TCPConn); isPlain && c.network.config.TLS == nil {
+		_, err = buffers.WriteTo(c.socket)
+	} else {
+		err = writeJoined(c.stream, buffers)
+	}
+	for _, f := range frames {
+		bufferpool.Put(f.bytes)
+	}
 	return err
+}
+
+// writeJoined is for a stream without vectored writes, such as TLS, on which each write costs a system call.
+func writeJoined(stream io.Writer, buffers [][]byte) error {
+	for len(buffers) > 0 {
+		count, size := 1, len(buffers[0])
+		for ; count < len(buffers) && size+len(buffers[count]) <= maxJoinedSize; count++ {
+			size += len(buffers[count])
+		}
+		joined := buffers[0]
+		if count > 1 {
+			joined = joinParts(bufferpool.Get(size)[:0], buffers[:count])
+		}
+		if _, err := stream.Write(joined); err != nil {
+			return err
+		}
+		if count > 1 {
+			bufferpool.Put(joined)
+		}
+		buffers = buffers[count:]
+	}
+	return nil
 }

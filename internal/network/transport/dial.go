@@ -62,7 +62,7 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	}
 	t.recordOwner(acceptor)
 	queue.dialed.Store(c)
-	if err := c.writeFrames([]frame{t.incarnation.newFrame()}); err != nil {
+	if err := c.writeFrames(t.incarnation.encodeFrame()); err != nil {
 		c.close(err)
 		return err
 	}
@@ -74,10 +74,10 @@ func (t *TCP) dialAndSend(r route, queue *sendQueue) error {
 	return c.getFailure()
 }
 
-func (t *TCP) dropFrames(peer keyspace.Address, frames []frame, err error) {
+func (t *TCP) dropFrames(peer keyspace.Address, frames []encodedFrame, err error) {
 	droppedUnreachable.Add(float64(len(frames)))
 	// The sender knows only the seed's name, so it cannot report this address.
-	if slices.ContainsFunc(frames, func(f frame) bool { return f.addressing == forwardedFromSeed }) && t.context.Err() == nil {
+	if slices.ContainsFunc(frames, func(f encodedFrame) bool { return f.addressing == forwardedFromSeed }) && t.context.Err() == nil {
 		t.logWarning(peer, fmt.Errorf("a server in --join advertises this address: %w", err))
 	}
 }

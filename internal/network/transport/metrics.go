@@ -10,10 +10,10 @@ var (
 		Name: "jorvik_transport_sent_batches_total",
 		Help: "Batches of messages written to cluster connections.",
 	})
-	sentMessages = promauto.NewCounter(prometheus.CounterOpts{
+	sentMessages = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "jorvik_transport_sent_messages_total",
 		Help: "Messages written to cluster connections.",
-	})
+	}, []string{"channel"})
 	sentBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_transport_sent_bytes_total",
 		Help: "Bytes written to cluster connections, before TLS.",
@@ -39,3 +39,25 @@ var (
 	droppedTooLarge    = droppedMessages.WithLabelValues("too_large")
 	droppedUnreachable = droppedMessages.WithLabelValues("unreachable")
 )
+
+var channelLabels = [ChannelCount]string{
+	ChannelRaft: "raft", ChannelReplicaControl: "replica_control", ChannelSnapshot: "snapshot",
+	ChannelShardRequest: "shard_request", ChannelShardReply: "shard_reply",
+	ChannelOracleRequest: "oracle_request", ChannelOracleReply: "oracle_reply",
+	ChannelMetaRequest: "meta_request", ChannelMetaReply: "meta_reply", ChannelMonitor: "monitor",
+	ChannelClockRequest: "clock_request", ChannelClockReply: "clock_reply",
+}
+
+var sentMessagesByChannel = func() (counters [ChannelCount]prometheus.Counter) {
+	for channel, label := range channelLabels {
+		counters[channel] = sentMessages.WithLabelValues(label)
+	}
+	return counters
+}()
+
+// countSentFrame counts f unless it is a control frame.
+func countSentFrame(f encodedFrame) {
+	if channel := f.getChannel(); channel < ChannelCount {
+		sentMessagesByChannel[channel].Inc()
+	}
+}

@@ -29,9 +29,9 @@ const (
 
 func (c Channel) isMetadata() bool { return c == ChannelMetaRequest || c == ChannelMetaReply }
 
-// Handler receives a message and owns it from then on. It is called
-// concurrently and must not block: it normally posts to a loop. A reply sent
-// to from reaches the sender even if that process has no listener.
+// Handler receives a message and owns it from then on: it may keep it, or pass it to
+// Network.Release. It is called concurrently and must not block: it normally posts to
+// a loop. A reply sent to from reaches the sender even if that process has no listener.
 type Handler func(from keyspace.Address, message []byte)
 
 // Network sends messages without guarantees: any may be lost, delayed,
@@ -42,10 +42,13 @@ type Network interface {
 	ConnectionInspector
 	// LocalAddress returns the address that peers see as the sender.
 	LocalAddress() keyspace.Address
-	// Send queues message, which must not be modified afterwards. It never blocks,
-	// connects on demand, and drops the message if the peer's bounded queue is
-	// full. Only a process whose LocalAddress is to receives it, which may be this one.
-	Send(to keyspace.Address, channel Channel, message []byte)
+	// Send queues a copy of the concatenation of parts, so the caller may reuse them at once.
+	// It never blocks, connects on demand, and drops the message if the peer's bounded queue
+	// is full. Only a process whose LocalAddress is to receives it, which may be this one.
+	Send(to keyspace.Address, channel Channel, parts ...[]byte)
+	// Release lets a later message reuse the memory of one that a Handler has received. No slice
+	// of message may be used afterwards; the simulated network overwrites it to reveal such a use.
+	Release(message []byte)
 	// SendToSeed is Send to whichever server seed leads to. seed may be another
 	// spelling of a server's address, or one name for several servers.
 	SendToSeed(seed keyspace.Address, channel Channel, message []byte)

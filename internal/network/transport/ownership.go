@@ -41,20 +41,21 @@ func (t *TCP) verifyDialer(c *connection, dialer endpoint) error {
 	if owner == dialer {
 		return nil
 	}
-	c.sendLastFrame(frame{channel: channelAddressInUse})
+	c.sendLastFrame(channelAddressInUse, nil)
 	return fmt.Errorf("%w: it advertises %s, but %w", errProtocol, dialer.address, ErrAddressInUse)
 }
 
 // sendLastFrame waits until the dialer closes the connection. Closing with
 // unread data would reset the connection, which may discard the frame.
-func (c *connection) sendLastFrame(last frame) {
-	if c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) == nil && c.writeFrames([]frame{last}) == nil {
+func (c *connection) sendLastFrame(channel Channel, message []byte) {
+	last := encodeFrame(c.network.clusterID.Load(), channel, message)
+	if c.stream.SetDeadline(time.Now().Add(handshakeTimeout)) == nil && c.writeFrames(last) == nil {
 		_, _ = io.Copy(io.Discard, c.reader)
 	}
 }
 
 func (c *connection) reportUnverifiedAddress(reason string) {
-	c.sendLastFrame(frame{channel: channelAddressUnverified, message: []byte(reason)})
+	c.sendLastFrame(channelAddressUnverified, []byte(reason))
 }
 
 // advertiseFailure is a peer's report that it has not reached this process.

@@ -2,14 +2,13 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
@@ -29,6 +28,7 @@ const (
 	helloHeaderSize = len(helloMagic) + 5
 	maxAddressSize  = 512
 	frameHeaderSize = 17
+	channelOffset   = frameHeaderSize - 1
 
 	// MaxMessageSize is the largest message that TCP carries to every peer.
 	MaxMessageSize = 64 << 20
@@ -64,11 +64,7 @@ type Hello struct {
 }
 
 func encodeAcceptorHello(address keyspace.Address, own incarnation) []byte {
-	reply := bytes.NewBuffer(Hello{Address: address}.encode())
-	writer := bufio.NewWriterSize(reply, 2*frameHeaderSize)
-	writeFrame(writer, 0, own.newFrame())
-	_ = writer.Flush()
-	return reply.Bytes()
+	return append(Hello{Address: address}.encode(), own.encodeFrame().bytes...)
 }
 
 func (h Hello) encode() []byte {
@@ -117,11 +113,17 @@ func checkVersion(version keyspace.ClusterVersion) error {
 	return nil
 }
 
+// frame is a received frame.
 type frame struct {
 	channel Channel
+	message []byte
+}
+
+// encodedFrame is a frame to send. Whoever writes it returns its bytes to bufferpool.
+type encodedFrame struct {
+	bytes []byte
 	// addressing is not sent.
 	addressing addressing
-	message    []byte
 }
 
 func (c Channel) getSizeLimit() int {
@@ -131,8 +133,8 @@ func (c Channel) getSizeLimit() int {
 	return MaxMessageSize
 }
 
-func (i incarnation) newFrame() frame {
-	return frame{channel: channelIncarnation, message: binary.LittleEndian.AppendUint64(nil, uint64(i))}
+func (i incarnation) encodeFrame() encodedFrame {
+	return encodeFrame(0, channelIncarnation, binary.LittleEndian.AppendUint64(nil, uint64(i)))
 }
 
 // readIncarnation reads the first frame.
@@ -147,15 +149,31 @@ func readIncarnation(reader *bufio.Reader) (incarnation, error) {
 	return incarnation(binary.LittleEndian.Uint64(f.message)), nil
 }
 
-// writeFrame leaves any error in writer, whose Flush reports it.
-func writeFrame(writer *bufio.Writer, clusterID uint64, f frame) {
-	header := slices.Grow(writer.AvailableBuffer(), frameHeaderSize)[:frameHeaderSize]
-	binary.LittleEndian.PutUint32(header[4:], uint32(len(f.message)))
-	binary.LittleEndian.PutUint64(header[8:], clusterID)
-	header[16] = byte(f.channel)
-	binary.LittleEndian.PutUint32(header, crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, f.message))
-	_, _ = writer.Write(header)
-	_, _ = writer.Write(f.message)
+// encodeFrame copies parts, and computes their checksum while they are in the CPU cache.
+func encodeFrame(clusterID uint64, channel Channel, parts ...[]byte) encodedFrame {
+	size := getTotalSize(parts)
+	encoded := joinParts(bufferpool.Get(frameHeaderSize + size)[:frameHeaderSize], parts)
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(size))
+	binary.LittleEndian.PutUint64(encoded[8:], clusterID)
+	encoded[channelOffset] = byte(channel)
+	binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoli))
+	return encodedFrame{bytes: encoded}
+}
+
+func (f encodedFrame) getChannel() Channel { return Channel(f.bytes[channelOffset]) }
+
+func getTotalSize(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}
+
+func joinParts(buffer []byte, parts [][]byte) []byte {
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
 }
 
 func readFrame(reader *bufio.Reader) (f frame, clusterID uint64, err error) {
@@ -164,13 +182,13 @@ func readFrame(reader *bufio.Reader) (f frame, clusterID uint64, err error) {
 		return frame{}, 0, err
 	}
 	expectedChecksum, size := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	clusterID, f.channel = binary.LittleEndian.Uint64(header[8:]), Channel(header[16])
+	clusterID, f.channel = binary.LittleEndian.Uint64(header[8:]), Channel(header[channelOffset])
 	if limit := f.channel.getSizeLimit(); size > uint32(limit) {
 		return frame{}, 0, fmt.Errorf("%w: it sent a message of %d bytes, the limit is %d", errProtocol, size, limit)
 	}
 	checksum := crc32.Checksum(header[4:], castagnoli)
 	_, _ = reader.Discard(frameHeaderSize)
-	f.message = make([]byte, size)
+	f.message = bufferpool.Get(int(size))
 	if _, err := io.ReadFull(reader, f.message); err != nil {
 		return frame{}, 0, err
 	}

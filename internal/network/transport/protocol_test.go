@@ -8,16 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func encodeFrame(t testing.TB, clusterID uint64, f frame) []byte {
-	var buffer bytes.Buffer
-	writer := bufio.NewWriter(&buffer)
-	writeFrame(writer, clusterID, f)
-	require.NoError(t, writer.Flush())
-	return buffer.Bytes()
-}
-
 func TestEveryFlippedBitOfFrameIsDetected(t *testing.T) {
-	encoded := encodeFrame(t, 7, frame{channel: ChannelShardReply, message: []byte("message")})
+	encoded := encodeFrame(7, ChannelShardReply, []byte("message")).bytes
 	for bit := range 8 * len(encoded) {
 		damaged := bytes.Clone(encoded)
 		damaged[bit/8] ^= 1 << (bit % 8)
@@ -38,23 +30,23 @@ func FuzzReadHello(f *testing.F) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(encodeFrame(f, 7, frame{channel: ChannelRaft, message: []byte("message")}))
+	f.Add(encodeFrame(7, ChannelRaft, []byte("message")).bytes)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if decoded, clusterID, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil {
-			require.True(t, bytes.HasPrefix(input, encodeFrame(t, clusterID, decoded)))
+			require.True(t, bytes.HasPrefix(input, encodeFrame(clusterID, decoded.channel, decoded.message).bytes))
 		}
 	})
 }
 
 func FuzzReadIncarnation(f *testing.F) {
-	f.Add(encodeFrame(f, 0, incarnation(7).newFrame()))
-	f.Add(encodeFrame(f, 0, frame{channel: channelIncarnation, message: []byte("short")}))
-	f.Add(encodeFrame(f, 7, frame{channel: ChannelRaft, message: []byte("message")}))
+	f.Add(incarnation(7).encodeFrame().bytes)
+	f.Add(encodeFrame(0, channelIncarnation, []byte("short")).bytes)
+	f.Add(encodeFrame(7, ChannelRaft, []byte("message")).bytes)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if decoded, err := readIncarnation(bufio.NewReader(bytes.NewReader(input))); err == nil {
 			first, _, err := readFrame(bufio.NewReader(bytes.NewReader(input)))
 			require.NoError(t, err)
-			require.Equal(t, first, decoded.newFrame())
+			require.Equal(t, encodeFrame(0, first.channel, first.message), decoded.encodeFrame())
 		}
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// queuedFrameOverhead approximates the memory of a queued frame without its message.
+// queuedFrameOverhead approximates the memory of a queued frame without its bytes.
 const queuedFrameOverhead = 64
 
 // sendQueue holds the frames that wait for one connection.
@@ -16,7 +16,7 @@ type sendQueue struct {
 	dialed atomic.Pointer[connection]
 
 	mutex    sync.Mutex
-	frames   []frame
+	frames   []encodedFrame
 	size     int
 	isClosed bool
 }
@@ -25,8 +25,8 @@ func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)}
 
 // push queues f, or drops it if the queue is full. An empty queue takes a frame
 // of any size. It returns false if the queue has closed.
-func (q *sendQueue) push(f frame, maxSize int) bool {
-	size := len(f.message) + queuedFrameOverhead
+func (q *sendQueue) push(f encodedFrame, maxSize int) bool {
+	size := len(f.bytes) + queuedFrameOverhead
 	q.mutex.Lock()
 	wasEmpty, isClosed := len(q.frames) == 0, q.isClosed
 	isFull := !wasEmpty && q.size+size > maxSize
@@ -46,7 +46,7 @@ func (q *sendQueue) push(f frame, maxSize int) bool {
 }
 
 // takeAll empties the queue, which reuses the memory of spare.
-func (q *sendQueue) takeAll(spare []frame) []frame {
+func (q *sendQueue) takeAll(spare []encodedFrame) []encodedFrame {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames := q.frames

@@ -34,9 +34,9 @@ func (t *TCP) SendToSeed(seed keyspace.Address, channel Channel, message []byte)
 	known := t.aliases[seed]
 	t.mutex.RUnlock()
 	if time.Now().Before(known.expiresAt) {
-		t.sendFrame(known.target, frame{channel: channel, addressing: forwardedFromSeed, message: message})
+		t.sendMessage(known.target, channel, forwardedFromSeed, message)
 	} else {
-		t.sendFrame(seed, frame{channel: channel, addressing: toSeed, message: message})
+		t.sendMessage(seed, channel, toSeed, message)
 	}
 }
 

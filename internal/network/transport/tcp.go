@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/dialing"
 )
@@ -173,17 +174,26 @@ func (t *TCP) OnDisconnect(callback func(peer keyspace.Address)) {
 }
 
 // Send implements Network.
-func (t *TCP) Send(to keyspace.Address, channel Channel, message []byte) {
-	t.sendFrame(to, frame{channel: channel, message: message})
+func (t *TCP) Send(to keyspace.Address, channel Channel, parts ...[]byte) {
+	t.sendMessage(to, channel, toExactAddress, parts...)
 }
 
-func (t *TCP) sendFrame(to keyspace.Address, f frame) {
-	if limit := f.channel.getSizeLimit(); len(f.message) > limit {
+// Release implements Network.
+func (t *TCP) Release(message []byte) { bufferpool.Put(message) }
+
+func (t *TCP) sendMessage(to keyspace.Address, channel Channel, mode addressing, parts ...[]byte) {
+	if size, limit := getTotalSize(parts), channel.getSizeLimit(); size > limit {
 		droppedTooLarge.Inc()
-		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", len(f.message), f.channel, limit))
+		t.logWarning(to, fmt.Errorf("dropped a message of %d bytes on channel %d, the limit is %d", size, channel, limit))
 		return
 	}
-	r := route{peer: to, isBulk: f.channel == ChannelSnapshot && hasListener(to) && hasListener(t.address)}
+	f := encodeFrame(t.clusterID.Load(), channel, parts...)
+	f.addressing = mode
+	t.sendFrame(to, f)
+}
+
+func (t *TCP) sendFrame(to keyspace.Address, f encodedFrame) {
+	r := route{peer: to, isBulk: f.getChannel() == ChannelSnapshot && hasListener(to) && hasListener(t.address)}
 	for {
 		queue := t.getQueue(r)
 		if queue == nil {
@@ -223,7 +233,7 @@ func (t *TCP) getQueue(r route) *sendQueue {
 
 // deliverLocally keeps handlers off the sender's stack, which may hold their locks.
 func (t *TCP) deliverLocally(queue *sendQueue) {
-	var frames []frame
+	var frames []encodedFrame
 	for {
 		select {
 		case <-t.context.Done():
@@ -232,7 +242,7 @@ func (t *TCP) deliverLocally(queue *sendQueue) {
 		}
 		frames = queue.takeAll(frames)
 		for _, f := range frames {
-			t.deliver(t.address, f)
+			t.deliver(t.address, frame{f.getChannel(), f.bytes[frameHeaderSize:]})
 		}
 		clear(frames)
 	}

@@ -218,3 +218,20 @@ func TestOnlyMembersSpeakTheProtocol(t *testing.T) {
 	}
 	requireDelivery(t, startPeer(t, Config{TLS: memberTLS}), server, ChannelRaft)
 }
+
+func TestSendCopiesAndJoinsItsParts(t *testing.T) {
+	sender, receiver := startPeer(t, Config{}), startServer(t, Config{})
+	for _, to := range []*testPeer{receiver, sender} {
+		received := make(chan string, 2)
+		to.Handle(ChannelMonitor, func(_ keyspace.Address, message []byte) {
+			received <- string(message)
+			to.Release(message)
+		})
+		reused := []byte("first")
+		sender.Send(to.LocalAddress(), ChannelMonitor, reused, nil, []byte(" part"))
+		copy(reused, "later")
+		sender.Send(to.LocalAddress(), ChannelMonitor, reused)
+		require.Equal(t, "first part", receiveValue(t, received))
+		require.Equal(t, "later", receiveValue(t, received))
+	}
+}

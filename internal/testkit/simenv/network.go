@@ -3,10 +3,12 @@ package simenv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 )
@@ -121,11 +123,11 @@ func (p *Process) SendToSeed(seed keyspace.Address, channel transport.Channel, d
 }
 
 // Send implements transport.Network.
-func (p *Process) Send(to keyspace.Address, channel transport.Channel, data []byte) {
+func (p *Process) Send(to keyspace.Address, channel transport.Channel, parts ...[]byte) {
 	if !p.IsAlive() {
 		return
 	}
-	s := p.simulator
+	s, data := p.simulator, slices.Concat(parts...)
 	message := Message{From: p.host.address, To: to, Channel: channel, Data: data, clusterID: p.clusterID}
 	s.addToFingerprint(xxhash.Sum64(data))
 	if s.interceptor != nil && !s.interceptor(message) {
@@ -140,6 +142,9 @@ func (p *Process) Send(to keyspace.Address, channel transport.Channel, data []by
 		s.transmit(p.host, receiver, message)
 	}
 }
+
+// Release implements transport.Network. It overwrites message, so that a later use of it fails on every seed.
+func (p *Process) Release(message []byte) { bufferpool.Poison(message) }
 
 func (s *Simulator) transmit(sender, receiver *Host, message Message) {
 	outgoing := sender.getLink(receiver)
@@ -172,8 +177,7 @@ func (s *Simulator) drawNetworkDelay() time.Duration {
 	return s.DrawDuration(s.conditions.MaxDelay/4, s.conditions.MaxDelay)
 }
 
-// scheduleDelivery copies the data only on arrival, so a sender that modifies
-// it after Send corrupts the message, as it would in production.
+// scheduleDelivery gives the handler a copy of the data, because a message may be delivered twice.
 func (s *Simulator) scheduleDelivery(receiver *Host, delay time.Duration, message Message) {
 	s.schedule(nil, delay, func() {
 		process := receiver.process
