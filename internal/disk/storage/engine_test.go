@@ -358,7 +358,7 @@ func TestCommitWaitsForMergeBacklog(t *testing.T) {
 	})
 }
 
-func TestOpenDeletesWhatACrashLeft(t *testing.T) {
+func TestFirstCheckpointDeletesWhatACrashLeft(t *testing.T) {
 	disk := vfs.NewMem()
 	engine := NewEngine(newSmallConfig(disk, true))
 	createTestStore(t, engine, 1, 5)
@@ -370,10 +370,29 @@ func TestOpenDeletesWhatACrashLeft(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	openTestStore(t, NewEngine(newSmallConfig(disk, true)), "/store")
+	commitCells(t, openTestStore(t, NewEngine(newSmallConfig(disk, true)), "/store"), []byte("state"), nil)
 	for directory, expected := range map[string][]string{"/": {"store"}, "/store": {getSegmentName(1), manifestName, "notes.txt"}} {
 		actual, err := listDirectory(disk, directory)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestOldManifestCostsNoSegment(t *testing.T) {
+	disk := vfs.NewMem()
+	engine := NewEngine(newSmallConfig(disk, true))
+	createTestStore(t, engine, 1, 5)
+	require.NoError(t, vfs.Copy(disk, "/store/"+manifestName, "/old"))
+	store := openTestStore(t, engine, "/store")
+	commitCells(t, store, []byte("newest"), generateRows(1, 1))
+	require.NoError(t, store.Close())
+	require.NoError(t, disk.Rename("/store/"+manifestName, "/newest"))
+	require.NoError(t, disk.Rename("/old", "/store/"+manifestName))
+	require.NoError(t, openTestStore(t, engine, "/store").Close())
+
+	require.NoError(t, disk.Rename("/newest", "/store/"+manifestName))
+	state, view, err := openTestStore(t, engine, "/store").Load()
+	require.NoError(t, err)
+	view.Release()
+	require.Equal(t, "newest", string(state))
 }

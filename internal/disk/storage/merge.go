@@ -38,7 +38,7 @@ type mergeJob struct {
 // The caller holds s.mutex, as for every method in this file that does not take it.
 func (s *runStore) planMerge(class mergeClass) mergeJob {
 	job := mergeJob{class: class, newFilter: s.newFilter, generation: s.generation.Load()}
-	if s.err != nil || !s.hasOwner || s.mergeDelay > 0 {
+	if s.err != nil || !s.hasOwner || len(s.unlistedFiles) > 0 || s.mergeDelay > 0 {
 		return job
 	}
 	merging := slices.Concat(s.mergingRuns[:]...)

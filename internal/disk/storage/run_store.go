@@ -38,7 +38,10 @@ type runStore struct {
 	err error
 	// hasOwner is false while the manifest has format version 1. Such a store may be
 	// misplaced, so no merge gives it an owner before the caller has changed it.
-	hasOwner      bool
+	hasOwner bool
+	// unlistedFiles were in the directory at Open, and not in its manifest. A crash left them, or the manifest is an old
+	// copy, which only the caller can tell. So they stay, and no merge runs, until the caller changes the store.
+	unlistedFiles []string
 	newFilter     func() Filter
 	filterVersion uint64
 	// mayHoldGarbage is set by a new filter or a split, and cleared by an estimate.
@@ -85,7 +88,7 @@ func (s *runStore) start(state []byte, runs []*run) error {
 	return err
 }
 
-// openRuns opens the manifest's runs, then deletes the files that a crash left beside them.
+// openRuns opens the manifest's runs, and finds the files beside them.
 func (s *runStore) openRuns(records []runRecord) (runs []*run, err error) {
 	isListed := map[string]bool{manifestName: true}
 	for _, record := range records {
@@ -102,13 +105,28 @@ func (s *runStore) openRuns(records []runRecord) (runs []*run, err error) {
 	names, err := listDirectory(s.engine.FS, s.path)
 	for _, name := range names {
 		if !isListed[name] && isStoreFile(name) {
-			s.engine.reclaimer.removeFile(s.engine.FS.PathJoin(s.path, name))
+			s.unlistedFiles = append(s.unlistedFiles, s.engine.FS.PathJoin(s.path, name))
 		}
 	}
 	return runs, classifyReadError(s.path, err)
 }
 
+// removeUnlistedFiles precedes each change by the caller, which may reuse their names.
+func (s *runStore) removeUnlistedFiles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unlistedFiles) == 0 || s.err != nil {
+		return
+	}
+	for _, path := range s.unlistedFiles {
+		s.engine.reclaimer.removeFile(path)
+	}
+	s.unlistedFiles = nil
+	s.scheduleMerges()
+}
+
 func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
+	s.removeUnlistedFiles()
 	if err := s.waitForMergeBacklog(); err != nil {
 		return nil, err
 	}
@@ -167,6 +185,7 @@ func (s *runStore) retainOldestView() *runView {
 }
 
 func (s *runStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
+	s.removeUnlistedFiles()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.generation.Add(1)
