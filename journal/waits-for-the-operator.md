@@ -42,9 +42,22 @@ Listing the child from its parent's report was not tried. A listed child counts 
 A voter's store of shard 10 was unreadable at the split, and a second voter of the child lost a log segment 2.3 s later.
 The child reported `ErrIncompleteLogs`. The seed passes with the operator's second change.
 
-## Still open
+## Six more seeds
 
-On 42052fc, 9,998 of the 10,000 seeds from 20310000 pass. Seeds 20312206 and 20316434 wait for good for a shard, and have not been diagnosed. No seed gave a wrong answer.
-While one-round rejections were being written, seed 930714 left a shard without a leader: a segment was missing after a misplaced `MANIFEST` had been put back. That code was never committed, and the cause is unknown.
+Each was replayed on the code on which it had failed, and again with only the change in the last column. None gave a wrong answer, and one is a fault of the product.
+
+| Seed | Code | Cause | Change |
+|---|---|---|---|
+| 930714 | Uncommitted | A `MANIFEST` was replaced by an old copy. The store opened, and **deleted the newer segments as a crash's leftovers**, before the replica compared the checkpoint with its log. The right `MANIFEST` could then not repair the shard's last store. | A store keeps unlisted files, and merges nothing beside them, until its caller changes it. That binary cannot be rebuilt, so `TestOldManifestCostsNoSegment` repeats the steps. |
+| 20312206 | 42052fc | The simulation broke R1. A disk was erased, and counted as repaired 0.4 s before the first replica of one of its shards was created. A second voter of that shard was then lost, and the shard asked for `--accept-loss`. | A disk stays faulty until every shard of `init` exists. |
+| 20316434 | 42052fc | The operator returned a disk whose log was deleted, erased it when the server refused it, and returned it again. It never reached the earlier, intact disk. | A refused disk is not returned twice. |
+| 910028 | b18e6c6 on fed7591 | One store counted as damaged after its damage was undone, so the operator repeated that step and never returned the disk that the remedy names. | It undoes each store's damage once. |
+| 910444 | 2439826 | As 20272787 | That seed's |
+| 910488 | b18e6c6 on fed7591 | As 20271121 | That seed's |
+
+`TestOpenDeletesWhatACrashLeft` is now `TestFirstCheckpointDeletesWhatACrashLeft`, and requires the same files after one checkpoint.
+The three changes to the simulation have no scripted test.
+
+## The long model
 
 The long recovery model has finished 110 of its 116 cases without a violation, in several runs. These did not finish in time: `decommission_addition_metadata`, `run_copy_and_command_cold_starts`, `two_of_four_declared`, `walks_4_voters`, `walks_5_voters`, `walks_5_voters_cold_starts`.

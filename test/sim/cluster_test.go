@@ -48,6 +48,8 @@ type server struct {
 	oldDisks []*simenv.Disk
 	// replacedDisks are the disks that faults have taken away or damaged, oldest first.
 	replacedDisks []*simenv.Disk
+	// undoneStores have had their damage undone. One that replaces a deleted directory still counts as damaged afterwards.
+	undoneStores []storeID
 	// fault is nil unless R1 counts the disk as faulty.
 	fault *diskFault
 	// declaredReplicas make the disk faulty until they are deleted.

@@ -81,7 +81,8 @@ func (c *cluster) isFaultAllowed(s *server, isUnnoticed bool) bool {
 func (c *cluster) hasConflictingFault(s *server, isUnnoticed bool) bool {
 	shards := c.replicaMonitor.refreshShards()
 	return slices.ContainsFunc(slices.Concat(c.servers, c.removedServers), func(other *server) bool {
-		return other != s && (other.hasUnnoticedFault() || slices.ContainsFunc(shards, func(shard *shardHistory) bool {
+		mayJoinAnyShard := other.hasUnnoticedFault() || other.fault != nil && c.replicaMonitor.hasUncreatedShard()
+		return other != s && (mayJoinAnyShard || slices.ContainsFunc(shards, func(shard *shardHistory) bool {
 			return other.isFaultyFor(shard) && (isUnnoticed || shard.addresses[s.Address()])
 		}))
 	})
@@ -124,7 +125,7 @@ func (c *cluster) updateDiskFaults() {
 				})
 			}
 		}
-		if !slices.ContainsFunc(shards, s.isFaultyFor) {
+		if !slices.ContainsFunc(shards, s.isFaultyFor) && !c.replicaMonitor.hasUncreatedShard() {
 			c.logger.Info("the disk is no longer faulty", "host", s.Address())
 			s.fault = nil
 		}

@@ -24,8 +24,10 @@ var (
 // proposals at one position, which also exposes a lost or repeated proposal.
 type replicaMonitor struct {
 	*simulation
-	applied map[logPosition]appliedProposal
-	shards  map[keyspace.ShardID]*shardHistory
+	// createdPositionCount is the total width of the ranges of the opened shards that no split has created.
+	createdPositionCount keyspace.Position
+	applied              map[logPosition]appliedProposal
+	shards               map[keyspace.ShardID]*shardHistory
 	// machines holds those that were open at the last refreshShards, and newer ones.
 	machines []*monitoredMachine
 }

@@ -66,7 +66,10 @@ func (o *operator) isReportedAsIncomplete(shard keyspace.ShardID) bool {
 
 func (o *operator) undoStoreDamage(cause *shardHistory) (hasChanged bool) {
 	for _, s := range o.servers {
-		damaged := slices.DeleteFunc(listStores(s.Disk()), func(store storeID) bool { return !s.Disk().IsDamaged(store.getPath()) })
+		damaged := slices.DeleteFunc(listStores(s.Disk()), func(store storeID) bool {
+			return !s.Disk().IsDamaged(store.getPath()) || slices.Contains(s.undoneStores, store)
+		})
+		s.undoneStores = append(s.undoneStores, damaged...)
 		if len(damaged) == 0 {
 			continue
 		}
@@ -107,8 +110,10 @@ func (o *operator) returnReplacedDisk(shard *shardHistory) bool {
 			s.Kill()
 			disk.UndoDamage(dataDirectory)
 			s.replaceDisk(disk)
-			s.replacedDisks = s.replacedDisks[:index]
+			s.undoneStores = nil
 			o.startServer(s)
+			// The server refuses a disk whose log is deleted, which replaces it again. An earlier disk must come next.
+			s.replacedDisks = s.replacedDisks[:index]
 			return true
 		}
 	}

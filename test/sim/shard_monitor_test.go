@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // shardHistory is what all replicas of a shard have ever applied, whatever became of their disks.
@@ -43,7 +44,9 @@ func (m *replicaMonitor) observeDescriptor(descriptor keyspace.Descriptor) *shar
 				shard.parent, shard.addresses = other, maps.Clone(other.addresses)
 			}
 		}
-		m.shards[descriptor.ID] = shard
+		if m.shards[descriptor.ID] = shard; shard.parent == nil {
+			m.createdPositionCount += descriptor.Range.End - descriptor.Range.Start
+		}
 	}
 	if descriptor.Epoch > shard.newest.Epoch {
 		shard.newest = descriptor
@@ -52,6 +55,15 @@ func (m *replicaMonitor) observeDescriptor(descriptor keyspace.Descriptor) *shar
 		}
 	}
 	return shard
+}
+
+// hasUncreatedShard reports whether init has listed a shard of which no replica has opened yet.
+func (m *replicaMonitor) hasUncreatedShard() bool {
+	var positionCount keyspace.Position
+	for _, table := range schema.Tables {
+		positionCount += table.ID.Range().End - table.ID.Range().Start
+	}
+	return m.createdPositionCount < positionCount
 }
 
 // refreshShards takes in the membership changes, which a machine does not see.
