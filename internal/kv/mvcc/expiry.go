@@ -13,26 +13,39 @@ type expiryState struct {
 	GetExpiry kv.ExpiryFunc
 	// No pending key, present or future, has an expiry at or below expiryCursor.
 	expiryCursor keyspace.Timestamp
-	// No pending key has an expiry above maxExpiry.
-	maxExpiry keyspace.Timestamp
+	// No pending key has an expiry below minExpiry or above maxExpiry. The former spares the first
+	// scan after a restore, which has no cursor, the settled keys.
+	minExpiry, maxExpiry keyspace.Timestamp
 }
 
 // HasPendingExpiry reports whether a key may still fall due.
 func (s *expiryState) HasPendingExpiry() bool { return s.maxExpiry > s.expiryCursor }
+
+// getSettledExpiry returns an expiry at or below which no key is pending.
+func (s *expiryState) getSettledExpiry() keyspace.Timestamp {
+	return max(s.expiryCursor, max(s.minExpiry, 1)-1)
+}
+
+func (s *expiryState) observeExpiry(expiry keyspace.Timestamp) {
+	if s.maxExpiry == 0 {
+		s.minExpiry = expiry
+	}
+	s.minExpiry, s.maxExpiry = min(s.minExpiry, expiry), max(s.maxExpiry, expiry)
+}
 
 func (s *expiryState) observeVersion(key, value []byte, commitTS keyspace.Timestamp) {
 	if s.GetExpiry == nil {
 		return
 	}
 	if expiry, isPending := s.GetExpiry(key, value, commitTS); isPending {
-		s.maxExpiry = max(s.maxExpiry, expiry)
+		s.observeExpiry(expiry)
 	}
 }
 
 // observeCell takes a cell of any kind. Only a restore writes a version that way.
 func (s *expiryState) observeCell(cell storage.Cell) {
 	if expiry, isPending := getCellExpiry(s.GetExpiry, cell); isPending {
-		s.maxExpiry = max(s.maxExpiry, expiry)
+		s.observeExpiry(expiry)
 	}
 }
 

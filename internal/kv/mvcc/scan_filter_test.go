@@ -119,6 +119,22 @@ func TestScanByExpirySelectsPendingRowsAboveTheCursor(t *testing.T) {
 	require.False(t, h.state.HasPendingExpiry())
 }
 
+func TestFirstScanByExpirySkipsSettledHistory(t *testing.T) {
+	h := newHarnessOnEngine(t, storage.NewEngine(storage.Config{FS: vfs.NewMem(), IsSynchronous: true, GetExpiry: NewCellExpiryFunc(getTestExpiry)}))
+	h.state.GetExpiry = getTestExpiry
+	for expiry := 1; expiry <= 2*maxSkippedKeys; expiry++ {
+		h.putValue(makeKey(fmt.Sprint(expiry)), fmt.Sprint(-expiry), 2)
+	}
+	h.putValue(makeKey("later"), "1000001", 4)
+	h.putValue(makeKey("earlier"), "1000000", 4)
+	h.restart()
+	h.state.GetExpiry = getTestExpiry
+
+	pages := h.scanFiltered(5, kv.ScanFilter{ExpiresBy: 2000000})
+	require.Len(t, pages, 1)
+	require.Len(t, pages[0].Rows, 2)
+}
+
 func TestScanByExpiryPassesAKeyWithManyVersions(t *testing.T) {
 	builder := pageBuilder{bounds: kv.ScanBounds{Limit: 1, Filter: kv.ScanFilter{ExpiresBy: 5}}, getExpiry: getTestExpiry}
 	h := newHarness(t)

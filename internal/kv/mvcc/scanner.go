@@ -47,7 +47,7 @@ func (s *State) NewScanner(start []byte, bounds kv.ScanBounds) *Scanner {
 func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (kv.Page, error) {
 	defer s.view.Release()
 	start, bounds := s.start, s.bounds
-	bounds.Filter.ExpiresAfter = max(bounds.Filter.ExpiresAfter, s.expiryCursor)
+	bounds.Filter.ExpiresAfter = max(bounds.Filter.ExpiresAfter, s.getSettledExpiry())
 	for i := range s.buffers {
 		if buffer := &s.buffers[i]; s.chains != nil {
 			buffer.locators = s.chains[i].selectLocators(buffer.locators)

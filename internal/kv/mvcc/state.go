@@ -71,6 +71,7 @@ func (s *State) decodeRecord(record []byte) error {
 	}
 	if format == stateFormat {
 		s.checkpointID, s.sealTS = CheckpointID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
+		s.minExpiry = keyspace.Timestamp(reader.Uint64())
 	}
 	s.decodeLocks(&reader, format)
 	if err := reader.Err(); err != nil {
@@ -106,6 +107,7 @@ func (s *State) encodeRecord() []byte {
 		record.locks = wire.AppendUint64(record.locks, timestamp)
 	}
 	record.locks = wire.AppendUint64(wire.AppendUint64(record.locks, s.checkpointID), s.sealTS)
+	record.locks = wire.AppendUint64(record.locks, s.minExpiry)
 	for slot, lock := range s.locks.all() {
 		record.addLock(slot, &lock.Attempt, lock.mutation)
 	}
