@@ -192,7 +192,16 @@ func TestScanLimitFollowsTheLatencyOfTransactions(t *testing.T) {
 	limiter.Poll(now + 2*idleTimeout)
 	require.Equal(t, maxRunningScans, limiter.runningCount)
 
-	runPeriods(2*maxRunningScans, time.Millisecond)
+	const distantLatency = 2 * slowLatency
+	for range 2 {
+		now += baselinePeriod
+		runPeriods(1, distantLatency)
+	}
+	require.Equal(t, maxRunningScans, runPeriods(maxRunningScans, distantLatency), "on a slow network")
+	require.Equal(t, 1, runPeriods(6, 2*distantLatency))
+
+	runPeriods(maxRunningScans, time.Millisecond)
+	require.Positive(t, limiter.extraCount)
 	limiter.queue = fifo[func()]{}
 	runPeriods(2, time.Millisecond)
 	require.Zero(t, limiter.extraCount, "the next export starts with one scan")

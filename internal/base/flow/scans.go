@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// MinBulkScanRows separates the scans of an export from a page that a person reads.
@@ -12,10 +15,11 @@ const (
 	MaxReadKeys = 1 << 18
 	// maxRunningScans of MaxScanRows leave half of MaxReadKeys to other reads.
 	maxRunningScans = 32
-	// A period is slow if over an eighth of its transactions took slowLatency. Scans that meet
-	// on one server make the slowest take three times as long.
-	scanPeriod  = 50 * time.Millisecond
-	slowLatency = 16 * time.Millisecond
+	// A period is slow if over an eighth of its transactions took slowLatency, and twice as long as the fastest
+	// of the last one or two baselinePeriods. Scans that meet on one server make the slowest take three times as long.
+	scanPeriod     = 50 * time.Millisecond
+	slowLatency    = 16 * time.Millisecond
+	baselinePeriod = 10 * time.Second
 	// idleTimeout after the last transaction, only maxRunningScans limits scans.
 	idleTimeout = time.Second
 )
@@ -30,6 +34,9 @@ type ScanLimiter struct {
 
 	finishedCount, slowCount int
 	periodEnd                time.Duration
+	// minLatencies has the lowest latency of the baseline period that ends at baselineEnd, and of the one before.
+	minLatencies [2]time.Duration
+	baselineEnd  time.Duration
 }
 
 // Submit queues a scan for Poll to start, or returns false if the queue is full.
@@ -52,10 +59,19 @@ func (s *ScanLimiter) Poll(now time.Duration) {
 	}
 }
 
+// updateBaseline returns the latency that the network and the disks cause without any queue.
+func (s *ScanLimiter) updateBaseline(now, latency time.Duration) time.Duration {
+	if now >= s.baselineEnd {
+		s.minLatencies, s.baselineEnd = [2]time.Duration{latency, cmp.Or(s.minLatencies[0], latency)}, now+baselinePeriod
+	}
+	s.minLatencies[0] = min(s.minLatencies[0], latency)
+	return min(s.minLatencies[0], s.minLatencies[1])
+}
+
 // RecordTransaction takes the latency of a transaction at PriorityHigh.
 func (s *ScanLimiter) RecordTransaction(now, latency time.Duration) {
 	s.finishedCount++
-	if latency >= slowLatency {
+	if latency >= max(slowLatency, 2*s.updateBaseline(now, latency)) {
 		s.slowCount++
 	}
 	if now < s.periodEnd {
