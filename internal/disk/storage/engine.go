@@ -25,6 +25,8 @@ type Config struct {
 	// GetLentBytes, if not nil, returns the part of CacheBytes that the caller uses itself. The
 	// cache shrinks to the rest at its next change. It must not block.
 	GetLentBytes func() int64
+	// GetLoggedBytes, if not nil, returns the bytes that the process has written to its log. Their rate paces the merges.
+	GetLoggedBytes func() int64
 	// EvictionOrder lists the tables whose key indexes are evicted before those of others, in that order.
 	EvictionOrder []keyspace.Table
 	Logger        *slog.Logger
@@ -126,7 +128,7 @@ func NewEngine(config Config) Engine {
 		directoryManager: newDirectoryManager(config.FS, config.Logger, config.IsSynchronous),
 		cache:            newPartitionCache(config),
 		scheduler:        newMergeScheduler(config.tuning),
-		peaks:            peakDetector{threshold: config.tuning.peakRate},
+		peaks:            peakDetector{threshold: config.tuning.peakRate, load: loadMeter{getLoggedBytes: config.GetLoggedBytes}},
 		indexLoadSlots:   make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
 	}
 }

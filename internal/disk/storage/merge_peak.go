@@ -9,13 +9,14 @@ import (
 // peakTimeConstant is the time in which a checkpoint's weight in the measured rate falls by the factor e.
 const peakTimeConstant = 20 * time.Second
 
-// peakDetector tells when the checkpoints of an engine are so frequent that merges should
-// leave the processors and the disk to them, and resumes the merges afterwards.
+// peakDetector tells when the checkpoints of an engine or the writes to its log are so frequent that merges
+// should leave the processors and the disk to them, and resumes the merges afterwards.
 type peakDetector struct {
 	// threshold is the rate of checkpoints, in bytes a second, from which there is a peak.
 	threshold float64
 
 	mutex sync.Mutex
+	load  loadMeter
 	// rate is the exponential moving average at rateTime. It falls to threshold at endTime.
 	rate              float64
 	rateTime, endTime time.Time
@@ -38,7 +39,8 @@ func (d *peakDetector) recordCheckpoint(byteCount int64) {
 func (d *peakDetector) deferUntilPeakEnds(store *runStore) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	remaining := time.Until(d.endTime)
+	d.load.update()
+	remaining := max(time.Until(d.endTime), d.load.getBurstRemainder())
 	if remaining <= 0 {
 		return false
 	}
@@ -47,6 +49,14 @@ func (d *peakDetector) deferUntilPeakEnds(store *runStore) bool {
 	}
 	d.waitingStores[store] = struct{}{}
 	return true
+}
+
+// isIdle reports whether the process serves so few writes that a merge need not be paced.
+func (d *peakDetector) isIdle() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.load.update()
+	return d.load.isIdle
 }
 
 func (d *peakDetector) resumeStores() {

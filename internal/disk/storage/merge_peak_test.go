@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,5 +70,60 @@ func TestMergesDoNotWaitWhileLookupsSearchEveryRun(t *testing.T) {
 		require.NoError(t, lookUpCells(store, generateRows(200, testPeakFanIn/2-1)))
 		commitPeakRun(t, store, testPeakFanIn)
 		require.Equal(t, 1, countRuns(store))
+	})
+}
+
+// loadedStore is a store with a due merge that takes a minute at its paced rate, beside a log.
+type loadedStore struct {
+	*runStore
+	loggedBytes atomic.Int64
+}
+
+func openLoadedStore(t *testing.T) *loadedStore {
+	s, config := new(loadedStore), newSmallConfig(vfs.NewMem(), false)
+	config.GetLoggedBytes = s.loggedBytes.Load
+	config.tuning.peakFanIn, config.tuning.smallRunSize, config.tuning.pieceSize = testPeakFanIn, 1, 1<<30
+	config.tuning.mergeRates = [mergeClassCount]float64{4 << 10, 4 << 10}
+	s.runStore = openTestStore(t, NewEngine(config), "/store").(*runStore)
+	for version := range 2 * config.tuning.mergeFanIn {
+		commitCells(t, s, nil, generateRows(5000, uint64(version)))
+	}
+	return s
+}
+
+func (s *loadedStore) writeLog(bytesPerSecond int64, duration time.Duration) {
+	const step = 50 * time.Millisecond
+	for range duration / step {
+		s.loggedBytes.Add(bytesPerSecond / int64(time.Second/step))
+		time.Sleep(step)
+	}
+}
+
+func (s *loadedStore) isMergeRunning() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isMerging()
+}
+
+func TestMergeIsPacedOnlyBesideWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openLoadedStore(t)
+		s.writeLog(2*maxIdleLogRate, 10*time.Second)
+		require.True(t, s.isMergeRunning())
+		s.writeLog(0, 5*time.Second)
+		require.Equal(t, 1, countRuns(s.runStore))
+	})
+}
+
+func TestRunningMergePausesForABurstAndFinishesIfThatNeverEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openLoadedStore(t)
+		s.writeLog(2*maxIdleLogRate, 10*time.Second)
+		s.writeLog(2*minBurstLogRate, 5*time.Second)
+		require.False(t, s.isMergeRunning())
+		s.writeLog(2*minBurstLogRate, maxBurstDuration-time.Minute)
+		require.Greater(t, countRuns(s.runStore), 1)
+		s.writeLog(2*minBurstLogRate, maxBurstDuration)
+		require.Equal(t, 1, countRuns(s.runStore))
 	})
 }

@@ -96,12 +96,15 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 	reservation := s.engine.reserveSpace(min(outputSize, s.engine.tuning.pieceSize))
 	defer reservation.releaseBytes(outputSize)
 	paceWrite, writtenSize := s.engine.scheduler.newPacer(job.class, job.priority), int64(0)
+	isFull := false
 	afterWrite := func(byteCount float64) {
 		writtenSize += int64(byteCount)
 		mergeBytes.Add(byteCount)
 		reservation.releaseBytes(int64(byteCount))
-		if !s.engine.IsSynchronous {
+		isFull = writtenSize >= s.engine.tuning.pieceSize
+		if !s.engine.IsSynchronous && !s.engine.peaks.isIdle() {
 			paceWrite(byteCount)
+			isFull = isFull || s.mustPauseMerge(job)
 		}
 	}
 	keys := allPositions
@@ -109,7 +112,7 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 		keys.Start = job.pieces[len(job.pieces)-1].keys.End
 	}
 	piece, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: afterWrite}, func(writer *runWriter) (err error) {
-		keys.End, err = s.copyLiveCells(job, writer, func() bool { return writtenSize >= s.engine.tuning.pieceSize })
+		keys.End, err = s.copyLiveCells(job, writer, func() bool { return isFull })
 		return err
 	})
 	if err != nil {
@@ -119,6 +122,13 @@ func (s *runStore) writePiece(job *mergeJob) (mergeProgress, error) {
 		piece.keys, piece.sources = keys, joinSources(job.inputs)
 	}
 	return mergeProgress{appendRun(job.pieces, piece), restrictRuns(job.inputs, keyspace.Range{Start: keys.End, End: allPositions.End})}, nil
+}
+
+// mustPauseMerge reports whether a peak has begun that the job is to wait for. It takes s.mutex.
+func (s *runStore) mustPauseMerge(job *mergeJob) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err == nil && !s.mayContinueMerge(job.mergeProgress)
 }
 
 // copyLiveCells passes the cells that the job's filter keeps to writer, for whole

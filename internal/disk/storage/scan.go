@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
@@ -33,28 +35,45 @@ func scanRuns(runs []*run, start []byte, filter timeFilter, visit func(Cell) boo
 // cursorHeap is a binary min-heap of cursors, ordered by their cells.
 type cursorHeap []*cursor
 
+// openCursors reads the first block of each run, and requests the rest together once one has needed the disk.
 func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, error) {
-	heap := make(cursorHeap, 0, len(runs))
-	for _, run := range runs {
+	heap, isPrefetched := make(cursorHeap, 0, len(runs)), filter.minTime > 0
+	for index, run := range runs {
 		if run.timeBounds[filter.field] < filter.minTime {
 			continue
 		}
-		// The first key of a range is a whole prefix, and any shorter start is padded to one.
-		key := run.keys.Start.Key()
-		if bytes.Compare(start, key) > 0 {
-			key = append(bytes.Clone(start), make([]byte, max(keyspace.PrefixSize-len(start), 0))...)
-		}
-		position, next := keyspace.GetPosition(key), &cursor{filter: filter}
+		key := run.clampStart(start)
+		position, next, startTime := keyspace.GetPosition(key), &cursor{filter: filter}, time.Now()
 		if next.seekKey(run, run.findPartition(key, position), key, position) {
 			heap = append(heap, next)
 		} else if next.err != nil {
 			return nil, next.err
+		}
+		if !isPrefetched && time.Since(startTime) > slowReadTime {
+			isPrefetched = true
+			prefetchStarts(runs[index+1:], start)
 		}
 	}
 	for index := len(heap)/2 - 1; index >= 0; index-- {
 		heap.siftDown(index)
 	}
 	return heap, nil
+}
+
+// clampStart returns the first key of the run's range from start on. That is a whole prefix, so a shorter start is padded.
+func (r *run) clampStart(start []byte) []byte {
+	if key := r.keys.Start.Key(); bytes.Compare(start, key) <= 0 {
+		return key
+	}
+	return append(slices.Clip(start), make([]byte, max(keyspace.PrefixSize-len(start), 0))...)
+}
+
+func prefetchStarts(runs []*run, start []byte) {
+	for _, run := range runs {
+		key := run.clampStart(start)
+		position := keyspace.GetPosition(key)
+		prefetchBlocks([]lookupKey{{position: position, candidates: []candidate{{run: run}}, partitionIndex: run.findPartition(key, position)}})
+	}
 }
 
 func (c *cursor) isBefore(other *cursor) bool {

@@ -16,6 +16,9 @@ const maxLogGrowth = 256 << 20
 
 func (c *Config) getReplaySize() int64 { return min(c.Log.SizeBudget/4, maxLogGrowth) }
 
+// GetLoggedBytes returns the size of all writes to the node's log. It may be called on any goroutine.
+func (h *Host) GetLoggedBytes() int64 { return h.log.WrittenSize() }
+
 // Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
 const overdueUrgency = 1.5
 

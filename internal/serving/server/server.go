@@ -112,6 +112,12 @@ func Run(ctx context.Context, config Config) error {
 		FS: storeFS, GetExpiry: expiry.GetCellExpiry, CacheBytes: memory.StoreCacheBytes, Logger: config.Logger,
 		GetChangeTime: mvcc.GetChangeTime,
 		MaxBlockBytes: memory.BlockCacheBytes, GetLentBytes: residentBudget.GetUsedBytes,
+		GetLoggedBytes: func() int64 {
+			if running := opened.Load(); running != nil {
+				return running.Host().GetLoggedBytes()
+			}
+			return 0
+		},
 		// Every placement asks whether its order ID is new, so that index is evicted last.
 		EvictionOrder: []keyspace.Table{schema.TableCoupon, schema.TableShopper},
 	})
